@@ -1,0 +1,132 @@
+package io.tallyhall.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that can be answered. Instants are milliseconds since 1970. */
+public sealed interface Answer {
+  /** The end of a lifetime limit's period. */
+  long NEVER = Long.MAX_VALUE;
+
+  Status status();
+
+  /** A reservation as it stands now. */
+  record HoldView(HoldState state, long expiresAtMs) {}
+
+  /** Charged, held (with {@code hold}), or, for a check, would fit. */
+  record Allowed(long decidedAtMs, @Nullable HoldView hold, boolean replayed) implements Answer {
+    @Override
+    public Status status() {
+      return Status.ALLOWED;
+    }
+  }
+
+  /** Does not fit under the named limit. */
+  record Denied(long decidedAtMs, String limit, long resetsAtMs, boolean replayed)
+      implements Answer {
+    @Override
+    public Status status() {
+      return Status.DENIED;
+    }
+  }
+
+  /** {@code amounts} were charged; {@code shortfall} names only the meters that fell short. */
+  record Committed(Amounts amounts, Amounts shortfall, boolean replayed) implements Answer {
+    @Override
+    public Status status() {
+      return Status.COMMITTED;
+    }
+  }
+
+  /**
+   * The key is closed with nothing charged: {@code VOIDED}, {@code RELEASED} or {@code EXPIRED}.
+   */
+  record Closed(Status status, boolean replayed) implements Answer {}
+
+  record Extended(long expiresAtMs) implements Answer {
+    @Override
+    public Status status() {
+      return Status.EXTENDED;
+    }
+  }
+
+  /** A hold was settled the other way or never granted, or a limit is not as the change needs. */
+  record Conflict(String message, @Nullable HoldState hold) implements Answer {
+    @Override
+    public Status status() {
+      return Status.CONFLICT;
+    }
+  }
+
+  /**
+   * What a key stands for.
+   *
+   * @param decision {@code ALLOWED}, {@code DENIED} or {@code VOIDED}
+   * @param amounts what was asked for
+   * @param committed what a commit charged, or empty
+   */
+  record Found(
+      Status decision,
+      Amounts amounts,
+      long decidedAtMs,
+      @Nullable HoldView hold,
+      Amounts committed)
+      implements Answer {
+    @Override
+    public Status status() {
+      return Status.FOUND;
+    }
+  }
+
+  /**
+   * No decision yet: {@code MOVING} or {@code BUSY} (this attempt did nothing), or {@code UNKNOWN}.
+   *
+   * @param retryAfterMs 0 when the request was only sent to the wrong node
+   * @param route the answering node's best knowledge of the owner
+   */
+  record Retry(Status status, String message, long retryAfterMs, @Nullable Route route)
+      implements Answer {}
+
+  /**
+   * Nothing changed, and resending will not help: {@code MISMATCH}, {@code NO_LIMIT}, {@code
+   * NOT_FOUND}, {@code TOO_OLD}, {@code INVALID}, {@code UNAUTHORIZED} or {@code FORBIDDEN}.
+   */
+  record Refused(Status status, String message) implements Answer {}
+
+  record Granted(long amount, long periodStartMs, boolean replayed) implements Answer {
+    @Override
+    public Status status() {
+      return Status.GRANTED;
+    }
+  }
+
+  /** The result of a read or of a limit change. */
+  sealed interface Ok extends Answer {
+    @Override
+    default Status status() {
+      return Status.OK;
+    }
+  }
+
+  record Usage(List<LimitUsage> limits) implements Ok {}
+
+  record Limit(String name, LimitSpec spec, long size, long version) implements Ok {}
+
+  record Limits(List<Limit> limits) implements Ok {}
+
+  record OpenHold(String key, Amounts amounts, long decidedAtMs, long expiresAtMs) {}
+
+  /** A page, possibly empty; {@code next} is where to go on, or null at the end. */
+  record Holds(List<OpenHold> holds, @Nullable Position next) implements Ok {}
+
+  /** A page, possibly empty; {@code next} is where to go on, or null at the end. */
+  record Workspaces(List<String> names, @Nullable Position next) implements Ok {}
+
+  /** One range's part of one limit's current period. At home, {@code free} is the pool. */
+  record Share(String limit, long free, long used) {}
+
+  /** {@code next} is the first position of the workspace's next range, or null. */
+  record Allotments(long range, List<Share> shares, @Nullable Position next) implements Ok {}
+
+  record Routes(List<Route> routes) implements Ok {}
+}

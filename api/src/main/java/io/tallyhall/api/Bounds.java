@@ -1,0 +1,35 @@
+package io.tallyhall.api;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+
+/** An interval of positions, with both ends included. */
+public record Bounds(Position first, Position last) {
+  public static final Bounds ALL = new Bounds(Position.MIN, Position.MAX);
+
+  /** Every position of the workspace that {@code position} lies in. */
+  public static Bounds ofWorkspace(Position position) {
+    return new Bounds(position.firstOfWorkspace(), position.lastOfWorkspace());
+  }
+
+  public boolean contains(Position position) {
+    return first.compareTo(position) <= 0 && position.compareTo(last) <= 0;
+  }
+
+  public boolean covers(Bounds other) {
+    return contains(other.first) && contains(other.last);
+  }
+
+  public boolean overlaps(Bounds other) {
+    return first.compareTo(other.last) <= 0 && other.first.compareTo(last) <= 0;
+  }
+
+  public void write(ByteWriter out) {
+    first.write(out);
+    last.write(out);
+  }
+
+  public static Bounds read(ByteReader in) {
+    return new Bounds(Position.read(in), Position.read(in));
+  }
+}

@@ -1,0 +1,23 @@
+package io.tallyhall.api;
+
+/**
+ * One limit's figures for one period.
+ *
+ * @param nextLimit the next period's limit, which may equal {@code limit}
+ * @param periodEndMs {@link Answer#NEVER} for a lifetime limit
+ * @param closed whether {@code used} can no longer change; {@code final} in JSON
+ */
+public record LimitUsage(
+    String name,
+    String meter,
+    long limit,
+    long used,
+    long held,
+    long nextLimit,
+    long periodStartMs,
+    long periodEndMs,
+    boolean closed) {
+  public long remaining() {
+    return limit - used - held;
+  }
+}

@@ -1,0 +1,12 @@
+package io.tallyhall.api;
+
+/** The calls that decide something. The order is part of the wire format. */
+public enum Op {
+  CHARGE,
+  RESERVE,
+  COMMIT,
+  RELEASE,
+  EXTEND,
+  CHECK,
+  LOOKUP
+}

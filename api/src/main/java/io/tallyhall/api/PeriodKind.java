@@ -1,0 +1,12 @@
+package io.tallyhall.api;
+
+/** How often a limit starts again. The order is part of the wire and disk formats. */
+public enum PeriodKind {
+  MINUTE,
+  HOUR,
+  DAY,
+  WEEK,
+  MONTH,
+  YEAR,
+  LIFETIME
+}

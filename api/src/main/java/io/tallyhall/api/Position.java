@@ -1,0 +1,94 @@
+package io.tallyhall.api;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/**
+ * A place in the keyspace: 64 bits of hash of the workspace, then 128 bits of hash of workspace and
+ * key, ordered as one unsigned number.
+ */
+public record Position(long workspace, long keyHigh, long keyLow) implements Comparable<Position> {
+  public static final Position MIN = new Position(0, 0, 0);
+  public static final Position MAX = new Position(-1, -1, -1);
+
+  private static final ThreadLocal<MessageDigest> SHA_256 =
+      ThreadLocal.withInitial(Position::sha256);
+
+  /** The workspace's first position, whose range is the home of its limits. */
+  public static Position home(String workspace) {
+    return new Position(digest(new ByteWriter().string(workspace)).fixed64(), 0, 0);
+  }
+
+  public static Position of(String workspace, String key) {
+    ByteWriter fields = new ByteWriter().string(workspace);
+    long workspaceHash = digest(fields).fixed64();
+    ByteReader keyHash = digest(fields.string(key));
+    return new Position(workspaceHash, keyHash.fixed64(), keyHash.fixed64());
+  }
+
+  public Position firstOfWorkspace() {
+    return new Position(workspace, 0, 0);
+  }
+
+  public Position lastOfWorkspace() {
+    return new Position(workspace, -1, -1);
+  }
+
+  /** The following position; {@link #MAX} wraps to {@link #MIN}. */
+  public Position next() {
+    if (keyLow != -1) {
+      return new Position(workspace, keyHigh, keyLow + 1);
+    }
+    return new Position(keyHigh == -1 ? workspace + 1 : workspace, keyHigh + 1, 0);
+  }
+
+  /** The preceding position; {@link #MIN} wraps to {@link #MAX}. */
+  public Position previous() {
+    if (keyLow != 0) {
+      return new Position(workspace, keyHigh, keyLow - 1);
+    }
+    return new Position(keyHigh == 0 ? workspace - 1 : workspace, keyHigh - 1, -1);
+  }
+
+  @Override
+  public int compareTo(Position other) {
+    if (workspace != other.workspace) {
+      return Long.compareUnsigned(workspace, other.workspace);
+    }
+    return keyHigh != other.keyHigh
+        ? Long.compareUnsigned(keyHigh, other.keyHigh)
+        : Long.compareUnsigned(keyLow, other.keyLow);
+  }
+
+  public void write(ByteWriter out) {
+    out.fixed64(workspace).fixed64(keyHigh).fixed64(keyLow);
+  }
+
+  public static Position read(ByteReader in) {
+    return new Position(in.fixed64(), in.fixed64(), in.fixed64());
+  }
+
+  /** 48 hexadecimal digits, which sort as positions do. */
+  @Override
+  public String toString() {
+    HexFormat hex = HexFormat.of();
+    return hex.toHexDigits(workspace) + hex.toHexDigits(keyHigh) + hex.toHexDigits(keyLow);
+  }
+
+  private static ByteReader digest(ByteWriter fields) {
+    MessageDigest sha = SHA_256.get();
+    sha.update(fields.array(), 0, fields.size());
+    return new ByteReader(sha.digest());
+  }
+
+  private static MessageDigest sha256() {
+    try {
+      return MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,192 @@
+package io.tallyhall.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that can be asked of a range. Constructors check their fields and throw {@link
+ * InvalidRequestException}. Instants are milliseconds since 1970.
+ */
+public sealed interface Request {
+  /** Where the request is decided. This hashes, so compute it once. */
+  Position position();
+
+  /** A request about one workspace. Unless it has a key it goes to the workspace's home. */
+  sealed interface OnWorkspace extends Request {
+    String workspace();
+
+    @Override
+    default Position position() {
+      return Position.home(workspace());
+    }
+  }
+
+  /**
+   * One of the seven decision calls.
+   *
+   * @param key empty for a check
+   * @param amounts empty where the call takes none, or to commit the whole hold
+   * @param ttlMs 0 unless reserving or extending
+   * @param firstSentAtMs 0 if not known
+   */
+  record Decide(
+      Op op,
+      String workspace,
+      String key,
+      Amounts amounts,
+      long ttlMs,
+      boolean finishOnly,
+      long firstSentAtMs)
+      implements OnWorkspace {
+    public Decide {
+      Rules.checkWorkspace(workspace);
+      if (op == Op.CHECK) {
+        Rules.check(key.isEmpty(), "key does not belong in a check");
+      } else {
+        Rules.checkText("key", key);
+      }
+      boolean admits = op == Op.CHARGE || op == Op.RESERVE;
+      if (admits || op == Op.CHECK) {
+        Rules.check(!amounts.isEmpty(), "amounts must name at least one meter");
+      } else if (op != Op.COMMIT) {
+        Rules.check(amounts.isEmpty(), "amounts does not belong in this call");
+      }
+      if (op == Op.RESERVE || op == Op.EXTEND) {
+        Rules.checkRange("ttl_ms", ttlMs, 1, Rules.MAX_TTL_MS, "");
+      } else {
+        Rules.check(ttlMs == 0, "ttl_ms belongs only in reserve and extend");
+      }
+      Rules.check(admits || !finishOnly, "finish_only belongs only in charge and reserve");
+    }
+
+    public static Decide charge(String workspace, String key, Amounts amounts) {
+      return new Decide(Op.CHARGE, workspace, key, amounts, 0, false, 0);
+    }
+
+    public static Decide reserve(String workspace, String key, Amounts amounts, long ttlMs) {
+      return new Decide(Op.RESERVE, workspace, key, amounts, ttlMs, false, 0);
+    }
+
+    public static Decide commit(String workspace, String key, Amounts amounts) {
+      return new Decide(Op.COMMIT, workspace, key, amounts, 0, false, 0);
+    }
+
+    public static Decide release(String workspace, String key) {
+      return new Decide(Op.RELEASE, workspace, key, Amounts.NONE, 0, false, 0);
+    }
+
+    public static Decide extend(String workspace, String key, long ttlMs) {
+      return new Decide(Op.EXTEND, workspace, key, Amounts.NONE, ttlMs, false, 0);
+    }
+
+    public static Decide check(String workspace, Amounts amounts) {
+      return new Decide(Op.CHECK, workspace, "", amounts, 0, false, 0);
+    }
+
+    public static Decide lookup(String workspace, String key) {
+      return new Decide(Op.LOOKUP, workspace, key, Amounts.NONE, 0, false, 0);
+    }
+
+    public Decide asFinishOnly() {
+      return new Decide(op, workspace, key, amounts, ttlMs, true, firstSentAtMs);
+    }
+
+    public Decide firstSentAt(long epochMs) {
+      return new Decide(op, workspace, key, amounts, ttlMs, finishOnly, epochMs);
+    }
+
+    @Override
+    public Position position() {
+      return op == Op.CHECK ? Position.home(workspace) : Position.of(workspace, key);
+    }
+  }
+
+  /** Answered by {@link Answer.Usage}, for the periods that hold {@code atMs}, or else now. */
+  record ReadUsage(String workspace, @Nullable Long atMs) implements OnWorkspace {
+    public ReadUsage {
+      Rules.checkWorkspace(workspace);
+      Rules.checkInstant("at", atMs);
+    }
+  }
+
+  /**
+   * Creates or resizes a limit; answered by {@link Answer.Limit}.
+   *
+   * @param ifVersion the version that the limit must have; 0 if it must not exist
+   * @param changeId random, and the same in every resend, so a late copy cannot undo a later change
+   */
+  record PutLimit(
+      String workspace,
+      String name,
+      LimitSpec spec,
+      long size,
+      @Nullable Long ifVersion,
+      long changeId)
+      implements OnWorkspace {
+    public PutLimit {
+      Rules.checkWorkspace(workspace);
+      Rules.checkName("name", name);
+      Rules.checkAmount("limit", size);
+      Rules.checkAmount("if_version", ifVersion == null ? 0 : ifVersion);
+    }
+  }
+
+  /** Answered by the {@link Answer.Limit} that was deleted. Fields are as in {@link PutLimit}. */
+  record DeleteLimit(String workspace, String name, @Nullable Long ifVersion, long changeId)
+      implements OnWorkspace {
+    public DeleteLimit {
+      Rules.checkWorkspace(workspace);
+      Rules.checkName("name", name);
+      Rules.checkAmount("if_version", ifVersion == null ? 0 : ifVersion);
+    }
+  }
+
+  /** Answered by {@link Answer.Limits}. */
+  record ListLimits(String workspace) implements OnWorkspace {
+    public ListLimits {
+      Rules.checkWorkspace(workspace);
+    }
+  }
+
+  /** Adds to the current period of a limit; answered by {@link Answer.Granted}. */
+  record Grant(String workspace, String name, String key, long amount) implements OnWorkspace {
+    public Grant {
+      Rules.checkWorkspace(workspace);
+      Rules.checkName("name", name);
+      Rules.checkText("key", key);
+      Rules.checkAmount("amount", amount);
+    }
+  }
+
+  /** One range's open holds from {@code position} on; answered by {@link Answer.Holds}. */
+  record ListHolds(String workspace, Position position, int max) implements OnWorkspace {
+    public ListHolds {
+      Rules.checkWorkspace(workspace);
+      Rules.checkRange("page_size", max, 1, Rules.MAX_PAGE, "");
+      Rules.check(
+          position.workspace() == Position.home(workspace).workspace(),
+          "cursor belongs to another workspace");
+    }
+  }
+
+  /** The share of the range that owns {@code position}; answered by {@link Answer.Allotments}. */
+  record ReadAllotments(String workspace, Position position) implements OnWorkspace {
+    public ReadAllotments {
+      Rules.checkWorkspace(workspace);
+      Rules.check(
+          position.workspace() == Position.home(workspace).workspace(),
+          "cursor belongs to another workspace");
+    }
+  }
+
+  /** One range's workspaces from {@code position} on; answered by {@link Answer.Workspaces}. */
+  record ListWorkspaces(Position position, int max) implements Request {
+    public ListWorkspaces {
+      Rules.checkRange("page_size", max, 1, Rules.MAX_PAGE, "");
+    }
+  }
+
+  /**
+   * What any node knows of the ranges from {@code position} on; answered by {@link Answer.Routes}.
+   */
+  record FindRoutes(Position position) implements Request {}
+}

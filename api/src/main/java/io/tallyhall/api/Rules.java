@@ -1,0 +1,78 @@
+package io.tallyhall.api;
+
+import org.jspecify.annotations.Nullable;
+
+/** The bounds on every field of a request, checked wherever a request is made or decoded. */
+public final class Rules {
+  public static final long MAX_AMOUNT = (1L << 53) - 1;
+  public static final int MAX_TEXT_BYTES = 255;
+  public static final int MAX_NAME_LENGTH = 64;
+  public static final int MAX_METERS_PER_REQUEST = 64;
+  public static final int MAX_PAGE = 1_000;
+  public static final long DEFAULT_TTL_MS = 60_000;
+  public static final long MAX_TTL_MS = 24 * 3_600_000L;
+
+  /** The end of the year 9999, which is as far as RFC 3339 goes. */
+  private static final long MAX_INSTANT_MS = 253_402_300_799_999L;
+
+  private static final long MIN_INSTANT_MS = -62_135_596_800_000L;
+
+  private Rules() {}
+
+  public static void checkWorkspace(String workspace) {
+    checkText("workspace", workspace);
+    check(!workspace.equals(".") && !workspace.equals(".."), "workspace cannot be . or ..");
+  }
+
+  /** Keys and workspaces. */
+  public static void checkText(String field, String text) {
+    int bytes = 0;
+    for (int i = 0; i < text.length(); ) {
+      int point = text.codePointAt(i);
+      if (Character.isISOControl(point)
+          || (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE)) {
+        throw new InvalidRequestException(field + " must be UTF-8 without control characters");
+      }
+      bytes += point < 0x80 ? 1 : point < 0x800 ? 2 : point < 0x10000 ? 3 : 4;
+      i += Character.charCount(point);
+    }
+    checkRange(field, bytes, 1, MAX_TEXT_BYTES, " bytes long");
+  }
+
+  /** Limits and meters. */
+  public static void checkName(String field, String name) {
+    boolean valid = !name.isEmpty() && name.length() <= MAX_NAME_LENGTH;
+    for (int i = 0; valid && i < name.length(); i++) {
+      char c = name.charAt(i);
+      valid =
+          (c >= 'a' && c <= 'z')
+              || (c >= '0' && c <= '9')
+              || (i > 0 && (c == '_' || c == '.' || c == '-'));
+    }
+    if (!valid) {
+      throw new InvalidRequestException(field + " must match [a-z0-9][a-z0-9_.-]{0,63}");
+    }
+  }
+
+  public static void checkAmount(String field, long amount) {
+    checkRange(field, amount, 0, MAX_AMOUNT, "");
+  }
+
+  public static void checkInstant(String field, @Nullable Long epochMs) {
+    if (epochMs != null && (epochMs < MIN_INSTANT_MS || epochMs > MAX_INSTANT_MS)) {
+      throw new InvalidRequestException(field + " must lie in the years 1 to 9999");
+    }
+  }
+
+  static void checkRange(String field, long value, long min, long max, String unit) {
+    if (value < min || value > max) {
+      throw new InvalidRequestException(field + " must be from " + min + " to " + max + unit);
+    }
+  }
+
+  static void check(boolean condition, String message) {
+    if (!condition) {
+      throw new InvalidRequestException(message);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.tallyhall.api.bytes;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** Reads what {@link ByteWriter} wrote. Bad bytes throw {@link MalformedException}. */
+public final class ByteReader {
+  private final byte[] buffer;
+  private final int end;
+  private int at;
+
+  public ByteReader(byte[] buffer) {
+    this(buffer, 0, buffer.length);
+  }
+
+  public ByteReader(byte[] buffer, int offset, int length) {
+    this.buffer = buffer;
+    this.at = offset;
+    this.end = offset + length;
+  }
+
+  public int u8() {
+    return buffer[take(1)] & 0xff;
+  }
+
+  public boolean bool() {
+    return u8() != 0;
+  }
+
+  public long fixed64() {
+    return (long) ByteWriter.LONGS.get(buffer, take(Long.BYTES));
+  }
+
+  public long varint() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = u8();
+      value |= (long) (next & 0x7f) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedException("a varint is longer than ten bytes");
+  }
+
+  /** A varint from 0 to {@code max}. */
+  public int upTo(int max) {
+    long value = varint();
+    if (value < 0 || value > max) {
+      throw new MalformedException(value + " is outside 0 to " + max);
+    }
+    return (int) value;
+  }
+
+  /** A count of things of at least a byte each, so a forged one cannot exhaust memory. */
+  public int count() {
+    return upTo(remaining());
+  }
+
+  public <T> T oneOf(T[] choices) {
+    return choices[upTo(choices.length - 1)];
+  }
+
+  public byte[] bytes() {
+    int length = count();
+    int from = take(length);
+    return Arrays.copyOfRange(buffer, from, from + length);
+  }
+
+  public String string() {
+    int length = count();
+    return new String(buffer, take(length), length, StandardCharsets.UTF_8);
+  }
+
+  public <T> List<T> list(Function<ByteReader, T> readItem) {
+    int count = count();
+    List<T> items = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      items.add(readItem.apply(this));
+    }
+    return items;
+  }
+
+  public int remaining() {
+    return end - at;
+  }
+
+  private int take(int length) {
+    if (length > end - at) {
+      throw new MalformedException("the bytes end too early");
+    }
+    at += length;
+    return at - length;
+  }
+}

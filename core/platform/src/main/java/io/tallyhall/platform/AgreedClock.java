@@ -1,0 +1,10 @@
+package io.tallyhall.platform;
+
+/** The time of day that most of this node's peers support. */
+public interface AgreedClock {
+  /** False while there is no such time; nothing may then be stamped or expired. */
+  boolean isKnown();
+
+  /** Milliseconds since 1970; meaningful only while {@link #isKnown}. */
+  long millis();
+}

@@ -1,0 +1,10 @@
+package io.tallyhall.platform;
+
+/** This machine's own clocks. */
+public interface Clock {
+  /** Never goes back; used for every timeout. */
+  long nanos();
+
+  /** Milliseconds since 1970. It may be wrong, so decisions use {@link AgreedClock}. */
+  long wallMillis();
+}

@@ -1,0 +1,12 @@
+package io.tallyhall.platform;
+
+import java.util.random.RandomGenerator;
+
+/** All that a node's logic may touch of the world: real in production, seeded in simulation. */
+public record Environment(
+    Clock clock,
+    Timers timers,
+    RandomGenerator random,
+    Network network,
+    Disk disk,
+    Workers workers) {}

@@ -1,0 +1,28 @@
+package io.tallyhall.platform;
+
+/**
+ * Messages between nodes by identity, with {@link Network}'s lack of guarantees. What is sent to
+ * one peer in one turn shares a frame. Identities are positive and never reused.
+ */
+public interface Peers {
+  long NOBODY = 0;
+
+  /** Who a message is for. The order is part of the wire format. */
+  enum Topic {
+    CLUSTER,
+    RAFT,
+    SNAPSHOT,
+    COURIER
+  }
+
+  /** Runs on the decision thread, never inside a call to {@link #send}. */
+  interface Listener {
+    void receive(long from, byte[] message);
+  }
+
+  long self();
+
+  void send(long node, Topic topic, byte[] message);
+
+  void listen(Topic topic, Listener listener);
+}

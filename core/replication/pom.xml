@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tallyhall</groupId>
+    <artifactId>tallyhall</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tallyhall-replication</artifactId>
+  <description>Many Raft groups on one log: splits, snapshots and recovery</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-raft</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-storage</artifactId>
+    </dependency>
+  </dependencies>
+</project>

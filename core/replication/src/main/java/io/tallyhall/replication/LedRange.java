@@ -1,0 +1,23 @@
+package io.tallyhall.replication;
+
+import io.tallyhall.api.Position;
+import java.util.List;
+import java.util.Optional;
+
+/** What placement may see and ask of a range that this node leads. */
+public interface LedRange {
+  /** A workspace that takes much of a range's load; {@code home} is its first position. */
+  record HotWorkspace(String name, Position home, double requestsPerSecond) {}
+
+  /** Smoothed over about the last second. */
+  double requestsPerSecond();
+
+  /** The busiest workspaces, busiest first, estimated from a sample of recent requests. */
+  List<HotWorkspace> hotWorkspaces();
+
+  /** A workspace boundary that divides recent load about evenly, if there is one. */
+  Optional<Position> loadMidpoint();
+
+  /** For tests: answers {@code moving} to every request for this long, as a slow handoff would. */
+  void stall(long millis);
+}

@@ -1,0 +1,47 @@
+package io.tallyhall.replication;
+
+import io.tallyhall.api.Bounds;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one replica. Every method runs on the decision thread. */
+public interface StateMachine {
+  /** The state at one instant, which another thread may encode while the replica goes on. */
+  interface Image {
+    /** Emits pieces of about 256 KB at most, to be given to {@link Factory#restore} in order. */
+    void encode(Consumer<byte[]> pieces);
+  }
+
+  /** Makes the machines of one kind of group. Safe to call from any thread. */
+  interface Factory {
+    StateMachine empty(Bounds bounds);
+
+    StateMachine restore(Bounds bounds, Iterator<byte[]> pieces);
+  }
+
+  /**
+   * Applies the next committed command.
+   *
+   * @param proposal what was given to {@link Replica#propose}, if that was here and since {@link
+   *     #lead}; otherwise null
+   */
+  void apply(byte[] command, @Nullable Object proposal);
+
+  /**
+   * Applies a split: keeps what lies before the first child and hands over the rest. Each child's
+   * first position has a {@code keyLow} of 0. On a leader, the children's {@link #lead} is called
+   * in the same turn.
+   */
+  List<StateMachine> split(List<Bounds> children);
+
+  /** Takes well under a millisecond, however large the state. */
+  Image freeze();
+
+  /** This replica leads, and has applied everything from earlier terms. */
+  void lead(Replica replica);
+
+  /** Ends {@link #lead}, also when the replica is dropped. Unapplied proposals may yet commit. */
+  void follow();
+}

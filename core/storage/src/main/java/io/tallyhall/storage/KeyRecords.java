@@ -1,0 +1,36 @@
+package io.tallyhall.storage;
+
+import io.tallyhall.api.Position;
+
+/**
+ * The finished outcomes of keys, for all of a node's ranges: a grow-only set with expiry. Payloads
+ * are opaque here. Used on the decision thread only.
+ */
+public interface KeyRecords {
+  int MAX_PAYLOAD_BYTES = 4_096;
+
+  /** A record; {@code endedAtMs} is when its retention began. */
+  record Stored(long endedAtMs, byte[] payload) {}
+
+  /** Receives the end of a look-up: exactly one of its methods is called. */
+  interface Lookup {
+    void found(Stored record);
+
+    void absent();
+
+    /** Too many reads wait, or a file is damaged: nothing is known about the key. */
+    void unavailable();
+  }
+
+  /** Never fails or blocks, and copies the payload. Of two records for a key the newer wins. */
+  void put(Position position, long endedAtMs, byte[] payload, int payloadLength);
+
+  /**
+   * Sees everything put before the call. Answers before returning when memory suffices, and
+   * otherwise later, after a disk read.
+   */
+  void find(Position position, Lookup lookup);
+
+  /** False while memory or disk is short, when new decisions must be refused as busy. */
+  boolean hasRoom();
+}

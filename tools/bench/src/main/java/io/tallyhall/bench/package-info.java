@@ -1,0 +1,5 @@
+/** The load generator and its audit. */
+@NullMarked
+package io.tallyhall.bench;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,5 @@
+/** The tallyhall command. */
+@NullMarked
+package io.tallyhall.cli;
+
+import org.jspecify.annotations.NullMarked;
