@@ -1,0 +1,42 @@
+package io.tallyhall.replication;
+
+import io.tallyhall.api.Bounds;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One local replica at one instant.
+ *
+ * @param bounds null while the replica is empty and awaits a snapshot; {@link Bounds#ALL} for the
+ *     directory, where they mean nothing
+ * @param generation rises with every applied split and membership change; founding groups have 1
+ * @param leader {@link Peers#NOBODY} if none is known
+ * @param voters as applied, so they belong to {@code generation}
+ * @param serving this replica leads and {@link StateMachine#lead} has been called
+ * @param unheard the voters that a {@link Wait#PEERS} waits for
+ */
+public record ReplicaView(
+    long group,
+    @Nullable Bounds bounds,
+    long generation,
+    long term,
+    long leader,
+    List<Long> voters,
+    List<Long> learners,
+    boolean serving,
+    Wait waitsFor,
+    List<Long> unheard) {
+
+  /** What keeps a replica from taking full part. */
+  public enum Wait {
+    NOTHING,
+    /** It is empty, or its disk was damaged. */
+    SNAPSHOT,
+    /** It restarted and has not heard from every other voter. Vouching ends this. */
+    PEERS,
+    /** It restarted and lacks the best log that it heard of. Vouching ends this. */
+    BEST_LOG,
+    /** No leader is known. */
+    LEADER
+  }
+}
