@@ -1,0 +1,79 @@
+package io.tallyhall.cluster.admin;
+
+import io.tallyhall.api.Status;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to an {@link AdminRequest}. In snake case, each record is its own JSON body. */
+public sealed interface AdminReply {
+  /**
+   * The call did not succeed: {@code INVALID}, {@code FORBIDDEN}, {@code NOT_FOUND}, {@code
+   * CONFLICT}, or {@code UNKNOWN} if it ran out of time and may yet take effect.
+   */
+  record Failed(Status status, String message) implements AdminReply {}
+
+  record Done(String message) implements AdminReply {}
+
+  /** In key order. */
+  record Ranges(List<RangeInfo> ranges) implements AdminReply {}
+
+  /** In order of name; {@code directoryLeader} is null while none is known. */
+  record Nodes(List<NodeInfo> nodes, @Nullable String directoryLeader) implements AdminReply {}
+
+  /**
+   * The cluster at a glance.
+   *
+   * @param underReplicated ranges with fewer live replicas than they should have
+   * @param unavailable ranges that cannot decide, the directory (range 0) included
+   */
+  record Health(
+      int nodes,
+      int nodesUp,
+      int ranges,
+      int underReplicated,
+      int moving,
+      @Nullable String directoryLeader,
+      List<Wait> unavailable)
+      implements AdminReply {}
+
+  /**
+   * One range.
+   *
+   * @param first its first position, as 48 hexadecimal digits
+   * @param learners nodes that are receiving a copy
+   */
+  record RangeInfo(
+      long id,
+      @Nullable String leader,
+      List<String> replicas,
+      List<String> learners,
+      String first,
+      String last,
+      long generation,
+      double requestsPerS,
+      long bytes,
+      boolean pinned) {}
+
+  /**
+   * One node; addresses are {@code host:port}.
+   *
+   * @param state {@code up}, {@code down}, {@code draining} or {@code drained}
+   * @param requestsPerS of the ranges that it leads
+   * @param appliedPerS of all the ranges that it has a replica of
+   */
+  record NodeInfo(
+      String name,
+      String state,
+      String http,
+      String binary,
+      String peer,
+      String zone,
+      String host,
+      int replicas,
+      int leaders,
+      double requestsPerS,
+      double appliedPerS) {}
+
+  /** Why a range cannot decide: {@code waitsFor} is a sentence, about the named {@code nodes}. */
+  record Wait(long range, String waitsFor, List<String> nodes) {}
+}

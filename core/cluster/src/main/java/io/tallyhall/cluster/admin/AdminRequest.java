@@ -1,0 +1,97 @@
+package io.tallyhall.cluster.admin;
+
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Rules;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator's call. Nodes are given by name. Constructors check their fields and throw {@link
+ * InvalidRequestException}. Every call may safely be repeated.
+ */
+public sealed interface AdminRequest {
+  int MAX_WAYS = 1_024;
+  int MAX_STALL_MS = 60_000;
+  int MAX_SETTING_LENGTH = 1_024;
+
+  /**
+   * Gives a workspace at least {@code ways} ranges of its own; answered by its {@link
+   * AdminReply.Ranges}.
+   *
+   * @param pin true to stop automatic splits of these ranges, false to allow them again, null to
+   *     leave that as it is
+   * @param stallMs how long the ranges answer {@code moving}; only on a node started for testing
+   */
+  record Split(String workspace, int ways, @Nullable Boolean pin, long stallMs)
+      implements AdminRequest {
+    public Split {
+      Rules.checkWorkspace(given("workspace", workspace));
+      checkRange("ways", ways, 1, MAX_WAYS);
+      checkRange("stall_ms", stallMs, 0, MAX_STALL_MS);
+    }
+  }
+
+  /** Moves one replica; answered by {@link AdminReply.Ranges} with that range, once it is done. */
+  record Move(long range, String from, String to, long stallMs) implements AdminRequest {
+    public Move {
+      Rules.checkText("from", given("from", from));
+      Rules.checkText("to", given("to", to));
+      checkRange("stall_ms", stallMs, 0, MAX_STALL_MS);
+      if (from.equals(to)) {
+        throw new InvalidRequestException("to must differ from from");
+      }
+    }
+  }
+
+  /** Answered by {@link AdminReply.Ranges}: all of them, or those of one workspace. */
+  record ListRanges(@Nullable String workspace) implements AdminRequest {
+    public ListRanges {
+      if (workspace != null) {
+        Rules.checkWorkspace(workspace);
+      }
+    }
+  }
+
+  /** Answered by {@link AdminReply.Nodes}. */
+  record ListNodes() implements AdminRequest {}
+
+  /** Answered by {@link AdminReply.Health}. */
+  record ReadStatus() implements AdminRequest {}
+
+  /** States that a restarted node's disk is not an old copy; a null {@code node} means all. */
+  record Vouch(@Nullable String node) implements AdminRequest {}
+
+  /** Starts moving everything off a node, or with {@code undo} lets it take replicas again. */
+  record Drain(String node, boolean undo) implements AdminRequest {
+    public Drain {
+      Rules.checkText("node", given("node", node));
+    }
+  }
+
+  /** Forgets a node that is drained or dead; its identity can never return. */
+  record Remove(String node) implements AdminRequest {
+    public Remove {
+      Rules.checkText("node", given("node", node));
+    }
+  }
+
+  /** Sets, or with a null {@code value} deletes, a setting that every node keeps a copy of. */
+  record PutSetting(String key, @Nullable String value) implements AdminRequest {
+    public PutSetting {
+      Rules.checkText("key", given("key", key));
+      checkRange("the length of value", value == null ? 0 : value.length(), 0, MAX_SETTING_LENGTH);
+    }
+  }
+
+  private static String given(String field, @Nullable String value) {
+    if (value == null) {
+      throw new InvalidRequestException(field + " is required");
+    }
+    return value;
+  }
+
+  private static void checkRange(String field, long value, long min, long max) {
+    if (value < min || value > max) {
+      throw new InvalidRequestException(field + " must be from " + min + " to " + max);
+    }
+  }
+}

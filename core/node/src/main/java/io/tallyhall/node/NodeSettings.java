@@ -1,0 +1,50 @@
+package io.tallyhall.node;
+
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Rules;
+import java.util.List;
+
+/**
+ * How a node is started. The same settings serve an empty data folder and a used one.
+ *
+ * @param name unique in the cluster; an empty node takes over the name of the one that it replaces
+ * @param http the advertised {@code host:port}, as are {@code binary} and {@code peer}
+ * @param host nodes with the same host share a machine
+ * @param seeds peer addresses to found or join through; may include this node's own
+ * @param founders how many empty nodes, every seed among them, must meet before they found a
+ *     cluster; 0 for a node that only joins
+ * @param replicas 3 or 5; fixed when the cluster is founded
+ * @param testing whether {@code stall_ms} is accepted
+ */
+public record NodeSettings(
+    String name,
+    String http,
+    String binary,
+    String peer,
+    String zone,
+    String host,
+    List<String> seeds,
+    int founders,
+    int replicas,
+    long retentionMs,
+    boolean testing) {
+  public static final long MIN_RETENTION_MS = 24 * 3_600_000L;
+
+  /** Throws {@link InvalidRequestException}, naming the setting. */
+  public NodeSettings {
+    Rules.checkText("name", name);
+    Rules.checkText("zone", zone);
+    Rules.checkText("host", host);
+    seeds = List.copyOf(seeds);
+    check(replicas == 3 || replicas == 5, "replicas must be 3 or 5");
+    check(retentionMs >= MIN_RETENTION_MS, "retention must be at least 24 hours");
+    check(founders >= 0, "founders cannot be negative");
+    check(founders == 1 || !seeds.isEmpty(), "seeds are needed unless founders is 1");
+  }
+
+  private static void check(boolean condition, String message) {
+    if (!condition) {
+      throw new InvalidRequestException(message);
+    }
+  }
+}
