@@ -1,0 +1,36 @@
+package io.tallyhall.platform.fake;
+
+import io.tallyhall.platform.AgreedClock;
+import io.tallyhall.platform.Clock;
+import java.util.concurrent.TimeUnit;
+
+/** Time that moves only when told. It is its own agreed clock. */
+public final class ManualClock implements Clock, AgreedClock {
+  private static final long START_MILLIS = 1_800_000_000_000L;
+
+  private long nanos;
+
+  public void advanceMillis(long millis) {
+    nanos += TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  @Override
+  public long nanos() {
+    return nanos;
+  }
+
+  @Override
+  public long wallMillis() {
+    return START_MILLIS + TimeUnit.NANOSECONDS.toMillis(nanos);
+  }
+
+  @Override
+  public boolean isKnown() {
+    return true;
+  }
+
+  @Override
+  public long millis() {
+    return wallMillis();
+  }
+}

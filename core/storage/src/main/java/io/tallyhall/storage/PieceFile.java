@@ -1,0 +1,168 @@
+package io.tallyhall.storage;
+
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.platform.Disk;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * A file of checksummed pieces that is replaced atomically: after a crash it has all the old pieces
+ * or all the new. Every call blocks, so it belongs at start-up or in a worker.
+ */
+public final class PieceFile {
+  private static final int MAGIC = 0x54485046;
+  private static final int VERSION = 1;
+  private static final int END = -1;
+  private static final int WRITE_BYTES = 256 << 10;
+
+  /** Gives the pieces in order. */
+  public interface Content {
+    void emit(Consumer<byte[]> pieces);
+  }
+
+  private PieceFile() {}
+
+  /** Returns once the file and its name are durable. After a failure the old file stands. */
+  public static void write(Disk disk, String name, Content content) throws IOException {
+    String draft = name + ".draft";
+    try (Disk.File file = disk.open(draft)) {
+      file.truncate(0);
+      Writer writer = new Writer(file);
+      try {
+        content.emit(writer::add);
+      } catch (UncheckedIOException e) {
+        throw e.getCause();
+      }
+      writer.finish();
+    } catch (Disk.FullException e) {
+      disk.delete(draft);
+      throw e;
+    }
+    disk.rename(draft, name);
+    disk.syncNames();
+  }
+
+  public static void write(Disk disk, String name, byte[] onlyPiece) throws IOException {
+    write(disk, name, pieces -> pieces.accept(onlyPiece));
+  }
+
+  /**
+   * All the pieces, or nothing if there is no such file.
+   *
+   * @throws DamagedException if any byte is wrong or missing
+   */
+  public static Optional<List<byte[]>> read(Disk disk, String name) throws IOException {
+    if (!disk.list().contains(name)) {
+      return Optional.empty();
+    }
+    try (Disk.File file = disk.open(name)) {
+      return Optional.of(new Reader(file, name).readAll());
+    }
+  }
+
+  private static final class Writer {
+    private final Disk.File file;
+    private final CRC32C checksum = new CRC32C();
+    private final ByteWriter unwritten = new ByteWriter();
+    private long offset;
+
+    Writer(Disk.File file) {
+      this.file = file;
+      putInt(MAGIC);
+      putInt(VERSION);
+      putInt((int) checksum.getValue());
+    }
+
+    void add(byte[] piece) {
+      putInt(piece.length);
+      put(piece);
+      if (unwritten.size() >= WRITE_BYTES) {
+        try {
+          drain();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    }
+
+    void finish() throws IOException {
+      putInt(END);
+      putInt((int) checksum.getValue());
+      drain();
+      file.sync();
+    }
+
+    private void putInt(int value) {
+      put(ByteBuffer.allocate(Integer.BYTES).putInt(value).array());
+    }
+
+    private void put(byte[] bytes) {
+      checksum.update(bytes);
+      unwritten.raw(bytes, 0, bytes.length);
+    }
+
+    private void drain() throws IOException {
+      file.write(offset, ByteBuffer.wrap(unwritten.array(), 0, unwritten.size()));
+      offset += unwritten.size();
+      unwritten.clear();
+    }
+  }
+
+  private static final class Reader {
+    private final Disk.File file;
+    private final String name;
+    private final long size;
+    private final CRC32C checksum = new CRC32C();
+    private long offset;
+
+    Reader(Disk.File file, String name) throws IOException {
+      this.file = file;
+      this.name = name;
+      this.size = file.size();
+    }
+
+    List<byte[]> readAll() throws IOException {
+      int magic = takeInt();
+      int version = takeInt();
+      verify();
+      if (magic != MAGIC || version != VERSION) {
+        throw new IOException(
+            name + " has format version " + version + "; this release reads " + VERSION);
+      }
+      List<byte[]> pieces = new ArrayList<>();
+      for (int length = takeInt(); length != END; length = takeInt()) {
+        pieces.add(take(length));
+      }
+      verify();
+      return pieces;
+    }
+
+    private void verify() throws IOException {
+      int expected = (int) checksum.getValue();
+      if (takeInt() != expected) {
+        throw new DamagedException(name + " fails its checksum");
+      }
+    }
+
+    private int takeInt() throws IOException {
+      return ByteBuffer.wrap(take(Integer.BYTES)).getInt();
+    }
+
+    private byte[] take(int length) throws IOException {
+      if (length < 0 || length > size - offset) {
+        throw new DamagedException(name + " ends too early");
+      }
+      byte[] bytes = new byte[length];
+      file.read(offset, ByteBuffer.wrap(bytes));
+      offset += length;
+      checksum.update(bytes);
+      return bytes;
+    }
+  }
+}
