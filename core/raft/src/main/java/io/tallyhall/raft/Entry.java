@@ -1,0 +1,33 @@
+package io.tallyhall.raft;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+
+/** One log entry. Nobody changes {@code command} once it is proposed. */
+public record Entry(long term, long index, int kind, byte[] command) {
+  /** Opens a leader's term; there is nothing to apply. */
+  public static final int NO_OP = 0;
+
+  /** Holds a {@link Membership}. */
+  public static final int MEMBERSHIP = 1;
+
+  /** Kinds from here to 255 mean whatever the host likes. */
+  public static final int FIRST_HOST_KIND = 2;
+
+  public LogId id() {
+    return new LogId(term, index);
+  }
+
+  /** Only for an entry of kind {@link #MEMBERSHIP}. */
+  public Membership membership() {
+    return Membership.read(new ByteReader(command));
+  }
+
+  public void write(ByteWriter out) {
+    out.varint(term).varint(index).u8(kind).bytes(command);
+  }
+
+  public static Entry read(ByteReader in) {
+    return new Entry(in.varint(), in.varint(), in.u8(), in.bytes());
+  }
+}

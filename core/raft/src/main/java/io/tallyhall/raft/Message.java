@@ -1,0 +1,62 @@
+package io.tallyhall.raft;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.util.List;
+
+/**
+ * What one replica says to another. The host adds the group and the sender, and may lose, repeat or
+ * reorder messages. An {@code incarnation} is a random number that a replica draws at each start,
+ * so that nothing said to or by an earlier run is mistaken for news.
+ */
+public sealed interface Message {
+  /**
+   * Entries that follow {@code previous}; with none, a heartbeat.
+   *
+   * @param round echoed by the reply; it rises whenever the leader starts over with this follower
+   */
+  record Append(long term, long round, LogId previous, List<Entry> entries, long committed)
+      implements Message {}
+
+  /**
+   * The sender has synced the leader's log through {@code index}.
+   *
+   * @param counts false while the sender is recovering and may not be part of a quorum
+   */
+  record Accepted(long term, long round, long incarnation, long index, boolean counts)
+      implements Message {}
+
+  /** The logs match at {@code hint} at best; {@link LogId#NONE} asks for a snapshot. */
+  record Rejected(long term, long round, long incarnation, LogId hint) implements Message {}
+
+  /** Asks for a vote in {@code term}, or with {@code preVote} whether one would be given. */
+  record VoteRequest(long term, long incarnation, LogId last, boolean preVote) implements Message {}
+
+  /** A grant names the term asked for; a refusal names the voter's own. */
+  record VoteReply(long term, long candidateIncarnation, boolean granted, boolean preVote)
+      implements Message {}
+
+  /** The leader has stepped down, all of {@code last} committed, and votes for the receiver. */
+  record Handover(long term, long successorIncarnation, LogId last) implements Message {}
+
+  /** Asks what the receiver knows of the group. */
+  record Question(long incarnation) implements Message {}
+
+  /** Answers a {@link Question} with the newest membership known to be committed, and the last. */
+  record Report(long term, long askerIncarnation, LogId last, Membership settled, Membership latest)
+      implements Message {
+
+    /** The answer of a node that dropped its replica because of {@code removedBy}. */
+    public static Report ofDropped(Question question, Membership removedBy) {
+      return new Report(0, question.incarnation(), LogId.NONE, removedBy, removedBy);
+    }
+  }
+
+  default void write(ByteWriter out) {
+    MessageCodec.write(this, out);
+  }
+
+  static Message read(ByteReader in) {
+    return MessageCodec.read(in);
+  }
+}

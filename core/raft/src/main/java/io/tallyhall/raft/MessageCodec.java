@@ -1,0 +1,89 @@
+package io.tallyhall.raft;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.raft.Message.Accepted;
+import io.tallyhall.raft.Message.Append;
+import io.tallyhall.raft.Message.Handover;
+import io.tallyhall.raft.Message.Question;
+import io.tallyhall.raft.Message.Rejected;
+import io.tallyhall.raft.Message.Report;
+import io.tallyhall.raft.Message.VoteReply;
+import io.tallyhall.raft.Message.VoteRequest;
+
+/** The wire form of a {@link Message}: a tag, then its fields in order. The frame is versioned. */
+final class MessageCodec {
+  private static final int APPEND = 0;
+  private static final int ACCEPTED = 1;
+  private static final int REJECTED = 2;
+  private static final int VOTE_REQUEST = 3;
+  private static final int VOTE_REPLY = 4;
+  private static final int HANDOVER = 5;
+  private static final int QUESTION = 6;
+  private static final int REPORT = 7;
+
+  private MessageCodec() {}
+
+  static void write(Message message, ByteWriter out) {
+    switch (message) {
+      case Append m -> {
+        m.previous().write(out.u8(APPEND).varint(m.term()).varint(m.round()));
+        out.list(m.entries(), Entry::write).varint(m.committed());
+      }
+      case Accepted m -> {
+        out.u8(ACCEPTED).varint(m.term()).varint(m.round()).fixed64(m.incarnation());
+        out.varint(m.index()).bool(m.counts());
+      }
+      case Rejected m -> {
+        out.u8(REJECTED).varint(m.term()).varint(m.round()).fixed64(m.incarnation());
+        m.hint().write(out);
+      }
+      case VoteRequest m -> {
+        m.last().write(out.u8(VOTE_REQUEST).varint(m.term()).fixed64(m.incarnation()));
+        out.bool(m.preVote());
+      }
+      case VoteReply m -> {
+        out.u8(VOTE_REPLY).varint(m.term()).fixed64(m.candidateIncarnation());
+        out.bool(m.granted()).bool(m.preVote());
+      }
+      case Handover m ->
+          m.last().write(out.u8(HANDOVER).varint(m.term()).fixed64(m.successorIncarnation()));
+      case Question m -> out.u8(QUESTION).fixed64(m.incarnation());
+      case Report m -> {
+        m.last().write(out.u8(REPORT).varint(m.term()).fixed64(m.askerIncarnation()));
+        m.settled().write(out);
+        m.latest().write(out);
+      }
+    }
+  }
+
+  static Message read(ByteReader in) {
+    int tag = in.u8();
+    return switch (tag) {
+      case APPEND -> readAppend(in);
+      case ACCEPTED -> new Accepted(in.varint(), in.varint(), in.fixed64(), in.varint(), in.bool());
+      case REJECTED -> new Rejected(in.varint(), in.varint(), in.fixed64(), LogId.read(in));
+      case VOTE_REQUEST -> new VoteRequest(in.varint(), in.fixed64(), LogId.read(in), in.bool());
+      case VOTE_REPLY -> new VoteReply(in.varint(), in.fixed64(), in.bool(), in.bool());
+      case HANDOVER -> new Handover(in.varint(), in.fixed64(), LogId.read(in));
+      case QUESTION -> new Question(in.fixed64());
+      case REPORT ->
+          new Report(
+              in.varint(), in.fixed64(), LogId.read(in), Membership.read(in), Membership.read(in));
+      default -> throw new MalformedException("no Raft message has the tag " + tag);
+    };
+  }
+
+  private static Append readAppend(ByteReader in) {
+    var append =
+        new Append(in.varint(), in.varint(), LogId.read(in), in.list(Entry::read), in.varint());
+    long expected = append.previous().index();
+    for (Entry entry : append.entries()) {
+      if (entry.index() != ++expected) {
+        throw new MalformedException("entry " + entry.index() + " stands in place of " + expected);
+      }
+    }
+    return append;
+  }
+}

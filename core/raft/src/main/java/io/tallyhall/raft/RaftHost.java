@@ -1,0 +1,29 @@
+package io.tallyhall.raft;
+
+/**
+ * What a replica needs of its node. No method may call back into the {@link Raft} before returning.
+ *
+ * <p>Writes go to one ordered log. Each returns a positive ticket, never lower than the one before,
+ * and the host later calls {@link Raft#persisted} with a ticket through which all are synced.
+ */
+public interface RaftHost {
+  /** May leave at once: the replica itself holds back whatever must wait for a sync. */
+  void send(long node, Message message);
+
+  /** Replaces any entry written earlier at this index or beyond. */
+  long write(Entry entry);
+
+  long write(Vote vote);
+
+  /**
+   * Notes that the log is committed through {@code index}. Called only when a membership change
+   * commits, so that a restart does not wait for a voter that has been removed.
+   */
+  long writeCommitted(long index);
+
+  /**
+   * Asks the leader's host to ship {@code node} its state as of {@link Raft#applied}, now or later,
+   * and then to call {@link Raft#snapshotEnded}. The log is kept meanwhile.
+   */
+  void snapshotNeeded(long node);
+}
