@@ -22,6 +22,7 @@ public interface Raft {
   int TICK_MILLIS = 50;
 
   /** Calls nothing on {@code host} before returning. */
+  @SuppressWarnings("DoNotCallSuggester")
   static Raft start(long group, long self, RaftStart start, RaftHost host, RandomGenerator random) {
     throw new UnsupportedOperationException("not built yet");
   }
