@@ -17,5 +17,9 @@
       <groupId>io.tallyhall</groupId>
       <artifactId>tallyhall-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-handler</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,16 @@
+package io.tallyhall.routing;
+
+import io.tallyhall.api.Answer;
+
+/** Hears how one attempt ends. */
+public interface AttemptListener {
+  /**
+   * Called exactly once, possibly before {@link Router#attempt} returns. {@code moving} and {@code
+   * busy} are true of this attempt even when the router made them up (no node could be reached, too
+   * many in flight). A lost answer is {@code unknown}.
+   */
+  void answered(Answer answer);
+
+  /** At most once: the budget ran out or the node fell silent. The answer is still to come. */
+  default void overdue() {}
+}

@@ -1,0 +1,308 @@
+package io.tallyhall.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Route;
+import io.tallyhall.api.Status;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats a request, unchanged, until it is decided or its time is up.
+ *
+ * <p>A call ends as {@code moving} or {@code busy} only if every attempt was turned away. Once one
+ * attempt is in doubt, no later refusal speaks for it, and an undecided call ends as {@code
+ * unknown}.
+ *
+ * <p>A range that says {@code moving} gets a gate: calls to it wait here while one of them probes.
+ * When the probe gets through, each answer lets two more go, so the range sees a ramp, not a wave.
+ */
+public final class Resender {
+  /** An attempt with no answer after this long is made again. */
+  private static final long ATTEMPT_BUDGET_MS = 2_000;
+
+  private static final int MAX_BACKOFF_DOUBLINGS = 5;
+
+  private final Router router;
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final int maxCalls;
+  private final Map<Long, Gate> gates = new HashMap<>();
+  private int calls;
+
+  /**
+   * @param maxCalls calls beyond this many, in flight or waiting, are answered {@code busy} at once
+   */
+  public Resender(Router router, Scheduler scheduler, RandomGenerator random, int maxCalls) {
+    this.router = router;
+    this.scheduler = scheduler;
+    this.random = random;
+    this.maxCalls = maxCalls;
+  }
+
+  /** Calls {@code done} exactly once, at most some 25 ms after the timeout. */
+  public void send(Request request, long timeoutMs, Consumer<Answer> done) {
+    send(request, request.position(), timeoutMs, done);
+  }
+
+  /** The same, for a caller that has {@code request.position()} already. */
+  public void send(Request request, Position position, long timeoutMs, Consumer<Answer> done) {
+    if (calls >= maxCalls) {
+      done.accept(Router.busy("this client has " + maxCalls + " requests under way"));
+      return;
+    }
+    calls++;
+    Request stamped =
+        request instanceof Request.Decide decide && decide.firstSentAtMs() == 0
+            ? decide.firstSentAt(scheduler.wallMillis())
+            : request;
+    long deadline = scheduler.nanos() + MILLISECONDS.toNanos(timeoutMs);
+    dispatch(new Call(stamped, position, deadline, done), timeoutMs);
+  }
+
+  /**
+   * A request, then a read of its workspace's usage. The usage is null if the request was not
+   * decided, or if the read failed in the time left; the answer stands either way.
+   */
+  public void sendWithUsage(
+      Request.OnWorkspace request,
+      long timeoutMs,
+      BiConsumer<Answer, Answer.@Nullable Usage> done) {
+    long deadline = scheduler.nanos() + MILLISECONDS.toNanos(timeoutMs);
+    send(
+        request,
+        timeoutMs,
+        answer -> {
+          if (answer instanceof Answer.Retry) {
+            done.accept(answer, null);
+            return;
+          }
+          send(
+              new Request.ReadUsage(request.workspace(), null),
+              remainingMs(deadline),
+              read -> done.accept(answer, read instanceof Answer.Usage usage ? usage : null));
+        });
+  }
+
+  private void dispatch(Call call, long remainingMs) {
+    if (call.ended) {
+      return;
+    }
+    Gate gate = gates.isEmpty() ? null : gates.get(rangeOf(call));
+    if (remainingMs <= 0) {
+      call.giveUp();
+    } else if (gate != null) {
+      gate.held.add(call);
+    } else {
+      new Try(call, null).start(remainingMs);
+    }
+  }
+
+  private void dispatchAfter(Call call, long delayNanos) {
+    long untilDeadline = call.deadlineNanos - scheduler.nanos();
+    scheduler.after(
+        Math.min(delayNanos, untilDeadline), () -> dispatch(call, remainingMs(call.deadlineNanos)));
+  }
+
+  /** The node's hint, or else about 1, 2, 4 and up to 32 ms. */
+  private long pauseNanos(Answer.Retry retry, int earlierPauses) {
+    long backoff = MILLISECONDS.toNanos(1L << Math.min(earlierPauses, MAX_BACKOFF_DOUBLINGS));
+    long jittered = backoff / 2 + random.nextLong(backoff / 2);
+    return Math.max(MILLISECONDS.toNanos(retry.retryAfterMs()), jittered);
+  }
+
+  private long rangeOf(Call call) {
+    Route route = router.route(call.position);
+    return route == null ? -1 : route.range();
+  }
+
+  private long remainingMs(long deadlineNanos) {
+    return NANOSECONDS.toMillis(deadlineNanos - scheduler.nanos());
+  }
+
+  /** A request from its first attempt to its one answer. */
+  private final class Call {
+    final Request request;
+    final Position position;
+    final long deadlineNanos;
+    final Consumer<Answer> done;
+    Answer.@Nullable Retry lastRefusal;
+    boolean inDoubt;
+    boolean ended;
+    int pauses;
+
+    Call(Request request, Position position, long deadlineNanos, Consumer<Answer> done) {
+      this.request = request;
+      this.position = position;
+      this.deadlineNanos = deadlineNanos;
+      this.done = done;
+    }
+
+    void end(Answer answer) {
+      if (!ended) {
+        ended = true;
+        calls--;
+        done.accept(answer);
+      }
+    }
+
+    void giveUp() {
+      if (inDoubt) {
+        end(Router.unknown("an attempt was under way, and no decision came in time"));
+      } else {
+        end(lastRefusal != null ? lastRefusal : Router.busy("time ran out before it was sent"));
+      }
+    }
+  }
+
+  /** One attempt of a call. An overdue one is replaced, but its decision still counts. */
+  private final class Try implements AttemptListener {
+    private final Call call;
+    private final @Nullable Gate from;
+    private boolean replaced;
+
+    Try(Call call, @Nullable Gate from) {
+      this.call = call;
+      this.from = from;
+    }
+
+    void start(long remainingMs) {
+      router.attempt(call.request, call.position, Math.min(remainingMs, ATTEMPT_BUDGET_MS), this);
+    }
+
+    @Override
+    public void overdue() {
+      answered(Router.unknown("the answer is overdue"));
+      replaced = true;
+    }
+
+    @Override
+    public void answered(Answer answer) {
+      if (!(answer instanceof Answer.Retry retry)) {
+        boolean shutOut =
+            answer.status() == Status.UNAUTHORIZED || answer.status() == Status.FORBIDDEN;
+        call.end(shutOut && call.inDoubt ? Router.unknown("the token stopped working") : answer);
+      } else if (!replaced && !call.ended) {
+        resend(retry);
+      }
+      if (from != null && !replaced) {
+        from.heard(answer);
+      }
+    }
+
+    private void resend(Answer.Retry retry) {
+      if (retry.status() == Status.UNKNOWN) {
+        dispatchAfter(call, call.inDoubt ? pauseNanos(retry, call.pauses++) : 0);
+        call.inDoubt = true;
+        return;
+      }
+      call.lastRefusal = retry;
+      if (retry.status() == Status.BUSY) {
+        dispatchAfter(call, pauseNanos(retry, call.pauses++));
+        return;
+      }
+      long range = rangeOf(call);
+      Gate gate = gates.get(range);
+      if (gate == null) {
+        gate = new Gate(range, retry);
+        gates.put(range, gate);
+        gate.probeLater();
+        scheduler.after(Router.SWEEP_NANOS, gate::sweep);
+      }
+      gate.held.addFirst(call);
+    }
+  }
+
+  /** The calls that wait for one moving range. */
+  private final class Gate {
+    final ArrayDeque<Call> held = new ArrayDeque<>();
+    private final long range;
+    private Answer.Retry refusal;
+    private int pauses;
+    private boolean open;
+    private int owed;
+    private boolean releasing;
+
+    Gate(long range, Answer.Retry refusal) {
+      this.range = range;
+      this.refusal = refusal;
+    }
+
+    void probeLater() {
+      scheduler.after(pauseNanos(refusal, pauses++), () -> release(1));
+    }
+
+    /** A call that this gate let go has its answer. */
+    void heard(Answer answer) {
+      if (!open && answer instanceof Answer.Retry retry && retry.status() == Status.MOVING) {
+        refusal = retry;
+        probeLater();
+      } else {
+        open();
+        release(answer instanceof Answer.Retry ? 1 : 2);
+      }
+    }
+
+    private void open() {
+      open = true;
+      gates.remove(range, this);
+    }
+
+    /** A loop rather than recursion, since an attempt can be answered as it starts. */
+    private void release(int count) {
+      owed += count;
+      if (releasing) {
+        return;
+      }
+      releasing = true;
+      while (owed > 0 && !held.isEmpty()) {
+        Call call = held.remove();
+        long remainingMs = remainingMs(call.deadlineNanos);
+        Gate owner = gates.get(rangeOf(call));
+        if (call.ended || remainingMs <= 0) {
+          expire(call);
+        } else if (owner != null && !owner.equals(this)) {
+          owner.held.add(call);
+        } else {
+          owed--;
+          new Try(call, this).start(remainingMs);
+        }
+      }
+      releasing = false;
+      if (owed > 0) {
+        open();
+      }
+    }
+
+    /** Ends calls whose time is up, and frees those that a split gave to another range. */
+    void sweep() {
+      long now = scheduler.nanos();
+      List<Call> leaving = new ArrayList<>();
+      held.removeIf(call -> now - call.deadlineNanos >= 0 && leaving.add(call));
+      leaving.forEach(this::expire);
+      if (open) {
+        // The ramp must not stall behind a slow answer.
+        release(1);
+      }
+      if (!open || !held.isEmpty()) {
+        scheduler.after(Router.SWEEP_NANOS, this::sweep);
+      }
+    }
+
+    private void expire(Call call) {
+      call.lastRefusal = refusal;
+      call.giveUp();
+    }
+  }
+}

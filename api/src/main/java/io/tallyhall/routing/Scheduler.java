@@ -1,0 +1,12 @@
+package io.tallyhall.routing;
+
+/** Time, and tasks for later on the routing thread. */
+public interface Scheduler {
+  /** Never goes back. */
+  long nanos();
+
+  /** Milliseconds since 1970; used only for {@code first_sent_at}. */
+  long wallMillis();
+
+  void after(long delayNanos, Runnable task);
+}

@@ -1,0 +1,89 @@
+package io.tallyhall.wire;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
+import java.nio.ByteBuffer;
+
+/**
+ * Reads frames. A frame is a big-endian 4-byte length and then a body of that many bytes; these
+ * methods take the body. A {@link MalformedException} from them means the connection must be
+ * closed.
+ */
+public final class Frames {
+  public static final int LENGTH_BYTES = 4;
+  public static final int MAX_REQUEST_FRAME_BYTES = 256 << 10;
+
+  /** Enough for a full page of holds that each name the most meters. */
+  public static final int MAX_ANSWER_FRAME_BYTES = 8 << 20;
+
+  /** A longer time budget is cut to this. */
+  public static final long MAX_BUDGET_MS = 60_000;
+
+  /** Takes the requests of a frame, in order. */
+  public interface RequestHandler {
+    void request(long id, long budgetMs, Request request);
+
+    /** This one request broke a rule, and should get the given answer. */
+    void invalid(long id, Answer answer);
+  }
+
+  /** Takes the answers of a frame, in order. */
+  public interface AnswerHandler {
+    void answer(long id, Answer answer);
+  }
+
+  private Frames() {}
+
+  public static void readRequests(byte[] body, int offset, int length, RequestHandler handler) {
+    int end = offset + length;
+    for (int at = offset; at < end; ) {
+      ByteReader header = new ByteReader(body, at, end - at);
+      long id = header.varint();
+      long budgetMs = header.varint();
+      int size = header.count();
+      if (size > header.remaining()) {
+        throw new MalformedException("a request runs past the end of its frame");
+      }
+      int start = end - header.remaining();
+      at = start + size;
+      Request request;
+      try {
+        request = RequestCodec.readWhole(new ByteReader(body, start, size));
+      } catch (InvalidRequestException | MalformedException e) {
+        handler.invalid(id, new Answer.Refused(Status.INVALID, String.valueOf(e.getMessage())));
+        continue;
+      }
+      handler.request(
+          id, budgetMs < 0 ? MAX_BUDGET_MS : Math.min(budgetMs, MAX_BUDGET_MS), request);
+    }
+  }
+
+  public static void readAnswers(byte[] body, int offset, int length, AnswerHandler handler) {
+    ByteReader in = new ByteReader(body, offset, length);
+    while (in.remaining() > 0) {
+      long id = in.varint();
+      Answer answer;
+      try {
+        answer = AnswerCodec.read(in);
+      } catch (InvalidRequestException e) {
+        throw new MalformedException("an answer breaks a rule: " + e.getMessage());
+      }
+      handler.answer(id, answer);
+    }
+  }
+
+  /** Leaves room for a length, and returns where. */
+  static int begin(ByteWriter out) {
+    out.u8(0).u8(0).u8(0).u8(0);
+    return out.size() - LENGTH_BYTES;
+  }
+
+  static void end(ByteWriter out, int start) {
+    ByteBuffer.wrap(out.array()).putInt(start, out.size() - start - LENGTH_BYTES);
+  }
+}

@@ -1,0 +1,119 @@
+package io.tallyhall.wire;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A request as a tag and its fields. Tags below 7 are the {@link Op} of a decision. */
+public final class RequestCodec {
+  private static final Op[] OPS = Op.values();
+  private static final int READ_USAGE = 16;
+  private static final int PUT_LIMIT = 17;
+  private static final int DELETE_LIMIT = 18;
+  private static final int LIST_LIMITS = 19;
+  private static final int GRANT = 20;
+  private static final int LIST_HOLDS = 21;
+  private static final int READ_ALLOTMENTS = 22;
+  private static final int LIST_WORKSPACES = 23;
+  private static final int FIND_ROUTES = 24;
+
+  private RequestCodec() {}
+
+  public static void write(Request request, ByteWriter out) {
+    if (request instanceof Request.Decide r) {
+      out.u8(r.op().ordinal()).string(r.workspace()).string(r.key());
+      r.amounts().write(out);
+      out.varint(r.ttlMs()).bool(r.finishOnly()).varint(r.firstSentAtMs());
+    } else if (request instanceof Request.ReadUsage r) {
+      out.u8(READ_USAGE).string(r.workspace());
+      Fields.writeOptional(r.atMs(), out, Fields::writeNumber);
+    } else if (request instanceof Request.PutLimit r) {
+      r.spec().write(out.u8(PUT_LIMIT).string(r.workspace()).string(r.name()));
+      Fields.writeOptional(r.ifVersion(), out.varint(r.size()), Fields::writeNumber);
+      out.fixed64(r.changeId());
+    } else if (request instanceof Request.DeleteLimit r) {
+      out.u8(DELETE_LIMIT).string(r.workspace()).string(r.name());
+      Fields.writeOptional(r.ifVersion(), out, Fields::writeNumber);
+      out.fixed64(r.changeId());
+    } else if (request instanceof Request.ListLimits r) {
+      out.u8(LIST_LIMITS).string(r.workspace());
+    } else if (request instanceof Request.Grant r) {
+      out.u8(GRANT).string(r.workspace()).string(r.name()).string(r.key()).varint(r.amount());
+    } else if (request instanceof Request.ListHolds r) {
+      r.position().write(out.u8(LIST_HOLDS).string(r.workspace()));
+      out.varint(r.max());
+    } else if (request instanceof Request.ReadAllotments r) {
+      r.position().write(out.u8(READ_ALLOTMENTS).string(r.workspace()));
+    } else if (request instanceof Request.ListWorkspaces r) {
+      r.position().write(out.u8(LIST_WORKSPACES));
+      out.varint(r.max());
+    } else if (request instanceof Request.FindRoutes r) {
+      r.position().write(out.u8(FIND_ROUTES));
+    } else {
+      throw new AssertionError("no encoding for " + request);
+    }
+  }
+
+  /** Throws {@link MalformedException} or {@link InvalidRequestException} on bad bytes. */
+  public static Request read(ByteReader in) {
+    int tag = in.u8();
+    if (tag < OPS.length) {
+      return new Request.Decide(
+          OPS[tag], text(in), text(in), Amounts.read(in), in.varint(), in.bool(), in.varint());
+    }
+    return switch (tag) {
+      case READ_USAGE -> new Request.ReadUsage(text(in), optionalNumber(in));
+      case PUT_LIMIT ->
+          new Request.PutLimit(
+              text(in),
+              in.string(),
+              LimitSpec.read(in),
+              in.varint(),
+              optionalNumber(in),
+              in.fixed64());
+      case DELETE_LIMIT ->
+          new Request.DeleteLimit(text(in), in.string(), optionalNumber(in), in.fixed64());
+      case LIST_LIMITS -> new Request.ListLimits(text(in));
+      case GRANT -> new Request.Grant(text(in), in.string(), text(in), in.varint());
+      case LIST_HOLDS ->
+          new Request.ListHolds(text(in), Position.read(in), in.upTo(Integer.MAX_VALUE));
+      case READ_ALLOTMENTS -> new Request.ReadAllotments(text(in), Position.read(in));
+      case LIST_WORKSPACES ->
+          new Request.ListWorkspaces(Position.read(in), in.upTo(Integer.MAX_VALUE));
+      case FIND_ROUTES -> new Request.FindRoutes(Position.read(in));
+      default -> throw new MalformedException("no request has the tag " + tag);
+    };
+  }
+
+  /** Bytes left over would be a field that this version does not know, and must not ignore. */
+  static Request readWhole(ByteReader in) {
+    Request request = read(in);
+    if (in.remaining() > 0) {
+      throw new MalformedException("the request has bytes after its last field");
+    }
+    return request;
+  }
+
+  private static @Nullable Long optionalNumber(ByteReader in) {
+    return Fields.readOptional(in, ByteReader::varint);
+  }
+
+  /** Decoding replaces bad bytes, which would make two different keys one. */
+  private static String text(ByteReader in) {
+    byte[] bytes = in.bytes();
+    String text = new String(bytes, StandardCharsets.UTF_8);
+    if (text.indexOf(0xfffd) >= 0 && !Arrays.equals(bytes, text.getBytes(StandardCharsets.UTF_8))) {
+      throw new InvalidRequestException("workspace and key must be valid UTF-8");
+    }
+    return text;
+  }
+}

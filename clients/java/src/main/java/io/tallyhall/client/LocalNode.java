@@ -1,0 +1,15 @@
+package io.tallyhall.client;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import java.util.function.Consumer;
+
+/** A node in this process, reached without a socket. */
+public interface LocalNode {
+  /**
+   * Called on the client's event loop. {@code answer} may be called from any thread, but is
+   * cheapest from that loop.
+   */
+  void attempt(Request request, Position position, long budgetMs, Consumer<Answer> answer);
+}

@@ -1,0 +1,101 @@
+package io.tallyhall.client;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.SocketChannel;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.routing.Resender;
+import io.tallyhall.routing.Router;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/**
+ * A client that lives on one Netty event loop: it may be built anywhere, but is then used only from
+ * that loop, and calls back on it. Whatever is sent in one turn of the loop leaves in one write per
+ * node. Callers share connections and routes by sharing one of these.
+ */
+public final class LoopClient implements AutoCloseable {
+  private static final int CONNECT_TIMEOUT_MS = 2_000;
+
+  private final EventLoop loop;
+  private final ClientSettings settings;
+  private final Bootstrap bootstrap;
+  private final Router router;
+  private final Resender resender;
+  private final Map<String, Connection> connections = new HashMap<>();
+  private final Map<String, LocalNode> localNodes = new HashMap<>();
+  private boolean closed;
+
+  /**
+   * @param channelType the kind of socket that suits the loop, such as {@code NioSocketChannel}
+   */
+  public LoopClient(
+      EventLoop loop, Class<? extends SocketChannel> channelType, ClientSettings settings) {
+    this.loop = loop;
+    this.settings = settings;
+    this.bootstrap =
+        new Bootstrap()
+            .group(loop)
+            .channel(channelType)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
+    LoopScheduler scheduler = new LoopScheduler(loop);
+    RandomGenerator random = new SplittableRandom();
+    // A call that is resent may still have an earlier attempt in flight.
+    int maxAttempts = (int) Math.min(Integer.MAX_VALUE, 2L * settings.maxCalls());
+    this.router = new Router(this::send, scheduler, random, settings.seeds(), maxAttempts);
+    this.resender = new Resender(router, scheduler, random, settings.maxCalls());
+  }
+
+  /** Single attempts, for callers with a retry policy of their own. */
+  public Router router() {
+    return router;
+  }
+
+  /** Calls that are resent until they are decided. */
+  public Resender resender() {
+    return resender;
+  }
+
+  /** Sends whatever is meant for {@code address} to a node in this process instead. */
+  public void linkLocally(String address, LocalNode node) {
+    localNodes.put(address, node);
+  }
+
+  /** Closes the connections, and makes no more. The loop is left running. */
+  @Override
+  public void close() {
+    closed = true;
+    List.copyOf(connections.values()).forEach(Connection::close);
+  }
+
+  private void send(String address, long id, long budgetMs, Request request, Position position) {
+    LocalNode local = localNodes.get(address);
+    Connection connection = connections.get(address);
+    if (local != null) {
+      local.attempt(request, position, budgetMs, answer -> answeredLocally(address, id, answer));
+    } else if (connection != null) {
+      connection.send(id, budgetMs, request);
+    } else if (closed) {
+      router.unreachable(address, "the client is closed");
+    } else {
+      connection = new Connection(address, loop, router, () -> connections.remove(address));
+      connections.put(address, connection);
+      connection.send(id, budgetMs, request);
+      connection.open(bootstrap, settings);
+    }
+  }
+
+  private void answeredLocally(String address, long id, Answer answer) {
+    if (loop.inEventLoop()) {
+      router.answered(address, id, answer);
+    } else {
+      loop.execute(() -> router.answered(address, id, answer));
+    }
+  }
+}
