@@ -22,9 +22,8 @@ public interface Raft {
   int TICK_MILLIS = 50;
 
   /** Calls nothing on {@code host} before returning. */
-  @SuppressWarnings("DoNotCallSuggester")
   static Raft start(long group, long self, RaftStart start, RaftHost host, RandomGenerator random) {
-    throw new UnsupportedOperationException("not built yet");
+    return new RaftReplica(group, self, start, host, random);
   }
 
   void receive(long from, Message message);

@@ -1,0 +1,253 @@
+package io.tallyhall.raft;
+
+import io.tallyhall.raft.Message.Handover;
+import io.tallyhall.raft.Message.VoteReply;
+import io.tallyhall.raft.Message.VoteRequest;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+
+/**
+ * When to stand for leader, and whom to vote for.
+ *
+ * <p>When a leader's connections reset, all its followers stand in the same instant. They do not
+ * split the vote, because the pre-vote sorts them out: each backs one pre-candidate at a time,
+ * starting with itself and yielding to a better log or, between equals, a better rank.
+ */
+final class Election {
+  private final Identity self;
+  private final RaftLog log;
+  private final Durability durability;
+  private final Recovery recovery;
+  private final RandomGenerator random;
+
+  /** Kept through later pre-vote rounds, so that voters with slow disks still count. */
+  private final Set<Long> votes = new TreeSet<>();
+
+  private final Set<Long> preVotes = new TreeSet<>();
+  private long leader = Raft.NOBODY;
+  private long backed = Raft.NOBODY;
+  private int backingTicksLeft;
+  private int quietTicks;
+  private int patience;
+
+  Election(
+      Identity self,
+      RaftLog log,
+      Durability durability,
+      Recovery recovery,
+      RandomGenerator random) {
+    this.self = self;
+    this.log = log;
+    this.durability = durability;
+    this.recovery = recovery;
+    this.random = random;
+    waitTicks(1, Ticks.BACKING);
+  }
+
+  long leader() {
+    return leader;
+  }
+
+  void heardFrom(long node) {
+    if (leader != node) {
+      withdraw();
+      leader = node;
+      waitTicks(Ticks.ELECTION, Ticks.JITTER);
+    }
+    quietTicks = 0;
+  }
+
+  /** The term has moved on, or this replica has stopped leading. */
+  void reset() {
+    withdraw();
+    leader = Raft.NOBODY;
+    waitTicks(Ticks.BALLOT, Ticks.JITTER);
+  }
+
+  /** Not called on a leader. */
+  void tick() {
+    if (backingTicksLeft > 0 && --backingTicksLeft == 0) {
+      backed = Raft.NOBODY;
+    }
+    if (durability.isVoteSynced() && ++quietTicks >= patience && !backsAnother()) {
+      stand();
+    }
+  }
+
+  void peerLost(long node) {
+    if (node == leader) {
+      stand();
+    }
+  }
+
+  /** A sole voter has nobody to wait for. */
+  void standIfAlone() {
+    List<Long> voters = log.membership().voters();
+    if (voters.size() == 1 && voters.getFirst() == self.node() && votes.isEmpty() && mayStand()) {
+      stand();
+    }
+  }
+
+  /** The caller has already taken on a real request's term. */
+  void answer(long from, VoteRequest request) {
+    boolean granted = request.preVote() ? grantPreVote(from, request) : grantVote(from, request);
+    long term = granted ? request.term() : durability.term();
+    durability.sendAfterVote(
+        from, new VoteReply(term, request.incarnation(), granted, request.preVote()));
+    if (!granted && request.preVote() && !preVotes.isEmpty() && outranks(from, request.last())) {
+      // It may have refused this replica a moment ago, before it too lost the leader.
+      durability.sendNow(from, request(true));
+    }
+  }
+
+  void count(long from, VoteReply reply) {
+    if (!reply.granted() || reply.candidateIncarnation() != self.incarnation()) {
+      return;
+    }
+    if (reply.preVote() && !preVotes.isEmpty() && reply.term() == durability.term() + 1) {
+      countPreVote(from);
+    } else if (!reply.preVote() && !votes.isEmpty() && reply.term() == durability.term()) {
+      votes.add(from);
+    }
+  }
+
+  /** The caller has already taken on the handover's term. */
+  void takeOver(long from, Handover handover) {
+    if (handover.successorIncarnation() == self.incarnation()
+        && durability.vote().equals(new Vote(handover.term(), Raft.NOBODY))
+        && log.contains(handover.last())
+        && mayStand()) {
+      durability.commit(handover.last().index());
+      campaign(handover.term());
+      votes.add(from);
+    }
+  }
+
+  boolean isWon() {
+    return !votes.isEmpty() && durability.isVoteSynced() && isMajority(votes);
+  }
+
+  /** A voter whose removal is uncommitted may hold the only log that can win. */
+  private boolean isEligible() {
+    return log.membership().isVoter(self.node()) || log.settledMembership().isVoter(self.node());
+  }
+
+  private boolean mayStand() {
+    return isEligible() && recovery.allowsVoteFor(log.last());
+  }
+
+  private void stand() {
+    boolean hadLeader = leader != Raft.NOBODY;
+    leader = Raft.NOBODY;
+    preVotes.clear();
+    waitTicks(1, Ticks.BACKING);
+    if (!mayStand()) {
+      return;
+    }
+    if (hadLeader) {
+      // Only in the first round: a replica that cannot win must not block the others for good.
+      back(self.node(), Ticks.BACKING);
+    }
+    sendToVoters(request(true));
+    countPreVote(self.node());
+  }
+
+  private void countPreVote(long from) {
+    preVotes.add(from);
+    if (isMajority(preVotes)) {
+      campaign(durability.term() + 1);
+    }
+  }
+
+  private void campaign(long term) {
+    reset();
+    back(self.node(), Ticks.BALLOT);
+    durability.vote(term, self.node());
+    votes.add(self.node());
+    sendToVoters(request(false));
+  }
+
+  private boolean grantPreVote(long from, VoteRequest request) {
+    boolean loyal = leader != Raft.NOBODY && quietTicks < Ticks.LOYAL;
+    boolean yields = backed == self.node() && votes.isEmpty() && !outranks(from, request.last());
+    if (loyal
+        || request.term() <= durability.term()
+        || !isRecentEnough(request.last())
+        || !(backed == Raft.NOBODY || backed == from || yields)) {
+      return false;
+    }
+    if (backed != from) {
+      back(from, Ticks.BACKING);
+    }
+    preVotes.clear();
+    return true;
+  }
+
+  private boolean grantVote(long from, VoteRequest request) {
+    long votedFor = durability.vote().votedFor();
+    if (request.term() != durability.term()
+        || (votedFor != Raft.NOBODY && votedFor != from)
+        || !isRecentEnough(request.last())) {
+      return false;
+    }
+    durability.vote(request.term(), from);
+    preVotes.clear();
+    back(from, Ticks.BALLOT);
+    return true;
+  }
+
+  private boolean isRecentEnough(LogId theirs) {
+    return !theirs.isBefore(log.last()) && recovery.allowsVoteFor(theirs);
+  }
+
+  private boolean outranks(long node, LogId theirs) {
+    int order = log.last().compareTo(theirs);
+    return order != 0 ? order > 0 : rank(self.node()) > rank(node);
+  }
+
+  /** Differs by group, so that a dead node's groups do not all pick the same successor. */
+  private long rank(long node) {
+    return new SplittableRandom(node ^ self.group()).nextLong();
+  }
+
+  private boolean isMajority(Set<Long> nodes) {
+    Membership membership = log.membership();
+    return nodes.stream().filter(membership::isVoter).count() >= membership.majority();
+  }
+
+  private VoteRequest request(boolean preVote) {
+    long term = durability.term() + (preVote ? 1 : 0);
+    return new VoteRequest(term, self.incarnation(), log.last(), preVote);
+  }
+
+  private void sendToVoters(Message message) {
+    for (long node : log.membership().voters()) {
+      if (node != self.node()) {
+        durability.sendNow(node, message);
+      }
+    }
+  }
+
+  private boolean backsAnother() {
+    return backed != Raft.NOBODY && backed != self.node();
+  }
+
+  private void back(long node, int ticks) {
+    backed = node;
+    backingTicksLeft = ticks;
+  }
+
+  private void withdraw() {
+    votes.clear();
+    preVotes.clear();
+    back(Raft.NOBODY, 0);
+  }
+
+  private void waitTicks(int least, int jitter) {
+    quietTicks = 0;
+    patience = least + random.nextInt(jitter + 1);
+  }
+}

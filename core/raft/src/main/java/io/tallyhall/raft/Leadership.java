@@ -1,0 +1,228 @@
+package io.tallyhall.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.raft.Membership.Change;
+import io.tallyhall.raft.Message.Accepted;
+import io.tallyhall.raft.Message.Rejected;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One term of leading: proposing, committing, changing membership and choosing a successor. */
+final class Leadership {
+  private final long self;
+  private final long term;
+  private final RaftLog log;
+  private final Durability durability;
+  private final RaftHost host;
+  private final List<Progress> followers = new ArrayList<>();
+
+  /** The first entry of this term. Nothing commits by counting until it does. */
+  private final long firstIndex;
+
+  private long committedAtLastBeat;
+  private long committedAtBeatBefore;
+  private int ticksLed;
+  private long successor = Raft.NOBODY;
+  private int transferTicksLeft;
+
+  Leadership(long self, RaftLog log, Durability durability, RaftHost host) {
+    this.self = self;
+    this.term = durability.term();
+    this.log = log;
+    this.durability = durability;
+    this.host = host;
+    trackMembers();
+    // A new group's first state already counts as an entry of its first leader's term.
+    if (log.last().term() != term) {
+      propose(Entry.NO_OP, new byte[0]);
+    }
+    firstIndex = log.lastIndex();
+    committedAtLastBeat = log.committed();
+    committedAtBeatBefore = log.committed();
+  }
+
+  boolean isServing() {
+    return log.applied() >= firstIndex;
+  }
+
+  boolean canPropose() {
+    return isServing() && successor == Raft.NOBODY && log.membership().isVoter(self);
+  }
+
+  long propose(int kind, byte[] command) {
+    long index = log.lastIndex() + 1;
+    durability.append(new Entry(term, index, kind, command));
+    return index;
+  }
+
+  boolean changeMembership(Change change, long node) {
+    // Serving implies a commit in this term, which buries any change of an earlier leader.
+    if (!canPropose() || log.isChangingMembership()) {
+      return false;
+    }
+    Membership now = log.membership();
+    Membership next = now.after(change, node, new LogId(term, log.lastIndex() + 1));
+    boolean applies =
+        switch (change) {
+          case ADD_LEARNER -> !now.contains(node);
+          case PROMOTE -> now.learners().contains(node) && isCaughtUp(node);
+          case REMOVE -> now.contains(node);
+        };
+    if (!applies || !hasQuorum(next, Ticks.LIVE)) {
+      return false;
+    }
+    var command = new ByteWriter();
+    next.write(command);
+    propose(Entry.MEMBERSHIP, command.toArray());
+    trackMembers();
+    return true;
+  }
+
+  boolean transferTo(long node) {
+    if (!canPropose() || !log.membership().isVoter(node) || !isCaughtUp(node)) {
+      return false;
+    }
+    successor = node;
+    transferTicksLeft = Ticks.TRANSFER;
+    return true;
+  }
+
+  /**
+   * The follower to hand over to now, if any: the chosen one, or any once the leader is removed.
+   */
+  @Nullable Progress readySuccessor() {
+    if ((successor == Raft.NOBODY && !isRemoved()) || log.applied() < log.lastIndex()) {
+      return null;
+    }
+    for (Progress follower : followers) {
+      boolean wanted =
+          isRemoved() ? log.membership().isVoter(follower.node()) : follower.node() == successor;
+      if (wanted && follower.countedIndex() == log.lastIndex()) {
+        return follower;
+      }
+    }
+    return null;
+  }
+
+  boolean isCaughtUp(long node) {
+    Progress follower = find(node);
+    long needed = Math.max(committedAtBeatBefore, log.membership().since().index());
+    return follower != null
+        && follower.countsWithin(Ticks.LIVE)
+        && follower.countedIndex() >= needed;
+  }
+
+  void accepted(long from, Accepted reply) {
+    Progress follower = find(from);
+    if (follower != null) {
+      follower.accepted(reply);
+      advanceCommit();
+    }
+  }
+
+  void rejected(long from, Rejected reply) {
+    withFollower(from, follower -> follower.rejected(reply));
+  }
+
+  void withFollower(long node, Consumer<Progress> action) {
+    Progress follower = find(node);
+    if (follower != null) {
+      action.accept(follower);
+    }
+  }
+
+  void advanceCommit() {
+    Membership membership = log.membership();
+    long best = majorityIndexAbove(log.committed(), membership);
+    if (best >= firstIndex) {
+      durability.commit(best);
+    }
+  }
+
+  /** Returns false if this leader has lost its quorum. */
+  boolean tick(boolean heartbeat) {
+    followers.forEach(Progress::tick);
+    if (heartbeat) {
+      requestHeartbeats();
+      committedAtBeatBefore = committedAtLastBeat;
+      committedAtLastBeat = log.committed();
+    }
+    if (successor != Raft.NOBODY && --transferTicksLeft == 0) {
+      successor = Raft.NOBODY;
+    }
+    ticksLed = Math.min(ticksLed + 1, Ticks.ELECTION);
+    return ticksLed < Ticks.ELECTION
+        || (!isRemoved() && hasQuorum(log.membership(), Ticks.ELECTION));
+  }
+
+  void requestHeartbeats() {
+    followers.forEach(Progress::requestHeartbeat);
+  }
+
+  void flush() {
+    followers.forEach(Progress::flush);
+  }
+
+  long droppableThrough(long index, long keepBytes) {
+    long through = index;
+    for (Progress follower : followers) {
+      through = follower.droppableThrough(through, keepBytes);
+    }
+    return through;
+  }
+
+  private boolean isRemoved() {
+    return !log.isChangingMembership() && !log.membership().isVoter(self);
+  }
+
+  /** The highest index on a majority of voters, among whom a removed leader is not. */
+  private long majorityIndexAbove(long floor, Membership membership) {
+    long best = floor;
+    for (long candidate : membership.voters()) {
+      long index = indexOn(candidate);
+      if (index > best) {
+        int copies = 0;
+        for (long voter : membership.voters()) {
+          copies += indexOn(voter) >= index ? 1 : 0;
+        }
+        best = copies >= membership.majority() ? index : best;
+      }
+    }
+    return best;
+  }
+
+  private long indexOn(long voter) {
+    return voter == self ? log.synced() : requireNonNull(find(voter)).countedIndex();
+  }
+
+  private boolean hasQuorum(Membership membership, int withinTicks) {
+    int heard = membership.isVoter(self) ? 1 : 0;
+    for (Progress follower : followers) {
+      heard += membership.isVoter(follower.node()) && follower.countsWithin(withinTicks) ? 1 : 0;
+    }
+    return heard >= membership.majority();
+  }
+
+  private void trackMembers() {
+    Membership membership = log.membership();
+    followers.removeIf(follower -> !membership.contains(follower.node()));
+    for (long node : membership.nodes()) {
+      if (node != self && find(node) == null) {
+        followers.add(new Progress(node, term, log, host, log.lastIndex()));
+      }
+    }
+  }
+
+  private @Nullable Progress find(long node) {
+    for (Progress follower : followers) {
+      if (follower.node() == node) {
+        return follower;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,178 @@
+package io.tallyhall.raft;
+
+import io.tallyhall.raft.Message.Accepted;
+import io.tallyhall.raft.Message.Append;
+import io.tallyhall.raft.Message.Rejected;
+import java.util.List;
+
+/** What a leader knows of one follower's log, and what it sends there next. */
+final class Progress {
+  static final int MAX_IN_FLIGHT_BYTES = 4 << 20;
+  private static final int MAX_APPEND_BYTES = 512 << 10;
+  private static final long UNKNOWN = 0;
+
+  private final long node;
+  private final long term;
+  private final RaftLog log;
+  private final RaftHost host;
+
+  private long matched;
+  private long sent;
+  private boolean counts;
+  private int silentTicks;
+  private boolean heartbeatDue = true;
+
+  /** Rises with each new start, so that one loss causes one resend. */
+  private long round;
+
+  private long roundBegin;
+  private long incarnation = UNKNOWN;
+
+  /** Replies from earlier rounds may come from a run of the follower that has since ended. */
+  private long firstTrustedRound;
+
+  /** The follower may need entries that are gone, so it gets only heartbeats. */
+  private boolean stalled;
+
+  private boolean shipping;
+  private long snapshotIndex;
+  private int catchUpTicksLeft;
+
+  Progress(long node, long term, RaftLog log, RaftHost host, long assumedMatch) {
+    this.node = node;
+    this.term = term;
+    this.log = log;
+    this.host = host;
+    this.sent = assumedMatch;
+    this.roundBegin = assumedMatch;
+  }
+
+  long node() {
+    return node;
+  }
+
+  long incarnation() {
+    return incarnation;
+  }
+
+  /** What this follower adds to a quorum. */
+  long countedIndex() {
+    return counts ? matched : 0;
+  }
+
+  boolean countsWithin(int ticks) {
+    return counts && silentTicks < ticks;
+  }
+
+  void accepted(Accepted reply) {
+    if (!isFromCurrentRun(reply.round(), reply.incarnation())) {
+      return;
+    }
+    counts |= reply.counts();
+    matched = Math.max(matched, Math.min(reply.index(), log.lastIndex()));
+    sent = Math.max(sent, matched);
+    if (stalled && matched >= log.base().index()) {
+      stalled = false;
+      startRoundAt(matched);
+    }
+  }
+
+  void rejected(Rejected reply) {
+    if (!isFromCurrentRun(reply.round(), reply.incarnation()) || reply.round() != round) {
+      return;
+    }
+    long guess = Math.max(matched, log.lastPossibleMatch(reply.hint()));
+    stalled = guess < log.base().index();
+    if (!stalled) {
+      startRoundAt(guess);
+      heartbeatDue = true;
+    } else if (!shipping && log.membershipAt(log.applied()).contains(node)) {
+      // An earlier snapshot would tell its receiver that it is not a member.
+      shipping = true;
+      snapshotIndex = log.applied();
+      host.snapshotNeeded(node);
+    }
+  }
+
+  void snapshotEnded() {
+    shipping = false;
+    catchUpTicksLeft = Ticks.CATCH_UP;
+    round++;
+  }
+
+  void lost() {
+    silentTicks = Math.max(silentTicks, Ticks.LIVE);
+  }
+
+  void tick() {
+    silentTicks = Math.min(silentTicks + 1, Ticks.ELECTION);
+    catchUpTicksLeft = Math.max(catchUpTicksLeft - 1, 0);
+  }
+
+  void requestHeartbeat() {
+    heartbeatDue = true;
+  }
+
+  /** How far the log may be dropped for all this follower cares, if not beyond {@code index}. */
+  long droppableThrough(long index, long keepBytes) {
+    boolean answers = silentTicks < Ticks.ELECTION;
+    if (shipping || (answers && catchUpTicksLeft > 0)) {
+      return Math.min(index, Math.max(matched, snapshotIndex));
+    }
+    long needed = Math.max(matched, roundBegin);
+    boolean affordable =
+        needed >= log.base().index() && log.bytesBetween(needed, log.lastIndex()) <= keepBytes;
+    return affordable && !stalled ? Math.min(index, needed) : index;
+  }
+
+  void flush() {
+    if (stalled || sent < log.base().index()) {
+      stalled = true;
+      sent = log.base().index();
+    }
+    while (!stalled && sent < log.lastIndex() && inFlightBytes() < MAX_IN_FLIGHT_BYTES) {
+      send(log.entriesAfter(sent, MAX_APPEND_BYTES));
+    }
+    if (heartbeatDue) {
+      send(List.of());
+    }
+  }
+
+  private long inFlightBytes() {
+    return log.bytesBetween(Math.max(matched, roundBegin), sent);
+  }
+
+  private void send(List<Entry> entries) {
+    host.send(node, new Append(term, round, log.idAt(sent), entries, log.committed()));
+    sent += entries.size();
+    heartbeatDue = false;
+  }
+
+  private void startRoundAt(long index) {
+    round++;
+    roundBegin = index;
+    sent = index;
+  }
+
+  /**
+   * Two incarnations in a row mean a restart, but not which came first. So the leader forgets both,
+   * and trusts only replies to what it sends from now on, which the ended run cannot have seen.
+   */
+  private boolean isFromCurrentRun(long repliedRound, long sender) {
+    if (repliedRound < firstTrustedRound) {
+      return false;
+    }
+    if (incarnation != UNKNOWN && incarnation != sender) {
+      incarnation = UNKNOWN;
+      matched = 0;
+      counts = false;
+      startRoundAt(log.lastIndex());
+      firstTrustedRound = round;
+      heartbeatDue = true;
+      return false;
+    }
+    incarnation = sender;
+    silentTicks = 0;
+    return true;
+  }
+}

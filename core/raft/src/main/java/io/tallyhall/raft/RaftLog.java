@@ -1,0 +1,210 @@
+package io.tallyhall.raft;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries in memory, the memberships among them, and how far they are synced, committed and
+ * applied. Always {@code base <= applied <= committed <= last} and {@code base <= synced <= last}.
+ */
+final class RaftLog {
+  private static final int ENTRY_OVERHEAD_BYTES = 96;
+
+  /** {@code end} is a running total of bytes, so that any stretch is measured by subtraction. */
+  private record Slot(Entry entry, long ticket, long end) {}
+
+  private final ArrayList<Slot> slots = new ArrayList<>();
+
+  /** The one in force at the base, then each one in the log. */
+  private final List<Membership> memberships = new ArrayList<>();
+
+  private LogId base;
+  private long baseEnd;
+  private long synced;
+  private long committed;
+  private long applied;
+
+  RaftLog(RaftStart start) {
+    base = start.base();
+    memberships.add(start.membership());
+    start.entries().forEach(entry -> append(entry, 0));
+    synced = lastIndex();
+    committed = start.committed();
+    applied = base.index();
+  }
+
+  boolean isEmpty() {
+    return base.index() == 0;
+  }
+
+  LogId base() {
+    return base;
+  }
+
+  long lastIndex() {
+    return base.index() + slots.size();
+  }
+
+  LogId last() {
+    return idAt(lastIndex());
+  }
+
+  LogId idAt(long index) {
+    return new LogId(termAt(index), index);
+  }
+
+  boolean contains(LogId id) {
+    return id.index() >= base.index()
+        && id.index() <= lastIndex()
+        && termAt(id.index()) == id.term();
+  }
+
+  /**
+   * The last index at which a log containing {@code theirs} might match; below the base if none.
+   */
+  long lastPossibleMatch(LogId theirs) {
+    long low = base.index() - 1;
+    long high = Math.min(theirs.index(), lastIndex());
+    while (low < high) {
+      long middle = high - (high - low) / 2;
+      if (termAt(middle) <= theirs.term()) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  /** At least one entry if there is any, and no more once they come to {@code maxBytes}. */
+  List<Entry> entriesAfter(long index, long maxBytes) {
+    List<Entry> entries = new ArrayList<>();
+    for (long at = index; at < lastIndex() && bytesBetween(index, at) < maxBytes; at++) {
+      entries.add(slot(at + 1).entry());
+    }
+    return entries;
+  }
+
+  /** The size of the entries in memory after {@code from} and through {@code to}. */
+  long bytesBetween(long from, long to) {
+    return endOf(to) - endOf(from);
+  }
+
+  /** Replaces everything from the entry's index on. */
+  void append(Entry entry, long ticket) {
+    long previous = entry.index() - 1;
+    if (previous < committed || previous > lastIndex()) {
+      throw new AssertionError(
+          "entry=%s committed=%d last=%s".formatted(entry.id(), committed, last()));
+    }
+    if (previous < lastIndex()) {
+      truncateAfter(previous);
+    }
+    long end = endOf(previous) + entry.command().length + ENTRY_OVERHEAD_BYTES;
+    slots.add(new Slot(entry, ticket, end));
+    if (entry.kind() == Entry.MEMBERSHIP) {
+      memberships.add(entry.membership());
+    }
+  }
+
+  long synced() {
+    return synced;
+  }
+
+  void markSynced(long ticket) {
+    while (synced < lastIndex() && slot(synced + 1).ticket() <= ticket) {
+      synced++;
+    }
+  }
+
+  long committed() {
+    return committed;
+  }
+
+  void commit(long index) {
+    committed = Math.max(committed, index);
+  }
+
+  long applied() {
+    return applied;
+  }
+
+  @Nullable Entry nextCommitted() {
+    return applied < committed ? slot(++applied).entry() : null;
+  }
+
+  Membership membership() {
+    return memberships.getLast();
+  }
+
+  Membership membershipAt(long index) {
+    int at = memberships.size() - 1;
+    while (at > 0 && memberships.get(at).since().index() > index) {
+      at--;
+    }
+    return memberships.get(at);
+  }
+
+  /** The newest one known to be committed; a change is proposed only after the one before it is. */
+  Membership settledMembership() {
+    return membershipAt(Math.max(committed, membership().since().index() - 1));
+  }
+
+  boolean isChangingMembership() {
+    return !isEmpty() && membership().since().index() > committed;
+  }
+
+  void compact(long index) {
+    long through = Math.min(index, Math.min(applied, synced));
+    if (through > base.index()) {
+      dropThrough(through);
+    }
+  }
+
+  /** Entries after the snapshot may have been acknowledged, so they stay if they continue it. */
+  void install(LogId last, Membership membership) {
+    if (contains(last)) {
+      dropThrough(last.index());
+      synced = Math.max(synced, last.index());
+    } else {
+      slots.clear();
+      memberships.clear();
+      memberships.add(membership);
+      base = last;
+      synced = last.index();
+    }
+    applied = last.index();
+    commit(applied);
+  }
+
+  private void truncateAfter(long index) {
+    slots.subList(offset(index), slots.size()).clear();
+    memberships.removeIf(membership -> membership.since().index() > index);
+    synced = Math.min(synced, index);
+  }
+
+  private void dropThrough(long index) {
+    LogId newBase = idAt(index);
+    memberships.subList(0, memberships.indexOf(membershipAt(index))).clear();
+    baseEnd = endOf(index);
+    slots.subList(0, offset(index)).clear();
+    base = newBase;
+  }
+
+  private long termAt(long index) {
+    return index == base.index() ? base.term() : slot(index).entry().term();
+  }
+
+  private long endOf(long index) {
+    return index <= base.index() ? baseEnd : slot(index).end();
+  }
+
+  private Slot slot(long index) {
+    return slots.get(offset(index) - 1);
+  }
+
+  private int offset(long index) {
+    return Math.toIntExact(index - base.index());
+  }
+}

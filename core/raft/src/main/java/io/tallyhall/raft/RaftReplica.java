@@ -1,0 +1,414 @@
+package io.tallyhall.raft;
+
+import io.tallyhall.raft.Message.Accepted;
+import io.tallyhall.raft.Message.Append;
+import io.tallyhall.raft.Message.Handover;
+import io.tallyhall.raft.Message.Question;
+import io.tallyhall.raft.Message.Rejected;
+import io.tallyhall.raft.Message.Report;
+import io.tallyhall.raft.Message.VoteReply;
+import io.tallyhall.raft.Message.VoteRequest;
+import io.tallyhall.raft.RaftStart.Mode;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the term and the role, and hands each input to the part that it concerns. */
+final class RaftReplica implements Raft {
+  private static final int MAX_KIND = 255;
+
+  /** Matches no incarnation: marks a report that nobody asked for. */
+  private static final long UNASKED = 0;
+
+  /** Before every round: marks a rejection that only carries a term. */
+  private static final long NO_ROUND = -1;
+
+  private final Identity self;
+  private final RaftHost host;
+  private final RaftLog log;
+  private final Durability durability;
+  private final Recovery recovery;
+  private final Election election;
+  private @Nullable Leadership leadership;
+  private @Nullable Following following;
+  private @Nullable Membership reportedRemoval;
+
+  /** Entries of this term or later were made since this replica started. */
+  private long firstTermLed = Long.MAX_VALUE;
+
+  private boolean questionsDue = true;
+
+  RaftReplica(long group, long node, RaftStart start, RaftHost host, RandomGenerator random) {
+    this.self = new Identity(group, node, random.nextLong() | 1);
+    this.host = host;
+    log = new RaftLog(start);
+    Vote vote = start.vote();
+    long loggedTerm = log.last().term();
+    // A crash may have come between storing a snapshot and storing its term.
+    durability =
+        new Durability(host, log, vote.term() < loggedTerm ? new Vote(loggedTerm, node) : vote);
+    recovery = new Recovery(self, log, durability, start.mode() == Mode.RECOVERING);
+    election = new Election(self, log, durability, recovery, random);
+    switch (start.mode()) {
+      case LEADING -> lead();
+      case FOLLOWING -> election.heardFrom(vote.votedFor());
+      case RECOVERING -> {}
+    }
+  }
+
+  @Override
+  public void receive(long from, Message message) {
+    switch (message) {
+      case Append append -> receiveAppend(from, append);
+      case Accepted reply -> {
+        if (observe(reply.term()) && leadership != null) {
+          leadership.accepted(from, reply);
+        }
+      }
+      case Rejected reply -> {
+        if (observe(reply.term()) && leadership != null) {
+          leadership.rejected(from, reply);
+        }
+      }
+      case VoteRequest request -> receiveVoteRequest(from, request);
+      case VoteReply reply -> {
+        if (!(reply.preVote() && reply.granted())) {
+          observe(reply.term());
+        }
+        election.count(from, reply);
+      }
+      case Handover handover -> {
+        observe(handover.term());
+        election.takeOver(from, handover);
+      }
+      case Question question -> report(from, question.incarnation());
+      case Report report -> receiveReport(from, report);
+    }
+    settle();
+  }
+
+  @Override
+  public void tick(long number) {
+    boolean heartbeat = number % Ticks.HEARTBEAT == 0;
+    if (leadership != null) {
+      if (!leadership.tick(heartbeat)) {
+        stepDown();
+      }
+      return;
+    }
+    election.tick();
+    questionsDue |= heartbeat && (recovery.isAsking() || leader() == NOBODY);
+    if (number % Ticks.ELECTION == 0 && leader() == NOBODY && !log.isEmpty()) {
+      askWhetherRemoved();
+    }
+    settle();
+  }
+
+  @Override
+  public void persisted(long ticket) {
+    durability.persisted(ticket);
+    if (leadership != null) {
+      leadership.advanceCommit();
+    }
+    settle();
+  }
+
+  @Override
+  public void peerLost(long node) {
+    if (leadership != null) {
+      leadership.withFollower(node, Progress::lost);
+    } else {
+      election.peerLost(node);
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (leadership != null) {
+      Progress successor = leadership.readySuccessor();
+      if (successor == null) {
+        leadership.flush();
+      } else {
+        handOver(successor);
+      }
+      return;
+    }
+    if (questionsDue) {
+      questionsDue = false;
+      settle();
+      recovery.ask();
+    }
+    if (following != null) {
+      following.flush(!recovery.isAsking());
+    }
+  }
+
+  @Override
+  public @Nullable Entry nextCommitted() {
+    Entry entry = log.nextCommitted();
+    if (leadership != null && entry != null && entry.kind() == Entry.MEMBERSHIP) {
+      for (long node : log.membershipAt(entry.index() - 1).nodes()) {
+        if (node != self.node() && !log.membership().contains(node)) {
+          report(node, UNASKED);
+        }
+      }
+    }
+    return entry;
+  }
+
+  @Override
+  public boolean canPropose() {
+    return leadership != null && leadership.canPropose();
+  }
+
+  @Override
+  public long propose(int kind, byte[] command) {
+    if (kind < Entry.FIRST_HOST_KIND || kind > MAX_KIND) {
+      throw new IllegalArgumentException(kind + " is not a kind that a host may propose");
+    }
+    if (leadership == null || !leadership.canPropose()) {
+      throw new IllegalStateException("this replica of " + self.group() + " cannot propose now");
+    }
+    return leadership.propose(kind, command);
+  }
+
+  @Override
+  public void announceCommit() {
+    if (leadership != null) {
+      leadership.requestHeartbeats();
+    }
+  }
+
+  @Override
+  public boolean changeMembership(Membership.Change change, long node) {
+    return leadership != null && leadership.changeMembership(change, node);
+  }
+
+  @Override
+  public boolean transferTo(long node) {
+    return leadership != null && leadership.transferTo(node);
+  }
+
+  @Override
+  public boolean isCaughtUp(long node) {
+    return leadership != null && leadership.isCaughtUp(node);
+  }
+
+  @Override
+  public void compact(long index, long keepBytes) {
+    log.compact(leadership == null ? index : leadership.droppableThrough(index, keepBytes));
+  }
+
+  @Override
+  public void snapshotEnded(long node) {
+    if (leadership != null) {
+      leadership.withFollower(node, Progress::snapshotEnded);
+    }
+  }
+
+  @Override
+  public boolean install(LogId last, Membership membership) {
+    if (last.index() <= log.applied()) {
+      return false;
+    }
+    if (leadership != null || !log.contains(last)) {
+      // Leading or standing rests on the log that is being replaced.
+      stepDown();
+    }
+    observe(last.term());
+    log.install(last, membership);
+    if (following != null) {
+      following.matchCommitted();
+    }
+    questionsDue = true;
+    return true;
+  }
+
+  @Override
+  public RaftStart childStart(Entry split, long firstLeader) {
+    Mode mode;
+    if (firstLeader == self.node() && split.term() >= firstTermLed) {
+      mode = Mode.LEADING;
+    } else if (firstLeader == self.node() || recovery.mayHaveAppliedBefore(split.index())) {
+      mode = Mode.RECOVERING;
+    } else {
+      mode = Mode.FOLLOWING;
+    }
+    return RaftStart.first(mode, log.membershipAt(split.index()), firstLeader);
+  }
+
+  @Override
+  public void vouch() {
+    recovery.vouch();
+    settle();
+  }
+
+  @Override
+  public @Nullable RecoveryWait recoveryWait() {
+    return recovery.waitingFor();
+  }
+
+  @Override
+  public @Nullable Membership removedBy() {
+    if (reportedRemoval != null && excludes(reportedRemoval)) {
+      return reportedRemoval;
+    }
+    // A leader that removed itself first gets its handover out.
+    boolean finished = leadership == null && !durability.holdsMessages();
+    boolean loggedRemoval =
+        !log.isEmpty() && !log.isChangingMembership() && excludes(log.membership());
+    return finished && loggedRemoval ? log.membership() : null;
+  }
+
+  @Override
+  public long servingTerm() {
+    return leadership != null && leadership.isServing() ? term() : 0;
+  }
+
+  @Override
+  public long leader() {
+    return election.leader();
+  }
+
+  @Override
+  public long term() {
+    return durability.term();
+  }
+
+  @Override
+  public Vote vote() {
+    return durability.vote();
+  }
+
+  @Override
+  public Membership membership() {
+    return log.membership();
+  }
+
+  @Override
+  public Membership appliedMembership() {
+    return log.membershipAt(log.applied());
+  }
+
+  @Override
+  public LogId applied() {
+    return log.idAt(log.applied());
+  }
+
+  @Override
+  public long committed() {
+    return log.committed();
+  }
+
+  @Override
+  public long lastIndex() {
+    return log.lastIndex();
+  }
+
+  @Override
+  public List<Entry> entriesAfter(long index) {
+    return log.entriesAfter(Math.max(index, log.base().index()), Long.MAX_VALUE);
+  }
+
+  @Override
+  public long logBytes() {
+    return log.bytesBetween(log.base().index(), log.lastIndex());
+  }
+
+  private void receiveAppend(long from, Append append) {
+    if (!observe(append.term())) {
+      durability.sendAfterVote(
+          from, new Rejected(term(), NO_ROUND, self.incarnation(), log.last()));
+      return;
+    }
+    if (leadership != null) {
+      throw new AssertionError("%s and node %d both lead term %d".formatted(self, from, term()));
+    }
+    election.heardFrom(from);
+    if (following == null || !following.isCurrent()) {
+      following = new Following(self, log, durability, from);
+    }
+    following.receive(append);
+  }
+
+  private void receiveVoteRequest(long from, VoteRequest request) {
+    if (!request.preVote()) {
+      observe(request.term());
+    }
+    election.answer(from, request);
+  }
+
+  private void receiveReport(long from, Report report) {
+    if (log.settledMembership().since().isBefore(report.settled().since())
+        && excludes(report.settled())) {
+      reportedRemoval = report.settled();
+    }
+    if (!recovery.isDone() && report.askerIncarnation() == self.incarnation()) {
+      observe(report.term());
+      recovery.hear(from, report);
+    }
+  }
+
+  /** Only what is synced is reported, or the asker might wait for a log that a crash has erased. */
+  private void report(long node, long incarnation) {
+    durability.sendAfterAllWrites(
+        node,
+        new Report(term(), incarnation, log.last(), log.settledMembership(), log.membership()));
+  }
+
+  /** A replica that missed its removal hears from no leader again. */
+  private void askWhetherRemoved() {
+    for (long node : log.membership().nodes()) {
+      if (node != self.node()) {
+        durability.sendNow(node, new Question(UNASKED));
+      }
+    }
+  }
+
+  private boolean excludes(Membership settled) {
+    return !settled.contains(self.node()) && !settled.since().isBefore(log.membership().since());
+  }
+
+  /** Takes on a later term. Returns whether {@code seen} is now the current one. */
+  private boolean observe(long seen) {
+    if (seen > term()) {
+      stepDown();
+      durability.vote(seen, NOBODY);
+    }
+    return seen == term();
+  }
+
+  /** Takes the steps that need no further input. */
+  private void settle() {
+    if (leadership != null) {
+      return;
+    }
+    recovery.advance();
+    if (leader() == NOBODY) {
+      election.standIfAlone();
+    }
+    if (election.isWon()) {
+      lead();
+    }
+  }
+
+  private void lead() {
+    election.heardFrom(self.node());
+    firstTermLed = Math.min(firstTermLed, term());
+    leadership = new Leadership(self.node(), log, durability, host);
+  }
+
+  /** The vote travels with the handover, so of three voters the successor needs no other. */
+  private void handOver(Progress successor) {
+    stepDown();
+    durability.vote(term() + 1, successor.node());
+    election.heardFrom(successor.node());
+    durability.sendAfterVote(
+        successor.node(), new Handover(term(), successor.incarnation(), log.last()));
+  }
+
+  private void stepDown() {
+    leadership = null;
+    election.reset();
+  }
+}
