@@ -57,19 +57,24 @@ public final class RangeMap<V> {
         && (known.value().equals(value) || oldestFirst.compare(known.value(), value) > 0)) {
       return false;
     }
-    List<V> before = overlapping(bounds);
+    boolean changed = false;
+    Position unclaimed = bounds.first();
     List<Piece<V>> newer = new ArrayList<>();
     for (Piece<V> piece : carve(bounds)) {
       if (oldestFirst.compare(piece.value(), value) > 0) {
         newer.add(piece);
+      } else {
+        changed |= !piece.value().equals(value);
       }
+      changed |= !piece.first().equals(unclaimed);
+      unclaimed = piece.last().next();
     }
     add(new Piece<>(bounds.first(), bounds.last(), value));
     for (Piece<V> piece : newer) {
       carve(new Bounds(piece.first(), piece.last()));
       add(piece);
     }
-    return !before.equals(overlapping(bounds));
+    return changed || known == null || !unclaimed.equals(bounds.last().next());
   }
 
   /** Forgets these positions. */

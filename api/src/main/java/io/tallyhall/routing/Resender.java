@@ -51,28 +51,53 @@ public final class Resender {
     this.maxCalls = maxCalls;
   }
 
-  /** Calls {@code done} exactly once, at most some 25 ms after the timeout. */
+  /**
+   * Sets {@code first_sent_at}, and calls {@code done} exactly once, at most some 25 ms after the
+   * timeout.
+   */
   public void send(Request request, long timeoutMs, Consumer<Answer> done) {
     send(request, request.position(), timeoutMs, done);
   }
 
   /** The same, for a caller that has {@code request.position()} already. */
   public void send(Request request, Position position, long timeoutMs, Consumer<Answer> done) {
-    if (calls >= maxCalls) {
-      done.accept(Router.busy("this client has " + maxCalls + " requests under way"));
-      return;
-    }
-    calls++;
     Request stamped =
         request instanceof Request.Decide decide && decide.firstSentAtMs() == 0
             ? decide.firstSentAt(scheduler.wallMillis())
             : request;
+    forward(stamped, position, timeoutMs, done);
+  }
+
+  /** Someone else's request: this machine's clock has no say in its {@code first_sent_at}. */
+  public void forward(Request request, Position position, long timeoutMs, Consumer<Answer> done) {
+    if (calls >= maxCalls) {
+      done.accept(tooManyCalls(maxCalls));
+      return;
+    }
+    calls++;
     long deadline = scheduler.nanos() + MILLISECONDS.toNanos(timeoutMs);
-    dispatch(new Call(stamped, position, deadline, done), timeoutMs);
+    dispatch(new Call(request, position, deadline, done), timeoutMs);
   }
 
   /**
-   * A request, then a read of its workspace's usage. The usage is null if the request was not
+   * Resends a charge or reservation finish-only, after a call that ended {@code unknown}. It takes
+   * that call's place, so it is never refused for want of room, and it starts out in doubt.
+   */
+  public void finish(Request.Decide request, long timeoutMs, Consumer<Answer> done) {
+    calls++;
+    long deadline = scheduler.nanos() + MILLISECONDS.toNanos(timeoutMs);
+    Call call = new Call(request.asFinishOnly(), request.position(), deadline, done);
+    call.inDoubt = true;
+    dispatch(call, timeoutMs);
+  }
+
+  /** The answer to a call that there is no room for. */
+  public static Answer tooManyCalls(int maxCalls) {
+    return Router.busy("this client has " + maxCalls + " requests under way");
+  }
+
+  /**
+   * Forwards a request, then reads its workspace's usage. The usage is null if the request was not
    * decided, or if the read failed in the time left; the answer stands either way.
    */
   public void sendWithUsage(
@@ -80,8 +105,9 @@ public final class Resender {
       long timeoutMs,
       BiConsumer<Answer, Answer.@Nullable Usage> done) {
     long deadline = scheduler.nanos() + MILLISECONDS.toNanos(timeoutMs);
-    send(
+    forward(
         request,
+        request.position(),
         timeoutMs,
         answer -> {
           if (answer instanceof Answer.Retry) {
@@ -285,7 +311,7 @@ public final class Resender {
       }
     }
 
-    /** Ends calls whose time is up, and frees those that a split gave to another range. */
+    /** Ends calls whose time is up. */
     void sweep() {
       long now = scheduler.nanos();
       List<Call> leaving = new ArrayList<>();

@@ -153,8 +153,7 @@ public final class Router {
     }
     long budgetMs = remainingMs(attempt);
     boolean pointsAtTrouble =
-        from.trouble == null
-            && hint != null
+        hint != null
             && hint.leader() != null
             && link(hint.leader()).trouble != null
             && attempt.hops > 0;
@@ -304,6 +303,7 @@ public final class Router {
       link.silentSweeps = link.heard || link.unanswered.isEmpty() ? 0 : link.silentSweeps + 1;
       link.heard = false;
       if (link.silentSweeps == SWEEPS_BEFORE_PING) {
+        link.nextPingNanos = now;
         ping(link);
       } else if (link.silentSweeps == SWEEPS_BEFORE_SILENT) {
         suspect(link, link.address + " does not answer");

@@ -20,8 +20,9 @@ import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import io.tallyhall.wire.Hello;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,15 +30,15 @@ import org.jspecify.annotations.Nullable;
  * hello, so a connection that fails before then has left nothing in doubt.
  */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
-  /**
-   * Longer than any attempt lasts, so a connection that read nothing for this long owes nothing.
-   */
-  private static final long IDLE_SECONDS = 75;
+  /** The router pings a node that owes answers, so one this quiet is unused or gone. */
+  private static final long IDLE_SECONDS = 15;
 
   private static final long HELLO_TIMEOUT_SECONDS = 5;
 
   /** A node that takes no more than this is not reading, and is dropped. */
   private static final long MAX_UNSENT_BYTES = 64 << 20;
+
+  private static final Pattern ADDRESS = Pattern.compile("([^/\\s]+):(\\d{1,5})");
 
   private final String address;
   private final EventLoop loop;
@@ -57,21 +58,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   static InetSocketAddress parseAddress(String address) {
-    String rule = "a node's address must be host:port, not " + address;
-    URI uri;
-    try {
-      uri = URI.create("tallyhall://" + address);
-    } catch (IllegalArgumentException e) {
-      throw new IllegalArgumentException(rule, e);
+    Matcher parts = ADDRESS.matcher(address);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException("a node's address must be host:port, not " + address);
     }
-    int colon = address.lastIndexOf(':');
-    if (!address.equals(uri.getAuthority())
-        || !address.substring(colon + 1).matches("\\d{1,5}")
-        || colon < 1) {
-      throw new IllegalArgumentException(rule);
-    }
-    return InetSocketAddress.createUnresolved(
-        address.substring(0, colon), Integer.parseInt(address.substring(colon + 1)));
+    return InetSocketAddress.createUnresolved(parts.group(1), Integer.parseInt(parts.group(2)));
   }
 
   void open(Bootstrap bootstrap, ClientSettings settings) {

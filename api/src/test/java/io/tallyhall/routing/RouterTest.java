@@ -1,0 +1,157 @@
+package io.tallyhall.routing;
+
+import static io.tallyhall.routing.Stage.ALLOWED;
+import static io.tallyhall.routing.Stage.moving;
+import static io.tallyhall.routing.Stage.route;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Route;
+import io.tallyhall.api.Status;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RouterTest {
+  private final Stage stage = Stage.ledByA();
+
+  @Test
+  void manyMissesShareOneLookUp() {
+    Stage cold = new Stage();
+    for (int i = 0; i < 50; i++) {
+      cold.attempt("k" + i, 1_000);
+    }
+    assertThat(cold.questions).hasSize(1);
+    assertThat(cold.sent).isEmpty();
+
+    cold.answer(cold.questions.remove(), new Answer.Routes(List.of(route(1, "b"))));
+    assertThat(cold.sent).hasSize(50).allMatch(sent -> sent.address().equals("b"));
+  }
+
+  @Test
+  void withoutADirectoryAnyNodeIsAsked() {
+    Stage cold = new Stage();
+    cold.attempt("k", 1_000);
+    cold.answer(cold.questions.remove(), new Answer.Routes(List.of()));
+    cold.answerNext(ALLOWED);
+    assertThat(cold.answers).containsExactly(ALLOWED);
+  }
+
+  @Test
+  void aResendThatOvertakesASplitIsAimedAtTheChildAtOnce() {
+    Position position = Stage.charge("k").position();
+    Route child = new Route(8, new Bounds(position, Position.MAX), 2, 1, "c", Stage.NODES);
+    stage.attempt("k", 1_000);
+    stage.answerNext(moving(0, child));
+
+    assertThat(stage.answerNext(ALLOWED).address()).isEqualTo("c");
+    assertThat(stage.answers).containsExactly(ALLOWED);
+    assertThat(stage.router.route(position.previous())).isEqualTo(route(1, "a"));
+  }
+
+  @Test
+  void nodesThatPointAtEachOtherDoNotKeepAnAttemptForever() {
+    stage.attempt("k", 1_000);
+    int visits = 0;
+    for (; !stage.sent.isEmpty(); visits++) {
+      stage.answerNext(moving(0, route(1, visits % 2 == 0 ? "b" : "a")));
+    }
+    assertThat(visits).isEqualTo(5);
+    assertThat(stage.statuses()).containsExactly(Status.MOVING);
+  }
+
+  @Test
+  void movingWithAHintIsForTheCallerToRetry() {
+    stage.attempt("k", 1_000);
+    stage.answerNext(moving(40, route(1, "a")));
+    assertThat(stage.answers).containsExactly(moving(40, route(1, "a")));
+    assertThat(stage.sent).isEmpty();
+  }
+
+  @Test
+  void aLeadersOwnWordBeatsACacheThatLooksNewer() {
+    stage.router.learn(route(99, "a"));
+    stage.attempt("k", 1_000);
+    stage.answerNext(moving(0, route(2, "c")));
+    assertThat(stage.sent.remove().address()).isEqualTo("c");
+  }
+
+  @Test
+  void anUnreachableLeaderLeavesNoDoubtAndAReplicaIsTried() {
+    stage.attempt("k", 1_000);
+    stage.sent.remove();
+    stage.router.unreachable("a", "refused");
+
+    assertThat(stage.answerNext(moving(0, route(2, "c"))).address()).isEqualTo("b");
+    assertThat(stage.answerNext(ALLOWED).address()).isEqualTo("c");
+    assertThat(stage.answers).containsExactly(ALLOWED);
+  }
+
+  @Test
+  void withNoNodeInReachTheAnswerIsBusyAndNamesTheCause() {
+    stage.attempt("k", 1_000);
+    while (!stage.sent.isEmpty()) {
+      stage.router.unreachable(stage.sent.remove().address(), "refused");
+    }
+    assertThat(stage.statuses()).containsExactly(Status.BUSY);
+    assertThat(stage.answers.toString()).contains("refused");
+  }
+
+  @Test
+  void aBrokenConnectionMakesItsAttemptsUnknown() {
+    stage.attempt("k", 1_000);
+    stage.router.broken("a");
+    assertThat(stage.statuses()).containsExactly(Status.UNKNOWN);
+  }
+
+  @Test
+  void anAnswerLongAfterTheBudgetIsStillDelivered() {
+    stage.attempt("k", 20);
+    stage.pass(3_000);
+    assertThat(stage.answers).isEmpty();
+    stage.answerNext(ALLOWED);
+    assertThat(stage.answers).containsExactly(ALLOWED);
+  }
+
+  @Test
+  void aLostAnswerEndsAsUnknownAndLeavesNoTimer() {
+    stage.attempt("k", 20);
+    stage.pass(Router.LATE_ANSWER_MS + 1_000);
+    assertThat(stage.statuses()).containsExactly(Status.UNKNOWN);
+    assertThat(stage.hasTimers()).isFalse();
+  }
+
+  @Test
+  void aSlowNodeThatAnswersPingsIsNotTakenForGone() {
+    stage.attempt("slow", 5_000);
+    for (int i = 0; i < 30; i++) {
+      stage.pass(700);
+      stage.attempt("k" + i, 5_000);
+      assertThat(stage.sent.getLast().address()).isEqualTo("a");
+      stage.answer(stage.sent.getLast(), ALLOWED);
+    }
+  }
+
+  @Test
+  void aSilentLeaderIsAvoidedUntilItSpeaksAgain() {
+    stage.responsive.remove("a");
+    stage.attempt("first", 5_000);
+    stage.pass(600);
+    stage.attempt("second", 5_000);
+    assertThat(stage.sent.getLast().address()).isNotEqualTo("a");
+
+    stage.answerNext(ALLOWED);
+    stage.attempt("third", 5_000);
+    assertThat(stage.sent.getLast().address()).isEqualTo("a");
+  }
+
+  @Test
+  void attemptsBeyondTheBoundAreBusyAndNotSent() {
+    for (int i = 0; i <= 1_000; i++) {
+      stage.attempt("k" + i, 1_000);
+    }
+    assertThat(stage.sent).hasSize(1_000);
+    assertThat(stage.statuses()).containsExactly(Status.BUSY);
+  }
+}

@@ -1,0 +1,220 @@
+package io.tallyhall.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Route;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.MalformedException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FramesTest {
+  private static final Amounts AMOUNTS =
+      Amounts.of(Map.of("requests", 1L, "tokens", Rules.MAX_AMOUNT));
+  private static final LimitSpec SPEC =
+      new LimitSpec("tokens", PeriodKind.MONTH, "Europe/Paris", -5L);
+  private static final Position POSITION = Position.of("wö", "k");
+  private static final Route ROUTE = new Route(9, Bounds.ALL, 2, 3, "a:1", List.of("a:1", "b:2"));
+  private static final Answer.HoldView HOLD = new Answer.HoldView(HoldState.EXPIRED, 77);
+  private static final Answer.Limit LIMIT = new Answer.Limit("monthly", SPEC, 5, 6);
+
+  private static final List<Request> REQUESTS =
+      List.of(
+          Request.Decide.charge("wö", "k\uFFFD", AMOUNTS).asFinishOnly().firstSentAt(99),
+          Request.Decide.reserve("w", "k", AMOUNTS, 500),
+          Request.Decide.commit("w", "k", Amounts.NONE),
+          Request.Decide.release("w", "k"),
+          Request.Decide.extend("w", "k", 1),
+          Request.Decide.check("w", AMOUNTS),
+          Request.Decide.lookup("w", "k"),
+          new Request.ReadUsage("w", null),
+          new Request.ReadUsage("w", -1L),
+          new Request.PutLimit("w", "monthly", SPEC, 5, 0L, -8),
+          new Request.DeleteLimit("w", "monthly", null, 8),
+          new Request.ListLimits("w"),
+          new Request.Grant("w", "monthly", "k", 4),
+          new Request.ListHolds("wö", POSITION, 10),
+          new Request.ReadAllotments("wö", POSITION),
+          new Request.ListWorkspaces(POSITION, 1_000),
+          new Request.FindRoutes(Position.MAX));
+
+  private static final List<Answer> ANSWERS =
+      List.of(
+          new Answer.Allowed(1, null, false),
+          new Answer.Allowed(1, HOLD, true),
+          new Answer.Denied(1, "monthly", Answer.NEVER, true),
+          new Answer.Committed(AMOUNTS, Amounts.of("tokens", 2), true),
+          new Answer.Closed(Status.VOIDED, true),
+          new Answer.Extended(4),
+          new Answer.Conflict("settled", HoldState.RELEASED),
+          new Answer.Found(Status.ALLOWED, AMOUNTS, 3, HOLD, Amounts.NONE),
+          new Answer.Retry(Status.MOVING, "moving", 12, ROUTE),
+          new Answer.Refused(Status.NO_LIMIT, "none"),
+          new Answer.Granted(1, -2, true),
+          new Answer.Usage(List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, true))),
+          LIMIT,
+          new Answer.Limits(List.of(LIMIT)),
+          new Answer.Holds(List.of(new Answer.OpenHold("k", AMOUNTS, 1, 2)), POSITION),
+          new Answer.Workspaces(List.of("w", "x"), null),
+          new Answer.Allotments(9, List.of(new Answer.Share("a", 1, 2)), POSITION),
+          new Answer.Routes(List.of(ROUTE)));
+
+  /** Requests, and answers to the invalid ones, by id. */
+  private static final class Received extends TreeMap<Long, Object>
+      implements Frames.RequestHandler {
+    @Override
+    public void request(long id, long budgetMs, Request request) {
+      assertThat(budgetMs).isBetween(0L, Frames.MAX_BUDGET_MS);
+      put(id, request);
+    }
+
+    @Override
+    public void invalid(long id, Answer answer) {
+      put(id, answer);
+    }
+  }
+
+  @Test
+  void theExamplesCoverEveryKindOfRequestAndAnswer() {
+    assertThat(kinds(Request.class)).allMatch(kind -> REQUESTS.stream().anyMatch(kind::isInstance));
+    assertThat(kinds(Answer.class)).allMatch(kind -> ANSWERS.stream().anyMatch(kind::isInstance));
+  }
+
+  @Test
+  void everyRequestSurvivesTheWire() {
+    assertThat(read(requestBodies(REQUESTS)).values()).containsExactlyElementsOf(REQUESTS);
+  }
+
+  @Test
+  void everyAnswerSurvivesTheWire() {
+    List<Answer> read = new ArrayList<>();
+    byte[] body = answerBody();
+    Frames.readAnswers(body, 0, body.length, (id, answer) -> read.add(answer));
+    assertThat(read).isEqualTo(ANSWERS);
+  }
+
+  @Test
+  void versionOneKeepsItsBytes() {
+    Request charge = Request.Decide.charge("w", "k", Amounts.of("t", 300));
+    assertThat(HexFormat.of().formatHex(requestBodies(List.of(charge)).get(0)))
+        .isEqualTo("00" + "64" + "0d" + "00" + "0177" + "016b" + "010174ac02" + "000000");
+    assertThat(HexFormat.of().formatHex(Hello.of("t").toFrame()))
+        .isEqualTo("0000000b" + "54414c4c5948414c" + "01" + "0174");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {'\n', 0xff})
+  void aBadKeyIsInvalidAndItsNeighboursAreServed(int badByte) {
+    Request good = Request.Decide.lookup("w", "k");
+    byte[] body = requestBodies(List.of(good, Request.Decide.lookup("w", "?"), good)).get(0);
+    body[new String(body, StandardCharsets.ISO_8859_1).indexOf('?')] = (byte) badByte;
+
+    Received received = read(List.of(body));
+    assertThat(received).containsEntry(0L, good).containsEntry(2L, good);
+    assertThat(received.get(1L).toString()).contains("INVALID", "key");
+  }
+
+  @Test
+  void aLongBatchIsCutIntoBoundedFrames() {
+    List<byte[]> bodies = requestBodies(Collections.nCopies(20_000, REQUESTS.get(0)));
+    assertThat(bodies).allMatch(body -> body.length < Frames.MAX_REQUEST_FRAME_BYTES / 2);
+    assertThat(read(bodies)).hasSize(20_000);
+  }
+
+  @Test
+  void aHelloOfAnotherVersionIsReadAndOtherProtocolsAreNot() {
+    byte[] frame = new Hello(2, "secret").toFrame();
+    assertThat(Hello.read(frame, 4, frame.length - 4)).isEqualTo(new Hello(2, ""));
+    byte[] http = "GET / HTTP/1.1".getBytes(StandardCharsets.US_ASCII);
+    assertThatThrownBy(() -> Hello.read(http, 0, http.length))
+        .isInstanceOf(MalformedException.class);
+  }
+
+  /** Anything but a clean refusal fails the test by being thrown. */
+  @Test
+  void damagedFramesAreReadOrRefusedAsMalformed() {
+    byte[] requests = requestBodies(REQUESTS).get(0);
+    byte[] answers = answerBody();
+    Random random = new Random(1);
+    int refused = 0;
+    for (int round = 0; round < 40_000; round++) {
+      byte[] body = (round % 2 == 0 ? requests : answers).clone();
+      for (int flips = random.nextInt(4); flips >= 0; flips--) {
+        body[random.nextInt(body.length)] = (byte) random.nextInt(256);
+      }
+      try {
+        if (round % 2 == 0) {
+          Frames.readRequests(body, 0, body.length, new Received());
+        } else {
+          Frames.readAnswers(body, 0, body.length, (id, answer) -> {});
+        }
+      } catch (MalformedException e) {
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(1_000, 39_000);
+  }
+
+  private static Stream<Class<?>> kinds(Class<?> type) {
+    return type.isSealed()
+        ? Arrays.stream(type.getPermittedSubclasses()).flatMap(FramesTest::kinds)
+        : Stream.of(type);
+  }
+
+  private static Received read(List<byte[]> bodies) {
+    Received received = new Received();
+    bodies.forEach(body -> Frames.readRequests(body, 0, body.length, received));
+    return received;
+  }
+
+  private static List<byte[]> requestBodies(List<Request> requests) {
+    FrameWriter writer = new FrameWriter();
+    for (int id = 0; id < requests.size(); id++) {
+      writer.request(id, 100, requests.get(id));
+    }
+    return bodies(writer);
+  }
+
+  private static byte[] answerBody() {
+    FrameWriter writer = new FrameWriter();
+    ANSWERS.forEach(answer -> writer.answer(1, answer));
+    return bodies(writer).get(0);
+  }
+
+  private static List<byte[]> bodies(FrameWriter writer) {
+    List<byte[]> bodies = new ArrayList<>();
+    writer.drainTo(
+        (bytes, offset, length) -> {
+          for (ByteBuffer frames = ByteBuffer.wrap(bytes, offset, length);
+              frames.hasRemaining(); ) {
+            byte[] body = new byte[frames.getInt()];
+            frames.get(body);
+            bodies.add(body);
+          }
+        });
+    return bodies;
+  }
+}

@@ -1,0 +1,15 @@
+package io.tallyhall.client;
+
+/** A scoped reservation could not start, be extended or be settled. */
+public final class RefusedException extends RuntimeException {
+  private final transient Decision decision;
+
+  RefusedException(String problem, Decision decision) {
+    super(problem + " (key " + decision.key() + "): " + decision.answer());
+    this.decision = decision;
+  }
+
+  public Decision decision() {
+    return decision;
+  }
+}

@@ -1,0 +1,113 @@
+package io.tallyhall.client;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Route;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.wire.FrameWriter;
+import io.tallyhall.wire.Frames;
+import io.tallyhall.wire.Hello;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A binary port that answers as a test says. A null answer drops the connection. */
+final class ScriptedNode implements Closeable {
+  final Queue<Request> received = new ConcurrentLinkedQueue<>();
+  final AtomicInteger frames = new AtomicInteger();
+  volatile int version = Hello.VERSION;
+  volatile String token = "";
+
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final Function<Request, @Nullable Answer> script;
+
+  ScriptedNode(Function<Request, @Nullable Answer> script) throws IOException {
+    this.script = script;
+    new Thread(this::listen).start();
+  }
+
+  ClientSettings settings() {
+    return ClientSettings.of(List.of("127.0.0.1:" + listener.getLocalPort()));
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+
+  private void listen() {
+    while (!listener.isClosed()) {
+      try (Socket socket = listener.accept()) {
+        socket.setTcpNoDelay(true);
+        serve(new DataInputStream(socket.getInputStream()), socket.getOutputStream());
+      } catch (IOException endOfConnection) {
+        // The client may connect again.
+      }
+    }
+  }
+
+  private void serve(DataInputStream in, OutputStream out) throws IOException {
+    byte[] hello = in.readNBytes(in.readInt());
+    token = Hello.read(hello, 0, hello.length).token();
+    out.write(new Hello(version, "").toFrame());
+    while (true) {
+      byte[] body = in.readNBytes(in.readInt());
+      frames.incrementAndGet();
+      FrameWriter answers = new FrameWriter();
+      for (Map.Entry<Long, Request> request : requests(body).entrySet()) {
+        Answer answer = answer(request.getValue());
+        if (answer == null) {
+          return;
+        }
+        answers.answer(request.getKey(), answer);
+      }
+      ByteWriter bytes = new ByteWriter();
+      answers.drainTo(bytes::raw);
+      out.write(bytes.toArray());
+    }
+  }
+
+  private @Nullable Answer answer(Request request) {
+    if (request instanceof Request.FindRoutes) {
+      List<String> self = settings().seeds();
+      return new Answer.Routes(List.of(new Route(1, Bounds.ALL, 1, 1, self.get(0), self)));
+    }
+    received.add(request);
+    return script.apply(request);
+  }
+
+  /** Newest first, since answers may come in any order. */
+  private static Map<Long, Request> requests(byte[] body) {
+    Map<Long, Request> requests = new TreeMap<>(Comparator.reverseOrder());
+    Frames.readRequests(
+        body,
+        0,
+        body.length,
+        new Frames.RequestHandler() {
+          @Override
+          public void request(long id, long budgetMs, Request request) {
+            requests.put(id, request);
+          }
+
+          @Override
+          public void invalid(long id, Answer answer) {
+            throw new AssertionError(answer);
+          }
+        });
+    return requests;
+  }
+}

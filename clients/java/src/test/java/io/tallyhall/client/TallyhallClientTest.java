@@ -1,0 +1,87 @@
+package io.tallyhall.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TallyhallClientTest {
+  private static final Amounts ONE = Amounts.of("tokens", 1);
+  private static final Answer ALLOWED = new Answer.Allowed(1, null, false);
+
+  @Test
+  void concurrentCallsShareFramesAndEachGetsItsOwnAnswer() throws IOException {
+    try (var node =
+            new ScriptedNode(
+                r -> new Answer.Allowed(((Request.Decide) r).amounts().value(0), null, false));
+        var client = new TallyhallClient(node.settings().withToken("secret"))) {
+      List<CompletableFuture<Decision>> calls =
+          IntStream.range(0, 20_000)
+              .mapToObj(i -> client.chargeAsync("w", Amounts.of("t", i)))
+              .toList();
+      for (int i = 0; i < calls.size(); i++) {
+        assertThat(calls.get(i).join().answer()).isEqualTo(new Answer.Allowed(i, null, false));
+      }
+      assertThat(node.frames.get()).isLessThan(calls.size());
+      assertThat(node.token).isEqualTo("secret");
+    }
+  }
+
+  @Test
+  void aLostAnswerIsAskedForAgainWithTheSameKey() throws IOException {
+    AtomicInteger seen = new AtomicInteger();
+    try (var node = new ScriptedNode(r -> seen.incrementAndGet() == 1 ? null : ALLOWED);
+        var client = new TallyhallClient(node.settings())) {
+      assertThat(client.charge("w", ONE).allowed()).isTrue();
+      assertThat(node.received).hasSize(2).containsOnly(node.received.element());
+    }
+  }
+
+  @Test
+  void givingUpInDoubtClosesTheKey() throws IOException {
+    Answer voided = new Answer.Closed(Status.VOIDED, false);
+    try (var node = new ScriptedNode(r -> ((Request.Decide) r).finishOnly() ? voided : null);
+        var client = new TallyhallClient(node.settings().withTimeout(Duration.ofSeconds(2)))) {
+      assertThat(client.charge("w", ONE).answer()).isEqualTo(voided);
+    }
+  }
+
+  @Test
+  void anotherProtocolVersionIsSentNothingAndNamed() throws IOException {
+    try (var node = new ScriptedNode(r -> ALLOWED);
+        var client = new TallyhallClient(node.settings().withTimeout(Duration.ofSeconds(2)))) {
+      node.version = 2;
+      Decision decision = client.charge("w", ONE);
+      assertThat(decision.status()).isEqualTo(Status.BUSY);
+      assertThat(decision.answer().toString()).contains("protocol version 2");
+      assertThat(node.received).isEmpty();
+    }
+  }
+
+  @Test
+  void closingWaitsForCallsAndRefusesLaterOnes() throws IOException {
+    try (var node = new ScriptedNode(r -> ALLOWED)) {
+      var client = new TallyhallClient(node.settings());
+      CompletableFuture<Decision> call = client.chargeAsync("w", ONE);
+      client.close();
+      assertThat(call.join().allowed()).isTrue();
+      assertThatThrownBy(() -> client.charge("w", ONE)).hasMessage("the client is closed");
+    }
+  }
+
+  @Test
+  void aUrlIsNotAnAddress() {
+    assertThatThrownBy(() -> ClientSettings.of(List.of("http://localhost:7400")))
+        .hasMessageContaining("host:port");
+  }
+}
