@@ -58,6 +58,8 @@ public final class PieceFile {
    * @throws DamagedException if any byte is wrong or missing
    */
   public static Optional<List<byte[]>> read(Disk disk, String name) throws IOException {
+    // A killed process may have left a rename that a power cut would still undo.
+    disk.syncNames();
     if (!disk.list().contains(name)) {
       return Optional.empty();
     }
@@ -95,7 +97,7 @@ public final class PieceFile {
       putInt(END);
       putInt((int) checksum.getValue());
       drain();
-      file.sync();
+      DiskFailures.sync(file);
     }
 
     private void putInt(int value) {

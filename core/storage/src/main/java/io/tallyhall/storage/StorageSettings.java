@@ -5,9 +5,9 @@ package io.tallyhall.storage;
  *
  * @param minSegmentBytes a log segment on an idle node
  * @param maxSegmentBytes a log segment on a busy node
- * @param tableRecords the recent table is sealed at this many records
- * @param blockBytes what one look-up reads from disk
- * @param partRecords the records that share one filter and one block index
+ * @param tableRecords the recent table is sealed at this many records, at most 2^20 - 1
+ * @param blockBytes what one look-up reads from disk; an exported chunk is 32 blocks
+ * @param memoryBytes filters and indexes beyond which new decisions are refused
  * @param reserveBytes free disk below which new decisions are refused
  */
 public record StorageSettings(
@@ -15,10 +15,15 @@ public record StorageSettings(
     int maxSegmentBytes,
     int tableRecords,
     int blockBytes,
-    int partRecords,
+    long memoryBytes,
     long reserveBytes) {
   public static final StorageSettings DEFAULT =
-      new StorageSettings(256 << 10, 16 << 20, 1 << 18, 4_096, 1 << 16, 256 << 20);
+      new StorageSettings(256 << 10, 16 << 20, 1 << 18, 8 << 10, Long.MAX_VALUE, 256 << 20);
   public static final StorageSettings TINY =
-      new StorageSettings(4 << 10, 16 << 10, 256, 256, 64, 64 << 10);
+      new StorageSettings(2 << 10, 8 << 10, 32, 96, Long.MAX_VALUE, 64 << 10);
+
+  public StorageSettings withMemoryBytes(long bytes) {
+    return new StorageSettings(
+        minSegmentBytes, maxSegmentBytes, tableRecords, blockBytes, bytes, reserveBytes);
+  }
 }

@@ -1,15 +1,52 @@
 package io.tallyhall.storage.log;
 
+import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** One log of opaque records, numbered from 0, for all of a node's groups. */
+/**
+ * One log of opaque records, numbered from 0, for all of a node's groups. One frame is written at a
+ * time, and whatever is appended meanwhile shares the next write and sync.
+ */
 public final class SharedLog {
+  private static final Logger LOG = LoggerFactory.getLogger(SharedLog.class);
+  private static final byte[] HEADER_ROOM = new byte[Frame.HEADER_BYTES];
+  private static final int MAX_WAITING_BYTES = 64 << 20;
+  private static final int MAX_REUSED_BYTES = 4 << 20;
+  private static final long SHRINK_EVERY_MS = 60_000;
+
   /** Receives the records found at start-up, in order. */
   public interface Replay {
     void record(long number, byte[] record);
+  }
+
+  private final Environment environment;
+  private final Segments segments;
+  private final boolean damaged;
+  private final List<LongConsumer> listeners = new ArrayList<>();
+  private ByteWriter waiting = emptied(new ByteWriter());
+  private ByteWriter writing = emptied(new ByteWriter());
+  private long end;
+  private long durableEnd;
+  private long wantedEnd;
+  private boolean busy;
+  private boolean full;
+
+  private SharedLog(Environment environment, Segments segments, LogRecovery found) {
+    this.environment = environment;
+    this.segments = segments;
+    damaged = found.damaged;
+    end = found.end;
+    durableEnd = found.end;
   }
 
   /**
@@ -19,7 +56,10 @@ public final class SharedLog {
   public static SharedLog open(
       Environment environment, StorageSettings settings, long from, Replay replay)
       throws IOException {
-    return new SharedLog();
+    LogRecovery found = new LogRecovery(environment.disk(), from, replay);
+    Segments segments = new Segments(environment, settings, found.segments);
+    environment.timers().every(SHRINK_EVERY_MS, segments::shrinkIfIdle);
+    return new SharedLog(environment, segments, found);
   }
 
   /**
@@ -27,43 +67,113 @@ public final class SharedLog {
    * its {@code from} is at least the {@link #end} that this one began with.
    */
   public boolean isDamaged() {
-    return false;
+    return damaged;
   }
 
   /** Copies the record and returns its number. Never fails or blocks. */
   public long append(byte[] record, int offset, int length) {
-    return 0;
+    waiting.varint(length).raw(record, offset, length);
+    return end++;
   }
 
   /** The number that the next record will get. */
   public long end() {
-    return 0;
+    return end;
   }
 
   /** Records numbered below this are durable. */
   public long durableEnd() {
-    return 0;
+    return durableEnd;
   }
 
   /** Has everything appended so far made durable. Cheap when there is nothing to do. */
-  public void sync() {}
+  public void sync() {
+    wantedEnd = end;
+    writeIfWanted();
+  }
 
   /** The listener is given each new {@link #durableEnd}. */
-  public void onDurable(LongConsumer listener) {}
+  public void onDurable(LongConsumer listener) {
+    listeners.add(listener);
+  }
 
   /** Lets go of records below {@code number}; no later start may ask for them. */
-  public void dropBefore(long number) {}
+  public void dropBefore(long number) {
+    segments.dropBefore(number);
+  }
 
-  /** Bytes of records not yet dropped. */
+  /** Bytes of records not yet dropped. The segment being written is never dropped. */
   public long bytes() {
-    return 0;
+    return segments.usedBytes() + waiting.size() - Frame.HEADER_BYTES;
   }
 
   /** False while the disk is full or far behind. Appended records wait, and are written later. */
   public boolean hasRoom() {
-    return true;
+    return !full && waiting.size() < MAX_WAITING_BYTES;
   }
 
   /** Closes the files, once the workers have stopped. */
-  public void close() throws IOException {}
+  public void close() throws IOException {
+    segments.close();
+  }
+
+  private void writeIfWanted() {
+    if (busy || wantedEnd <= durableEnd) {
+      return;
+    }
+    busy = true;
+    ByteWriter records = waiting;
+    waiting = emptied(writing);
+    writing = records;
+    write(
+        new Frame(
+            durableEnd, Math.toIntExact(end - durableEnd), records.size() - Frame.HEADER_BYTES));
+  }
+
+  private void write(Frame frame) {
+    byte[] bytes = writing.array();
+    int length = writing.size();
+    Segments.Open target = segments.forFrame(length);
+    Segment segment = target.segment();
+    long offset = segment.usedBytes;
+    environment
+        .workers()
+        .submit(
+            Workers.Lane.LOG,
+            () -> {
+              frame.seal(bytes, segment.number, offset);
+              target.file().write(offset, ByteBuffer.wrap(bytes, 0, length));
+              DiskFailures.sync(target.file());
+              return frame;
+            },
+            _ -> {
+              segment.usedBytes += length;
+              segment.end = frame.end();
+              written(frame);
+            },
+            failure -> {
+              DiskFailures.stopUnlessFull(failure);
+              if (!full) {
+                LOG.warn("The disk is full; new decisions are refused until it has room");
+              }
+              full = true;
+              environment.timers().after(DiskFailures.RETRY_MS, () -> write(frame));
+            });
+  }
+
+  private void written(Frame frame) {
+    busy = false;
+    full = false;
+    durableEnd = frame.end();
+    writeIfWanted();
+    for (LongConsumer listener : listeners) {
+      listener.accept(durableEnd);
+    }
+  }
+
+  private static ByteWriter emptied(ByteWriter used) {
+    ByteWriter buffer = used.array().length > MAX_REUSED_BYTES ? new ByteWriter() : used;
+    buffer.clear();
+    return buffer.raw(HEADER_ROOM, 0, Frame.HEADER_BYTES);
+  }
 }

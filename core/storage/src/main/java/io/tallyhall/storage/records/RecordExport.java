@@ -1,17 +1,136 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.api.Bounds;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.DiskFailures;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** The records within some bounds, as they were when the export began, in chunks. */
+/**
+ * The records within some bounds, in chunks: all that were put before the export began, and perhaps
+ * some put just after.
+ */
 public final class RecordExport {
+  private final Workers workers;
+  private final Catalog catalog;
+  private final Bounds bounds;
+  private final int chunkBytes;
+  private @Nullable List<RecordFile> view;
+  private @Nullable Runnable awaitingView;
+  private long damageAtView;
+  private boolean incomplete;
+  private boolean reading;
+  private boolean closed;
+
+  // Used by one worker at a time.
+  private final List<BadBlock> badBlocks = new ArrayList<>();
+  private @Nullable FileCursor cursor;
+  private int fileNumber;
+  private long chunks;
+  private int runRecords;
+
+  RecordExport(Workers workers, Catalog catalog, Bounds bounds, int blockBytes) {
+    this.workers = workers;
+    this.catalog = catalog;
+    this.bounds = bounds;
+    chunkBytes = blockBytes * FileCursor.BLOCKS_PER_READ;
+  }
+
   /**
    * Reads the next chunk, of about 256 KB at most, or nothing at the end. One call at a time. Fails
    * with {@link DamagedException} if a record may be missing.
    */
-  public void next(Consumer<Optional<byte[]>> done, Consumer<IOException> failed) {}
+  public void next(Consumer<Optional<byte[]>> done, Consumer<IOException> failed) {
+    List<RecordFile> files = view;
+    if (closed) {
+      return;
+    }
+    if (files == null) {
+      awaitingView = () -> next(done, failed);
+      return;
+    }
+    reading = true;
+    workers.submit(
+        Workers.Lane.READ,
+        () -> read(files),
+        chunk -> {
+          reading = false;
+          catalog.report(badBlocks);
+          incomplete |= !badBlocks.isEmpty() && catalog.damageCount() != damageAtView;
+          badBlocks.clear();
+          if (closed) {
+            catalog.release(files);
+          } else if (incomplete) {
+            failed.accept(new DamagedException("records within " + bounds + " were lost"));
+          } else {
+            done.accept(chunk);
+          }
+        },
+        DiskFailures::stopUnlessFull);
+  }
 
   /** Lets go of the files. Must be called, and may be at any time; no callback runs after it. */
-  public void close() {}
+  public void close() {
+    if (!closed && !reading && view != null) {
+      catalog.release(view);
+    }
+    closed = true;
+  }
+
+  /** Called once the recent tables are in files. */
+  void takeView() {
+    if (closed) {
+      return;
+    }
+    view = catalog.files().stream().filter(file -> file.summary.bounds().overlaps(bounds)).toList();
+    catalog.retain(view);
+    damageAtView = catalog.damageCount();
+    incomplete = catalog.isLost(bounds);
+    if (awaitingView != null) {
+      awaitingView.run();
+    }
+  }
+
+  private Optional<byte[]> read(List<RecordFile> files) {
+    while (fileNumber < files.size()) {
+      RecordFile file = files.get(fileNumber);
+      if (cursor == null) {
+        cursor = new FileCursor(file, bounds, badBlocks);
+        double share = (double) cursor.bytesLeft() / file.summary.blockBytes();
+        runRecords =
+            Math.clamp((long) (share * file.summary.records()), 1, (int) RecordFile.MAX_RECORDS);
+      }
+      Blocks.Writer block = new Blocks.Writer(file.summary.windowMs());
+      if (!fill(block, cursor)) {
+        cursor = null;
+        fileNumber++;
+      }
+      if (block.size() > 0) {
+        block.endBlock();
+
+        Chunk chunk = new Chunk(chunks++, file.summary.windowMs(), runRecords, block.toArray());
+        runRecords = 0;
+        return Optional.of(chunk.encode());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** False if the file has no more. */
+  private boolean fill(Blocks.Writer block, FileCursor rows) {
+    while (block.size() < chunkBytes) {
+      if (!rows.next()) {
+        return false;
+      }
+      if (rows.isWithin(bounds)) {
+        block.add(rows);
+      }
+    }
+    return true;
+  }
 }

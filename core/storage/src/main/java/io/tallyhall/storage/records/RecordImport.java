@@ -1,16 +1,124 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.DiskFailures;
 import java.io.IOException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Takes all the chunks of one {@link RecordExport}, in order. After a failure, begin again. */
 public final class RecordImport {
-  /** Several chunks may be under way; {@code done} is for flow control. A bad chunk fails. */
-  public void add(byte[] chunk, Runnable done, Consumer<IOException> failed) {}
+  private final Workers workers;
+  private final Catalog catalog;
+  private final Bounds bounds;
+  private boolean abandoned;
+  private boolean installed;
 
-  /** When {@code done} runs the records are synced and found, and the bounds are not damaged. */
-  public void finish(Runnable done, Consumer<IOException> failed) {}
+  // Used by one worker at a time.
+  private final FileBatch batch;
+  private @Nullable RecordFileWriter run;
+  private @Nullable IOException failure;
+  private long runWindowMs;
+  private long chunks;
+
+  RecordImport(Workers workers, Catalog catalog, Bounds bounds, FileBatch batch) {
+    this.workers = workers;
+    this.catalog = catalog;
+    this.bounds = bounds;
+    this.batch = batch;
+  }
+
+  /** Several chunks may be under way; {@code done} is for flow control. A bad chunk fails. */
+  public void add(byte[] chunk, Runnable done, Consumer<IOException> failed) {
+    long id = catalog.reserveIds(1);
+    submit(() -> write(Chunk.decode(chunk), id), _ -> done.run(), failed);
+  }
+
+  /**
+   * When {@code done} runs the records are synced and found, and the bounds are not damaged. So the
+   * export must be at least as recent as everything that was put here within the bounds.
+   */
+  public void finish(Runnable done, Consumer<IOException> failed) {
+    submit(
+        batch::finish,
+        files -> {
+          installed = true;
+          catalog.restore(bounds, files);
+          catalog.whenSaved(
+              () -> {
+                if (!abandoned) {
+                  done.run();
+                }
+              });
+        },
+        failed);
+  }
 
   /** Gives up; no callback runs after it. Records that were already added may stay. */
-  public void abandon() {}
+  public void abandon() {
+    if (!abandoned && !installed) {
+      workers.submit(Workers.Lane.FLUSH, batch::abandon, _ -> {}, DiskFailures::stopUnlessFull);
+    }
+    abandoned = true;
+  }
+
+  private <T> void submit(Workers.Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
+    if (abandoned) {
+      return;
+    }
+    workers.submit(
+        Workers.Lane.FLUSH,
+        () -> unlessFailed(job),
+        result -> {
+          if (!abandoned) {
+            done.accept(result);
+          }
+        },
+        cause -> {
+          if (!(cause instanceof DamagedException)) {
+            DiskFailures.stopUnlessFull(cause);
+          }
+          if (!abandoned) {
+            abandon();
+            failed.accept(cause);
+          }
+        });
+  }
+
+  private <T> T unlessFailed(Workers.Job<T> job) throws IOException {
+    if (failure == null) {
+      try {
+        return job.run();
+      } catch (MalformedException e) {
+        failure = new DamagedException("a chunk of records is not valid: " + e.getMessage());
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+    throw failure;
+  }
+
+  private Chunk write(Chunk chunk, long id) throws IOException {
+    if (chunk.runRecords() > 0) {
+      runWindowMs = chunk.windowMs();
+      run = batch.begin(id, runWindowMs, chunk.runRecords());
+    }
+    if (chunk.number() != chunks++ || run == null || chunk.windowMs() != runWindowMs) {
+      throw new MalformedException("it is out of order");
+    }
+    Blocks.Reader rows = new Blocks.Reader(runWindowMs);
+    if (!rows.start(chunk.block(), 0, chunk.block().length)) {
+      throw new MalformedException("it fails its checksum");
+    }
+    while (rows.nextInBlock()) {
+      if (!rows.isWithin(bounds) || !run.accepts(rows)) {
+        throw new MalformedException(rows.position() + " is out of place");
+      }
+      run.add(rows);
+    }
+    return chunk;
+  }
 }

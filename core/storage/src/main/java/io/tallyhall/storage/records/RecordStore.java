@@ -4,64 +4,194 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
-/** All of a node's key records. */
+/**
+ * All of a node's key records. New ones go into a table in memory, which is sealed into an
+ * immutable file sorted by position. Files are merged within three-hour windows and expire whole.
+ * Ranges are only bounds over those files, so a split moves nothing.
+ */
 public final class RecordStore implements KeyRecords {
+  /** How long records outlive their retention, to allow for clocks that disagree. */
+  public static final long MARGIN_MS = TimeUnit.HOURS.toMillis(1);
+
+  private static final long CHECK_DISK_EVERY_MS = 1_000;
+  private static final long TIDY_EVERY_MS = 10_000;
+
+  /**
+   * Figures for operators.
+   *
+   * @param records in files, counting a key once for each file that has it
+   * @param memoryBytes of filters and indexes
+   * @param reads look-ups that went to the disk
+   */
+  public record Stats(
+      int files, long records, long diskBytes, long memoryBytes, long reads, int merges) {}
+
+  private final Environment environment;
+  private final StorageSettings settings;
+  private final Catalog catalog;
+  private final RecentRecords recent;
+  private final Finder finder;
+  private final Merger merger;
+  private long freeBytes;
+  private boolean checkingDisk;
+
+  private RecordStore(Environment environment, StorageSettings settings) throws IOException {
+    this.environment = environment;
+    this.settings = settings;
+    catalog = new Catalog(environment);
+    recent = new RecentRecords(environment, settings, catalog);
+    finder = new Finder(environment.workers(), catalog);
+    merger = new Merger(environment, settings, catalog, () -> freeBytes);
+    catalog.onChange(merger::plan);
+    freeBytes = environment.disk().freeBytes();
+  }
+
   /** Blocks while it loads the filters. The clock is not read until the first timer. */
   public static RecordStore open(
       Environment environment, StorageSettings settings, AgreedClock clock, long retentionMs)
       throws IOException {
-    return new RecordStore();
+    RecordStore store = new RecordStore(environment, settings);
+    environment.timers().every(CHECK_DISK_EVERY_MS, store::checkDisk);
+    environment.timers().every(TIDY_EVERY_MS, () -> store.tidy(clock, retentionMs));
+    return store;
   }
 
   @Override
-  public void put(Position position, long endedAtMs, byte[] payload, int payloadLength) {}
+  public void put(Position position, long endedAtMs, byte[] payload, int payloadLength) {
+    Objects.checkIndex(payloadLength, MAX_PAYLOAD_BYTES + 1);
+    recent.put(position, endedAtMs, payload, payloadLength);
+  }
 
   @Override
-  public void find(Position position, Lookup lookup) {}
+  public void find(Position position, Lookup lookup) {
+    if (catalog.hasLosses() && catalog.isLost(new Bounds(position, position))) {
+      lookup.unavailable();
+      return;
+    }
+    long hash = Row.hash(position);
+    finder.find(position, hash, recent.newest(position, hash), lookup);
+  }
 
   @Override
   public boolean hasRoom() {
-    return true;
+    return recent.hasRoom()
+        && freeBytes >= settings.reserveBytes()
+        && catalog.memoryBytes() <= settings.memoryBytes();
   }
 
   /** Runs {@code done}, never inside this call, once all that was put so far is in synced files. */
-  public void flush(Runnable done) {}
+  public void flush(Runnable done) {
+    recent.flush(done);
+  }
 
   /** Begins an export of everything put so far within the bounds. Takes microseconds. */
   public RecordExport export(Bounds bounds) {
-    return new RecordExport();
+    RecordExport export =
+        new RecordExport(environment.workers(), catalog, bounds, settings.blockBytes());
+    flush(export::takeView);
+    return export;
   }
 
   public RecordImport beginImport(Bounds bounds) {
-    return new RecordImport();
+    return new RecordImport(
+        environment.workers(),
+        catalog,
+        bounds,
+        new FileBatch(environment.disk(), settings.blockBytes()));
   }
 
   /** About how many bytes the files hold within the bounds. */
   public long bytesWithin(Bounds bounds) {
-    return 0;
+    return catalog.files().stream().mapToLong(file -> file.index.bytesWithin(bounds)).sum();
   }
 
   /** A position after the first, with a {@code keyLow} of 0, that about halves those bytes. */
   public Optional<Position> midpoint(Bounds bounds) {
-    return Optional.empty();
+    BlockIndex sample =
+        catalog.files().stream()
+            .map(file -> file.index)
+            .max(Comparator.comparingLong(index -> index.bytesWithin(bounds)))
+            .orElse(null);
+    if (sample == null) {
+      return Optional.empty();
+    }
+    // The largest file's blocks are the candidates; all the files are weighed.
+    long half = bytesWithin(bounds) / 2;
+    int low = sample.blockOf(bounds.first()) + 1;
+    for (int high = sample.blockOf(bounds.last()); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (bytesWithin(new Bounds(bounds.first(), sample.first(middle))) < half) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    Position near = sample.first(low);
+    return Optional.of(new Position(near.workspace(), near.keyHigh(), 0))
+        .filter(cut -> bounds.contains(cut) && !cut.equals(bounds.first()));
   }
 
   /**
    * True if records within the bounds were lost. That is remembered across restarts until an import
-   * covers them or they would have expired; meanwhile a miss there is {@code unavailable}.
+   * covers them or they would have expired; meanwhile a look-up there is {@code unavailable}.
    */
   public boolean isDamaged(Bounds bounds) {
-    return false;
+    return catalog.hasLosses() && catalog.isLost(bounds);
   }
 
   /** The listener runs when {@link #isDamaged} has become true somewhere, after start-up. */
-  public void onDamage(Runnable listener) {}
+  public void onDamage(Runnable listener) {
+    catalog.onDamage(listener);
+  }
+
+  public Stats stats() {
+    List<RecordFile> files = catalog.files();
+    return new Stats(
+        files.size(),
+        files.stream().mapToLong(file -> file.summary.records()).sum(),
+        files.stream().mapToLong(file -> file.summary.fileBytes()).sum(),
+        catalog.memoryBytes(),
+        finder.reads(),
+        merger.running());
+  }
 
   /** Closes the files, once the workers have stopped. */
-  public void close() throws IOException {}
+  public void close() throws IOException {
+    catalog.close();
+  }
+
+  private void checkDisk() {
+    if (!checkingDisk) {
+      checkingDisk = true;
+      environment
+          .workers()
+          .submit(
+              Workers.Lane.READ,
+              environment.disk()::freeBytes,
+              bytes -> {
+                checkingDisk = false;
+                freeBytes = bytes;
+              },
+              DiskFailures::stopUnlessFull);
+    }
+  }
+
+  private void tidy(AgreedClock clock, long retentionMs) {
+    recent.tidy();
+    if (clock.isKnown()) {
+      catalog.expire(clock.millis() - retentionMs - MARGIN_MS);
+      merger.setTime(clock.millis());
+    }
+  }
 }

@@ -1,0 +1,144 @@
+package io.tallyhall.storage.log;
+
+import io.tallyhall.platform.Disk;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.DiskFailures;
+import io.tallyhall.storage.StorageSettings;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The log's files: prepares the next in the background, and recycles or deletes dropped ones. */
+final class Segments {
+  private static final long BUSY_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final int MAX_RECYCLED = 32;
+
+  /** A segment with its file open. */
+  record Open(Segment segment, Disk.File file) {}
+
+  private final Environment environment;
+  private final StorageSettings settings;
+  private final ArrayDeque<Segment> filled;
+  private final ArrayDeque<Segment> recycled = new ArrayDeque<>();
+  private Open current;
+  private @Nullable Open next;
+  private boolean preparing;
+  private long currentSinceNanos;
+  private long nextNumber;
+  private long filledBytes;
+
+  /** Starts a new segment, so that nothing is ever written over a torn frame. */
+  Segments(Environment environment, StorageSettings settings, List<Segment> found)
+      throws IOException {
+    this.environment = environment;
+    this.settings = settings;
+    filled = new ArrayDeque<>(found);
+    filledBytes = found.stream().mapToLong(segment -> segment.usedBytes).sum();
+    nextNumber = found.isEmpty() ? 1 : found.getLast().number + 1;
+    current = open(Segment.prepare(environment.disk(), nextNumber++, settings.minSegmentBytes()));
+    currentSinceNanos = environment.clock().nanos();
+  }
+
+  /** Where the next frame goes. No write may be under way. */
+  Open forFrame(int frameBytes) {
+    Segment segment = current.segment();
+    long wanted = segment.usedBytes + frameBytes;
+    if (next != null && wanted > segment.preparedBytes) {
+      Disk.File file = current.file();
+      inBackground(
+          () -> {
+            file.close();
+            return file;
+          });
+      filled.add(segment);
+      filledBytes += segment.usedBytes;
+      current = next;
+      next = null;
+      currentSinceNanos = environment.clock().nanos();
+    } else if (next == null && !preparing && segment.usedBytes > segment.preparedBytes / 4) {
+      prepareNext();
+    }
+    return current;
+  }
+
+  void dropBefore(long number) {
+    while (!filled.isEmpty() && filled.getFirst().end <= number) {
+      Segment dropped = filled.removeFirst();
+      filledBytes -= dropped.usedBytes;
+      if (dropped.preparedBytes == settings.maxSegmentBytes()
+          && recycled.size() < MAX_RECYCLED
+          && isBusy()) {
+        recycled.add(dropped);
+      } else {
+        delete(dropped);
+      }
+    }
+  }
+
+  /** Gives back the disk that only a busy log needs. */
+  void shrinkIfIdle() {
+    while (!isBusy() && !recycled.isEmpty()) {
+      delete(recycled.remove());
+    }
+  }
+
+  long usedBytes() {
+    return filledBytes + current.segment().usedBytes;
+  }
+
+  void close() throws IOException {
+    current.file().close();
+    if (next != null) {
+      next.file().close();
+    }
+  }
+
+  private boolean isBusy() {
+    return environment.clock().nanos() - currentSinceNanos < BUSY_NANOS;
+  }
+
+  private void prepareNext() {
+    preparing = true;
+    long number = nextNumber++;
+    long size = current.segment().preparedBytes;
+    int bytes =
+        Math.clamp(
+            isBusy() ? size * 4 : size / 4, settings.minSegmentBytes(), settings.maxSegmentBytes());
+    Segment old = recycled.poll();
+    Disk disk = environment.disk();
+    environment
+        .workers()
+        .submit(
+            Workers.Lane.FLUSH,
+            () ->
+                open(
+                    old == null ? Segment.prepare(disk, number, bytes) : old.recycle(disk, number)),
+            prepared -> {
+              preparing = false;
+              next = prepared;
+            },
+            failure -> {
+              DiskFailures.stopUnlessFull(failure);
+              environment.timers().after(DiskFailures.RETRY_MS, () -> preparing = false);
+            });
+  }
+
+  private Open open(Segment segment) throws IOException {
+    return new Open(segment, environment.disk().open(segment.name()));
+  }
+
+  private void delete(Segment segment) {
+    inBackground(
+        () -> {
+          environment.disk().delete(segment.name());
+          return segment;
+        });
+  }
+
+  private <T> void inBackground(Workers.Job<T> job) {
+    environment.workers().submit(Workers.Lane.MERGE, job, _ -> {}, DiskFailures::stopUnlessFull);
+  }
+}

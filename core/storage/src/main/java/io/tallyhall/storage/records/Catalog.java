@@ -1,0 +1,215 @@
+package io.tallyhall.storage.records;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.platform.Disk;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.DiskFailures;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The live record files and the known losses. A change is seen at once and saved in the background;
+ * a file is deleted only when no saved manifest names it and nobody reads it.
+ */
+final class Catalog {
+  private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+
+  private final Environment environment;
+  private final List<RecordFile> files = new ArrayList<>();
+  private final List<Runnable> damageListeners = new ArrayList<>();
+  private Filter[] filters = new Filter[0];
+  private List<Loss> losses;
+  private List<Runnable> awaitingSave = new ArrayList<>();
+  private Runnable changeListener = () -> {};
+  private boolean saving;
+  private long nextId;
+  private long memoryBytes;
+  private long damageCount;
+
+  /** Blocks while it loads the filters. */
+  Catalog(Environment environment) throws IOException {
+    this.environment = environment;
+    Disk disk = environment.disk();
+    Manifest manifest = Manifest.load(disk);
+    losses = new ArrayList<>(manifest.losses());
+    TreeSet<Long> unnamed = new TreeSet<>(RecordFile.NAMES.list(disk));
+    nextId = unnamed.isEmpty() ? 1 : unnamed.last() + 1;
+    for (Manifest.Entry entry : manifest.files()) {
+      FileSummary summary = entry.summary();
+      nextId = Math.max(nextId, summary.id() + 1);
+      Optional<RecordFile> file =
+          unnamed.contains(summary.id()) ? RecordFile.load(disk, summary) : Optional.empty();
+      if (file.isPresent()) {
+        file.get().badBlocks.addAll(entry.badBlocks());
+        files.add(file.get());
+        unnamed.remove(summary.id());
+      } else {
+        LOG.error("{} is damaged or missing", RecordFile.NAMES.of(summary.id()));
+        losses.add(new Loss(summary.bounds(), summary.newestMs()));
+      }
+    }
+    for (long id : unnamed) {
+      disk.delete(RecordFile.NAMES.of(id));
+    }
+    reindex();
+  }
+
+  List<RecordFile> files() {
+    return files;
+  }
+
+  /** The filter of each of {@link #files}. */
+  Filter[] filters() {
+    return filters;
+  }
+
+  long memoryBytes() {
+    return memoryBytes;
+  }
+
+  /** The first of {@code count} unused file ids. */
+  long reserveIds(int count) {
+    nextId += count;
+    return nextId - count;
+  }
+
+  void onChange(Runnable listener) {
+    changeListener = listener;
+  }
+
+  void onDamage(Runnable listener) {
+    damageListeners.add(listener);
+  }
+
+  void replace(List<RecordFile> removed, List<RecordFile> added) {
+    List<RecordFile> retired = removed.stream().filter(files::contains).toList();
+    files.removeAll(retired);
+    files.addAll(added);
+    reindex();
+    whenSaved(() -> release(retired));
+    changeListener.run();
+  }
+
+  /** Adds files that have every record of the bounds. */
+  void restore(Bounds bounds, List<RecordFile> added) {
+    losses =
+        new ArrayList<>(losses.stream().flatMap(loss -> loss.without(bounds).stream()).toList());
+    replace(List.of(), added);
+  }
+
+  /** Forgets the files and losses whose records are all older than this. */
+  void expire(long oldestKeptMs) {
+    List<RecordFile> expired =
+        files.stream().filter(file -> file.summary.newestMs() < oldestKeptMs).toList();
+    if (losses.removeIf(loss -> loss.newestMs() < oldestKeptMs) || !expired.isEmpty()) {
+      replace(expired, List.of());
+    }
+  }
+
+  boolean hasLosses() {
+    return !losses.isEmpty();
+  }
+
+  boolean isLost(Bounds bounds) {
+    return losses.stream().anyMatch(loss -> loss.bounds().overlaps(bounds));
+  }
+
+  /** Rises with each loss. A reader that met a bad block may pass it only if this has not risen. */
+  long damageCount() {
+    return damageCount;
+  }
+
+  void report(List<BadBlock> badBlocks) {
+    long before = damageCount;
+    for (BadBlock bad : badBlocks) {
+      RecordFile file = bad.file();
+      if (file.badBlocks.add(bad.block())) {
+        losses.add(new Loss(file.index.bounds(bad.block()), file.summary.newestMs()));
+        if (damageCount++ == before) {
+          LOG.error(
+              "Block {} of {} is damaged", bad.block(), RecordFile.NAMES.of(file.summary.id()));
+        }
+      }
+    }
+    if (damageCount != before) {
+      whenSaved(() -> {});
+      environment.timers().after(0, () -> damageListeners.forEach(Runnable::run));
+    }
+  }
+
+  /** Keeps the files readable until {@link #release}. */
+  void retain(List<RecordFile> used) {
+    used.forEach(file -> file.users++);
+  }
+
+  void release(List<RecordFile> used) {
+    for (RecordFile file : used) {
+      if (--file.users == 0) {
+        environment
+            .workers()
+            .submit(
+                Workers.Lane.MERGE,
+                () -> {
+                  file.delete(environment.disk());
+                  return file;
+                },
+                _ -> {},
+                DiskFailures::stopUnlessFull);
+      }
+    }
+  }
+
+  /** Runs {@code done}, never inside this call, once the catalog as it is now is durable. */
+  void whenSaved(Runnable done) {
+    awaitingSave.add(done);
+    if (!saving) {
+      save();
+    }
+  }
+
+  void close() throws IOException {
+    for (RecordFile file : files) {
+      file.close();
+    }
+  }
+
+  private void save() {
+    saving = true;
+    List<Runnable> served = awaitingSave;
+    awaitingSave = new ArrayList<>();
+    Manifest manifest =
+        new Manifest(
+            files.stream()
+                .map(file -> new Manifest.Entry(file.summary, List.copyOf(file.badBlocks)))
+                .toList(),
+            List.copyOf(losses));
+    environment
+        .workers()
+        .submit(
+            Workers.Lane.FLUSH,
+            () -> manifest.save(environment.disk()),
+            _ -> {
+              served.forEach(Runnable::run);
+              saving = false;
+              if (!awaitingSave.isEmpty()) {
+                save();
+              }
+            },
+            failure -> {
+              DiskFailures.stopUnlessFull(failure);
+              awaitingSave.addAll(0, served);
+              environment.timers().after(DiskFailures.RETRY_MS, this::save);
+            });
+  }
+
+  private void reindex() {
+    filters = files.stream().map(file -> file.filter).toArray(Filter[]::new);
+    memoryBytes = files.stream().mapToLong(file -> file.summary.memoryBytes()).sum();
+  }
+}

@@ -1,0 +1,72 @@
+package io.tallyhall.storage.records;
+
+import io.tallyhall.api.Bounds;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/** Reads the blocks of a file that may hold some bounds, in a worker, skipping damaged ones. */
+final class FileCursor extends Blocks.Reader {
+  static final int BLOCKS_PER_READ = 32;
+
+  private final RecordFile source;
+  private final List<BadBlock> badBlocks;
+  private final int endBlock;
+  private byte[] buffer = new byte[0];
+  private long bufferOffset;
+  private int bufferEndBlock;
+  private int block;
+
+  FileCursor(RecordFile source, Bounds bounds, List<BadBlock> badBlocks) {
+    super(source.summary.windowMs());
+    this.source = source;
+    this.badBlocks = badBlocks;
+    block = source.index.blockOf(bounds.first());
+    endBlock = source.index.blockOf(bounds.last()) + 1;
+    bufferEndBlock = block;
+  }
+
+  /** The bytes of the blocks not yet begun. */
+  long bytesLeft() {
+    return source.index.offset(endBlock) - source.index.offset(block);
+  }
+
+  /** Moves to the next record, which may lie a little outside the bounds; false at the end. */
+  boolean next() {
+    while (!nextInBlock()) {
+      if (block == endBlock) {
+        return false;
+      }
+      startBlock();
+    }
+    return true;
+  }
+
+  private void startBlock() {
+    if (block == bufferEndBlock) {
+      fill();
+    }
+    long offset = source.index.offset(block);
+    int length = (int) (source.index.offset(block + 1) - offset);
+    if (!start(buffer, (int) (offset - bufferOffset), length)) {
+      badBlocks.add(new BadBlock(source, block));
+    }
+    block++;
+  }
+
+  private void fill() {
+    bufferEndBlock = Math.min(endBlock, block + BLOCKS_PER_READ);
+    bufferOffset = source.index.offset(block);
+    int length = (int) (source.index.offset(bufferEndBlock) - bufferOffset);
+    if (length > buffer.length) {
+      buffer = new byte[length + length / 16];
+    }
+    try {
+      source.file.read(bufferOffset, ByteBuffer.wrap(buffer, 0, length));
+    } catch (IOException e) {
+      // A bad sector shows as a failed read. Zeros fail the checksums, and so report the damage.
+      Arrays.fill(buffer, (byte) 0);
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.tallyhall.storage.records;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Bloom filter off the heap in which a key has one cache line, and one bit in each of its eight
+ * words. A look-up therefore costs one cache miss a file, and those misses can overlap.
+ */
+final class Filter {
+  static final int LINE_BYTES = 64;
+
+  private static final ValueLayout.OfLong WORD =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final int BITS_PER_WORD_CHOICE = 6;
+  private static final int LARGE_FILE_BITS = 17;
+  private static final int SMALL_FILE_BITS = 24;
+  private static final long SMALL_FILE_RECORDS = 2 << 20;
+  private static final long COLLECTED_BYTES = 16 << 10;
+
+  private final @Nullable Arena owner;
+  private final MemorySegment words;
+  private final long lines;
+
+  /** Tiny filters are left to the collector, which spares all threads a handshake. */
+  Filter(long bytes) {
+    owner = bytes > COLLECTED_BYTES ? Arena.ofShared() : null;
+    words = (owner == null ? Arena.ofAuto() : owner).allocate(bytes, LINE_BYTES);
+    lines = bytes / LINE_BYTES;
+  }
+
+  /** Small files are many but hold few of the records, so they can afford more bits. */
+  static Filter forRecords(long records) {
+    long bits = records * (records <= SMALL_FILE_RECORDS ? SMALL_FILE_BITS : LARGE_FILE_BITS);
+    return new Filter((bits / (LINE_BYTES * Byte.SIZE) + 1) * LINE_BYTES);
+  }
+
+  /** Touches every line before changing any, so that the cache misses overlap. */
+  long addAll(long[] hashes, int count) {
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += words.get(WORD, lineOf(hashes[i]));
+    }
+    for (int i = 0; i < count; i++) {
+      long line = lineOf(hashes[i]);
+      long choices = Row.mix(hashes[i]);
+      for (int word = 0; word < LINE_BYTES; word += Long.BYTES) {
+        words.set(WORD, line + word, words.get(WORD, line + word) | 1L << choices);
+        choices >>>= BITS_PER_WORD_CHOICE;
+      }
+    }
+    return touched;
+  }
+
+  /** 1 if the key's first bit is set, else 0. It has no branch that would wait for memory. */
+  long firstBit(long hash) {
+    return words.get(WORD, lineOf(hash)) >>> Row.mix(hash) & 1;
+  }
+
+  boolean mayHold(long hash) {
+    long line = lineOf(hash);
+    long choices = Row.mix(hash);
+    long all = 1;
+    for (int word = 0; word < LINE_BYTES; word += Long.BYTES) {
+      all &= words.get(WORD, line + word) >>> choices;
+      choices >>>= BITS_PER_WORD_CHOICE;
+    }
+    return all != 0;
+  }
+
+  long bytes() {
+    return words.byteSize();
+  }
+
+  void copyTo(long offset, byte[] target, int length) {
+    MemorySegment.copy(words, ValueLayout.JAVA_BYTE, offset, target, 0, length);
+  }
+
+  void copyFrom(long offset, byte[] source, int length) {
+    MemorySegment.copy(source, 0, words, ValueLayout.JAVA_BYTE, offset, length);
+  }
+
+  void free() {
+    if (owner != null) {
+      owner.close();
+    }
+  }
+
+  private long lineOf(long hash) {
+    return Math.unsignedMultiplyHigh(hash, lines) * LINE_BYTES;
+  }
+}

@@ -1,0 +1,121 @@
+package io.tallyhall.storage.records;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.DiskFailures;
+import io.tallyhall.storage.KeyRecords;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Looks a key up in the files: filters on the decision thread, blocks in a worker. */
+final class Finder {
+  private static final int MAX_WAITING_READS = 8_192;
+
+  private record Result(KeyRecords.@Nullable Stored newest, List<BadBlock> badBlocks) {}
+
+  private final Workers workers;
+  private final Catalog catalog;
+  private int waitingReads;
+  private long reads;
+
+  Finder(Workers workers, Catalog catalog) {
+    this.workers = workers;
+    this.catalog = catalog;
+  }
+
+  long reads() {
+    return reads;
+  }
+
+  /** Answers with the newest of {@code recent} and what the files hold. */
+  void find(
+      Position position, long hash, KeyRecords.@Nullable Stored recent, KeyRecords.Lookup lookup) {
+    List<RecordFile> candidates = candidates(position, hash, recent);
+    if (candidates == null) {
+      answer(recent, lookup);
+    } else if (waitingReads == MAX_WAITING_READS) {
+      lookup.unavailable();
+    } else {
+      readLater(position, candidates, recent, lookup);
+    }
+  }
+
+  private @Nullable List<RecordFile> candidates(
+      Position position, long hash, KeyRecords.@Nullable Stored recent) {
+    Filter[] filters = catalog.filters();
+    List<RecordFile> candidates = null;
+    for (int base = 0; base < filters.length; base += Long.SIZE) {
+      // A first pass without branches lets the cache misses of all the filters overlap.
+      long possible = 0;
+      for (int i = base; i < Math.min(filters.length, base + Long.SIZE); i++) {
+        possible |= filters[i].firstBit(hash) << i;
+      }
+      for (; possible != 0; possible &= possible - 1) {
+        int i = base + Long.numberOfTrailingZeros(possible);
+        if (filters[i].mayHold(hash) && mayImprove(catalog.files().get(i), position, recent)) {
+          candidates = candidates == null ? new ArrayList<>(2) : candidates;
+          candidates.add(catalog.files().get(i));
+        }
+      }
+    }
+    return candidates;
+  }
+
+  private void readLater(
+      Position position,
+      List<RecordFile> candidates,
+      KeyRecords.@Nullable Stored recent,
+      KeyRecords.Lookup lookup) {
+    waitingReads++;
+    reads++;
+    catalog.retain(candidates);
+    long damageBefore = catalog.damageCount();
+    workers.submit(
+        Workers.Lane.READ,
+        () -> read(position, candidates, recent),
+        result -> {
+          waitingReads--;
+          catalog.report(result.badBlocks());
+          catalog.release(candidates);
+          if (!result.badBlocks().isEmpty() && catalog.damageCount() != damageBefore) {
+            lookup.unavailable();
+          } else {
+            answer(result.newest(), lookup);
+          }
+        },
+        DiskFailures::stopUnlessFull);
+  }
+
+  private static Result read(
+      Position position, List<RecordFile> candidates, KeyRecords.@Nullable Stored recent) {
+    KeyRecords.Stored newest = recent;
+    List<BadBlock> badBlocks = new ArrayList<>();
+    for (RecordFile file : candidates) {
+      FileCursor cursor = new FileCursor(file, new Bounds(position, position), badBlocks);
+      int order = -1;
+      while (order < 0 && cursor.next()) {
+        order = cursor.compareTo(position);
+      }
+      if (order == 0 && (newest == null || cursor.endedAtMs > newest.endedAtMs())) {
+        newest = cursor.stored();
+      }
+    }
+    return new Result(newest, badBlocks);
+  }
+
+  private static boolean mayImprove(
+      RecordFile file, Position position, KeyRecords.@Nullable Stored recent) {
+    return file.summary.bounds().contains(position)
+        && (recent == null || file.summary.newestMs() > recent.endedAtMs());
+  }
+
+  private static void answer(KeyRecords.@Nullable Stored record, KeyRecords.Lookup lookup) {
+    if (record == null) {
+      lookup.absent();
+    } else {
+      lookup.found(record);
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.tallyhall.storage.records;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Records within the bounds, none newer than {@code newestMs}, may be missing. */
+record Loss(Bounds bounds, long newestMs) {
+  /** What is still lost once {@code restored} has all its records again. */
+  List<Loss> without(Bounds restored) {
+    if (!bounds.overlaps(restored)) {
+      return List.of(this);
+    }
+    List<Loss> rest = new ArrayList<>();
+    if (bounds.first().compareTo(restored.first()) < 0) {
+      rest.add(new Loss(new Bounds(bounds.first(), restored.first().previous()), newestMs));
+    }
+    if (bounds.last().compareTo(restored.last()) > 0) {
+      rest.add(new Loss(new Bounds(restored.last().next(), bounds.last()), newestMs));
+    }
+    return rest;
+  }
+
+  void write(ByteWriter out) {
+    bounds.write(out);
+    out.varint(newestMs);
+  }
+
+  static Loss read(ByteReader in) {
+    return new Loss(Bounds.read(in), in.varint());
+  }
+}

@@ -1,0 +1,71 @@
+package io.tallyhall.storage.records;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.platform.Disk;
+import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.PieceFile;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** The stored list of record files and losses. A file that it does not name is rubbish. */
+record Manifest(List<Entry> files, List<Loss> losses) {
+  private static final String NAME = "records";
+  private static final int VERSION = 1;
+  private static final Manifest ALL_LOST =
+      new Manifest(List.of(), List.of(new Loss(Bounds.ALL, Long.MAX_VALUE)));
+
+  /** A file, and those of its blocks whose loss is accounted for. */
+  record Entry(FileSummary summary, List<Integer> badBlocks) {
+    void write(ByteWriter out) {
+      summary.write(out);
+      out.list(badBlocks, (block, to) -> to.varint(block));
+    }
+
+    static Entry read(ByteReader in) {
+      return new Entry(FileSummary.read(in), in.list(from -> from.upTo(Integer.MAX_VALUE)));
+    }
+  }
+
+  /** If it is damaged, or missing beside record files, nothing is known and so all is lost. */
+  static Manifest load(Disk disk) throws IOException {
+    Manifest manifest;
+    try {
+      Optional<List<byte[]>> pieces = PieceFile.read(disk, NAME);
+      if (pieces.isPresent()) {
+        return decode(pieces.get().getFirst());
+      }
+      manifest =
+          RecordFile.NAMES.list(disk).isEmpty() ? new Manifest(List.of(), List.of()) : ALL_LOST;
+    } catch (DamagedException e) {
+      manifest = ALL_LOST;
+    }
+    return manifest.save(disk);
+  }
+
+  Manifest save(Disk disk) throws IOException {
+    PieceFile.write(disk, NAME, encode());
+    return this;
+  }
+
+  byte[] encode() {
+    return new ByteWriter()
+        .u8(VERSION)
+        .list(files, Entry::write)
+        .list(losses, Loss::write)
+        .toArray();
+  }
+
+  static Manifest decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    int version = in.u8();
+    if (version != VERSION) {
+      throw new MalformedException(
+          "the record files have format version " + version + "; this release reads " + VERSION);
+    }
+    return new Manifest(in.list(Entry::read), in.list(Loss::read));
+  }
+}

@@ -1,0 +1,213 @@
+package io.tallyhall.storage.records;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.platform.Disk;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.DiskFailures;
+import io.tallyhall.storage.KeyRecords;
+import io.tallyhall.storage.StorageSettings;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The table being filled, and the sealed tables on their way into files, oldest first. */
+final class RecentRecords {
+  private static final int MIN_CAPACITY = 4_096;
+  private static final int GROWTH = 8;
+  private static final int MAX_SEALED_TABLES = 8;
+
+  /** A flush that waits until this many tables have been filed. */
+  private record Flush(long tables, Runnable done) {}
+
+  private final Environment environment;
+  private final StorageSettings settings;
+  private final Catalog catalog;
+  private final long seed;
+  private final List<Table> sealed = new ArrayList<>();
+  private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
+  private final TableSorter sorter = new TableSorter();
+  private Table active;
+  private @Nullable Table spare;
+  private boolean preparingSpare;
+  private int wantedCapacity;
+  private long filedTables;
+  private long sealedRecords;
+  private boolean diskFull;
+  private boolean sealedSinceTidy;
+
+  RecentRecords(Environment environment, StorageSettings settings, Catalog catalog) {
+    this.environment = environment;
+    this.settings = settings;
+    this.catalog = catalog;
+    seed = environment.random().nextLong();
+    wantedCapacity = minCapacity();
+    active = new Table(wantedCapacity, seed);
+  }
+
+  void put(Position position, long endedAtMs, byte[] payload, int payloadLength) {
+    active.put(position, endedAtMs, payload, payloadLength);
+    if (active.isFull()) {
+      seal();
+    } else if (active.size() == active.capacity() / 2) {
+      wantedCapacity = Math.min(settings.tableRecords(), active.capacity() * GROWTH);
+      if (spare == null || spare.capacity() != wantedCapacity) {
+        prepareSpare(null);
+      }
+    }
+  }
+
+  KeyRecords.@Nullable Stored newest(Position position, long hash) {
+    KeyRecords.Stored newest = active.newest(position, hash, null);
+    for (int i = 0; i < sealed.size(); i++) {
+      newest = sealed.get(i).newest(position, hash, newest);
+    }
+    return newest;
+  }
+
+  boolean hasRoom() {
+    return !diskFull
+        && sealedRecords
+            < MAX_SEALED_TABLES * Math.max(MIN_CAPACITY, (long) settings.tableRecords());
+  }
+
+  void flush(Runnable done) {
+    if (active.size() > 0) {
+      seal();
+    }
+    flushes.add(new Flush(filedTables + sealed.size(), done));
+    endFlushes();
+  }
+
+  /** Called now and then: gives back the memory of tables that fill slowly. */
+  void tidy() {
+    if (!sealedSinceTidy
+        && active.capacity() > minCapacity()
+        && active.size() < active.capacity() / GROWTH) {
+      wantedCapacity = minCapacity();
+      spare = null;
+      seal();
+    }
+    sealedSinceTidy = false;
+  }
+
+  private int minCapacity() {
+    return Math.min(MIN_CAPACITY, settings.tableRecords());
+  }
+
+  private void seal() {
+    sealedSinceTidy |= active.size() >= active.capacity() / GROWTH;
+    sealed.add(active);
+    sealedRecords += active.size();
+    // Without a spare, only a modest table can be made without a pause.
+    active =
+        spare != null ? spare : new Table(Math.min(wantedCapacity, MIN_CAPACITY * GROWTH), seed);
+    spare = null;
+    if (sealed.size() == 1) {
+      fileOldest();
+    }
+  }
+
+  private void prepareSpare(@Nullable Table used) {
+    if (preparingSpare) {
+      return;
+    }
+    preparingSpare = true;
+    int capacity = wantedCapacity;
+    environment
+        .workers()
+        .submit(
+            Workers.Lane.READ,
+            () ->
+                used != null && used.capacity() == capacity
+                    ? used.cleared()
+                    : new Table(capacity, seed),
+            table -> {
+              preparingSpare = false;
+              spare = table;
+            },
+            DiskFailures::stopUnlessFull);
+  }
+
+  private void fileOldest() {
+    Table table = sealed.getFirst();
+    long firstId = catalog.reserveIds(table.size());
+    environment
+        .workers()
+        .submit(
+            Workers.Lane.FLUSH,
+            () -> write(table, firstId),
+            this::filed,
+            failure -> {
+              DiskFailures.stopUnlessFull(failure);
+              diskFull = true;
+              environment.timers().after(DiskFailures.RETRY_MS, this::fileOldest);
+            });
+  }
+
+  private void filed(List<RecordFile> files) {
+    diskFull = false;
+    catalog.replace(List.of(), files);
+    Table table = sealed.removeFirst();
+    sealedRecords -= table.size();
+    filedTables++;
+    endFlushes();
+    if (spare == null) {
+      prepareSpare(table);
+    }
+    if (!sealed.isEmpty()) {
+      fileOldest();
+    }
+  }
+
+  private void endFlushes() {
+    while (!flushes.isEmpty() && flushes.getFirst().tables() <= filedTables) {
+      catalog.whenSaved(flushes.removeFirst().done());
+    }
+  }
+
+  /** In a worker: one file for each window that the table has records of. */
+  private List<RecordFile> write(Table table, long firstId) throws IOException {
+    int[] order = sorter.sort(table);
+    FileBatch batch = new FileBatch(environment.disk(), settings.blockBytes());
+    Row row = new Row();
+    long id = firstId;
+    try {
+      for (Map.Entry<Long, Integer> window : countByWindow(table).entrySet()) {
+        long windowMs = window.getKey();
+        RecordFileWriter writer = batch.begin(id++, windowMs, window.getValue());
+        for (int i = 0; i < table.size(); i++) {
+          table.read(order[i], row);
+          if (isIn(windowMs, row.endedAtMs) && writer.accepts(row)) {
+            writer.add(row);
+          }
+        }
+      }
+      return batch.finish();
+    } catch (Disk.FullException e) {
+      batch.abandon();
+      throw e;
+    }
+  }
+
+  private static Map<Long, Integer> countByWindow(Table table) {
+    TreeMap<Long, Integer> counts = new TreeMap<>();
+    for (int i = 0; i < table.size(); ) {
+      long windowMs = Row.windowOf(table.cell(i, Table.TIME));
+      int start = i++;
+      while (i < table.size() && isIn(windowMs, table.cell(i, Table.TIME))) {
+        i++;
+      }
+      counts.merge(windowMs, i - start, Integer::sum);
+    }
+    return counts;
+  }
+
+  private static boolean isIn(long windowMs, long endedAtMs) {
+    return Long.compareUnsigned(endedAtMs - windowMs, Row.WINDOW_MS) < 0;
+  }
+}

@@ -1,0 +1,77 @@
+package io.tallyhall.storage.records;
+
+import io.tallyhall.platform.Disk;
+import io.tallyhall.storage.NumberedNames;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.zip.CRC32C;
+
+/** A finished file of one window's records, sorted by position, with its index and filter. */
+final class RecordFile {
+  static final NumberedNames NAMES = new NumberedNames("records-");
+
+  /** Bounds the memory and disk that one merge needs. A window at 30,000 a second fits. */
+  static final long MAX_RECORDS = 400_000_000;
+
+  static final int COPY_BYTES = 256 << 10;
+
+  final FileSummary summary;
+  final BlockIndex index;
+  final Filter filter;
+  final Disk.File file;
+
+  /** Blocks whose loss is already accounted for. Decision thread only. */
+  final TreeSet<Integer> badBlocks = new TreeSet<>();
+
+  /** The catalog and each reader; the last to let go deletes the file. Decision thread only. */
+  int users = 1;
+
+  RecordFile(FileSummary summary, BlockIndex index, Filter filter, Disk.File file) {
+    this.summary = summary;
+    this.index = index;
+    this.filter = filter;
+    this.file = file;
+  }
+
+  /** Reads the index and the filter; nothing if they are damaged. Blocks are checked when read. */
+  static Optional<RecordFile> load(Disk disk, FileSummary summary) throws IOException {
+    Disk.File file = disk.open(NAMES.of(summary.id()));
+    if (file.size() == summary.fileBytes()) {
+      CRC32C checksum = new CRC32C();
+      byte[] index = new byte[summary.indexBytes()];
+      for (int at = 0; at < index.length; at += COPY_BYTES) {
+        file.read(
+            summary.blockBytes() + at,
+            ByteBuffer.wrap(index, at, Math.min(COPY_BYTES, index.length - at)));
+      }
+      checksum.update(index);
+      Filter filter = new Filter(summary.filterBytes());
+      byte[] buffer = new byte[(int) Math.min(COPY_BYTES, filter.bytes())];
+      for (long at = 0; at < filter.bytes(); at += buffer.length) {
+        int length = (int) Math.min(buffer.length, filter.bytes() - at);
+        file.read(summary.blockBytes() + index.length + at, ByteBuffer.wrap(buffer, 0, length));
+        checksum.update(buffer, 0, length);
+        filter.copyFrom(at, buffer, length);
+      }
+      if ((int) checksum.getValue() == summary.checksum()) {
+        return Optional.of(new RecordFile(summary, new BlockIndex(index), filter, file));
+      }
+      filter.free();
+    }
+    file.close();
+    return Optional.empty();
+  }
+
+  void close() throws IOException {
+    filter.free();
+    file.close();
+  }
+
+  /** Blocks, so it belongs in a worker. */
+  void delete(Disk disk) throws IOException {
+    close();
+    disk.delete(NAMES.of(summary.id()));
+  }
+}

@@ -1,0 +1,143 @@
+package io.tallyhall.storage.records;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.platform.Disk;
+import io.tallyhall.storage.DiskFailures;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** Writes one record file, in a worker, from rows in ascending order. */
+final class RecordFileWriter {
+  /** Syncing as it goes keeps the log's sync from queueing behind much of this file. */
+  private static final int SYNC_EVERY_BYTES = 2 << 20;
+
+  private static final int HASH_BATCH = 128;
+
+  private final Disk disk;
+  private final long id;
+  private final long windowMs;
+  private final int blockBytes;
+  private final Disk.File file;
+  private final Filter filter;
+  private final Blocks.Writer blocks;
+  private final ByteWriter index = new ByteWriter();
+  private final long[] hashes = new long[HASH_BATCH + 1];
+  private final Row last = new Row();
+  private int hashCount;
+  private long records;
+  private long newestMs = Long.MIN_VALUE;
+  private long offset;
+  private long syncedOffset;
+
+  /** {@code expectedRecords} sizes the filter; a wrong guess costs only memory or reads. */
+  RecordFileWriter(Disk disk, long id, long windowMs, long expectedRecords, int blockBytes)
+      throws IOException {
+    this.disk = disk;
+    this.id = id;
+    this.windowMs = windowMs;
+    this.blockBytes = blockBytes;
+    file = disk.open(RecordFile.NAMES.of(id));
+    filter = Filter.forRecords(expectedRecords);
+    blocks = new Blocks.Writer(windowMs);
+  }
+
+  boolean isEmpty() {
+    return records == 0;
+  }
+
+  /** Whether the row lies after all that were added. */
+  boolean accepts(Row row) {
+    return records == 0 || row.compareTo(last.workspace, last.keyHigh, last.keyLow) > 0;
+  }
+
+  void add(Row row) throws IOException {
+    if (blocks.openBytes() == 0) {
+      BlockIndex.write(index, row.position(), offset + blocks.size());
+    }
+    blocks.add(row);
+    last.workspace = row.workspace;
+    last.keyHigh = row.keyHigh;
+    last.keyLow = row.keyLow;
+    records++;
+    newestMs = Math.max(newestMs, row.endedAtMs);
+    hashes[hashCount++] = Row.hash(row.workspace, row.keyHigh, row.keyLow);
+    if (hashCount == HASH_BATCH) {
+      addHashes();
+    }
+    if (blocks.openBytes() >= blockBytes) {
+      blocks.endBlock();
+      if (blocks.size() >= RecordFile.COPY_BYTES) {
+        write(blocks.take());
+      }
+    }
+  }
+
+  /** Makes the file and its name durable. It must not be empty. */
+  RecordFile finish() throws IOException {
+    addHashes();
+    if (blocks.openBytes() > 0) {
+      blocks.endBlock();
+    }
+    write(blocks.take());
+    long blocksEnd = offset;
+    BlockIndex.write(index, last.position(), blocksEnd);
+    byte[] entries = index.toArray();
+    int checksum = writeIndexAndFilter(entries);
+    DiskFailures.sync(file);
+    disk.syncNames();
+    BlockIndex finished = new BlockIndex(entries);
+    Bounds bounds = new Bounds(finished.first(0), last.position());
+    FileSummary summary =
+        new FileSummary(
+            id,
+            windowMs,
+            newestMs,
+            records,
+            bounds,
+            blocksEnd,
+            entries.length,
+            filter.bytes(),
+            checksum);
+    return new RecordFile(summary, finished, filter, file);
+  }
+
+  void abandon() throws IOException {
+    filter.free();
+    file.close();
+    disk.delete(RecordFile.NAMES.of(id));
+  }
+
+  private int writeIndexAndFilter(byte[] entries) throws IOException {
+    CRC32C checksum = new CRC32C();
+    checksum.update(entries);
+    for (int at = 0; at < entries.length; at += RecordFile.COPY_BYTES) {
+      write(ByteBuffer.wrap(entries, at, Math.min(RecordFile.COPY_BYTES, entries.length - at)));
+    }
+    byte[] buffer = new byte[(int) Math.min(RecordFile.COPY_BYTES, filter.bytes())];
+    for (long at = 0; at < filter.bytes(); at += buffer.length) {
+      int length = (int) Math.min(buffer.length, filter.bytes() - at);
+      filter.copyTo(at, buffer, length);
+      checksum.update(buffer, 0, length);
+      write(ByteBuffer.wrap(buffer, 0, length));
+    }
+    return (int) checksum.getValue();
+  }
+
+  private void addHashes() {
+    // Storing the result keeps the compiler from removing the loads that warm the cache.
+    hashes[HASH_BATCH] = filter.addAll(hashes, hashCount);
+    hashCount = 0;
+  }
+
+  private void write(ByteBuffer bytes) throws IOException {
+    int length = bytes.remaining();
+    file.write(offset, bytes);
+    offset += length;
+    if (offset - syncedOffset >= SYNC_EVERY_BYTES) {
+      DiskFailures.sync(file);
+      syncedOffset = offset;
+    }
+  }
+}
