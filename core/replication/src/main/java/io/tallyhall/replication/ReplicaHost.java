@@ -1,107 +1,227 @@
 package io.tallyhall.replication;
 
 import io.tallyhall.api.Bounds;
-import io.tallyhall.api.Position;
 import io.tallyhall.platform.Environment;
-import io.tallyhall.platform.Peers;
-import io.tallyhall.storage.KeyRecords;
 import java.io.IOException;
 import java.util.List;
+import io.tallyhall.raft.Membership;
 import org.jspecify.annotations.Nullable;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.api.Position;
+import java.util.function.Predicate;
+import io.tallyhall.raft.Raft;
+import io.tallyhall.storage.records.RecordStore;
+import io.tallyhall.storage.log.SharedLog;
+import io.tallyhall.storage.StorageSettings;
 
-/** Runs all of a node's Raft groups on one log. Decision thread only. */
+/**
+ * Runs all of a node's Raft groups on one log. Decision thread only.
+ *
+ * <p>Messages, proposals and finished syncs wake replicas; {@link #flush} steps those that are
+ * awake and starts one sync for all of them, so a turn costs nothing for idle groups.
+ */
 public final class ReplicaHost {
   /** The directory's group, which has no positions and no records. */
   public static final long DIRECTORY = 0;
 
   public static final int MAX_SPLIT_CHILDREN = 256;
 
-  private ReplicaHost() {}
+  private final Host host;
+  private final SharedLog log;
+  private final Views views = new Views();
+  private final Replicas replicas;
+  private final Checkpointer checkpointer;
+  private final RecordRepair repair;
+  private final SnapshotSender sender;
+  private final SnapshotReceiver receiver;
+  private final Upkeep upkeep;
+  private long ticks;
+
+  private ReplicaHost(Host host, SharedLog log, Recovery recovery, SnapshotFiles snapshotFiles) {
+    this.host = host;
+    this.log = log;
+    SnapshotRequests requests = new SnapshotRequests();
+    replicas = new Replicas(host, views, requests, recovery);
+    checkpointer = new Checkpointer(host, log, replicas, snapshotFiles);
+    repair = new RecordRepair(host, replicas);
+    sender = new SnapshotSender(host, replicas, requests);
+    receiver = new SnapshotReceiver(host, replicas, snapshotFiles, repair);
+    upkeep = new Upkeep(host, replicas, repair);
+  }
 
   /** Recovers every replica from the disk, blocking. The caller has opened the record store. */
   public static ReplicaHost open(
       Environment environment,
       Peers peers,
-      KeyRecords records,
+      RecordStore records,
+      StorageSettings storage,
       StateMachine.Factory ranges,
       StateMachine.Factory directory,
       ReplicationSettings settings)
       throws IOException {
-    return new ReplicaHost();
+    Machines machines = new Machines(ranges, directory);
+    SnapshotFiles snapshotFiles = new SnapshotFiles(environment);
+    Recovery recovery = new Recovery(machines, snapshotFiles);
+    SharedLog log = recovery.run(environment, storage);
+    Host host = new Host(environment, peers, records, new Journal(log), machines, settings);
+    ReplicaHost replicaHost = new ReplicaHost(host, log, recovery, snapshotFiles);
+    replicaHost.start();
+    return replicaHost;
+  }
+
+  private void start() {
+    replicas.applyCommitted();
+    host.peers().listen(Peers.Topic.RAFT, new RaftInbox(host, replicas));
+    host.peers().listen(Peers.Topic.SNAPSHOT, this::receiveSnapshot);
+    host.records()
+        .onDamage(
+            () -> {
+              repair.recordsDamaged();
+              receiver.recordsDamaged();
+            });
+    host.environment().timers().every(Raft.TICK_MILLIS, this::tick);
+    host.environment().timers().every(Upkeep.INTERVAL_MILLIS, upkeep::run);
+  }
+
+  private void tick() {
+    ticks++;
+    replicas.all().forEach(replica -> replica.drive().tick(ticks));
+    sender.tick();
+    receiver.sweep();
+    checkpointer.tick();
+  }
+
+  private void receiveSnapshot(long from, byte[] bytes) {
+    SnapshotMessage message = SnapshotMessage.decode(bytes);
+    switch (message.kind()) {
+      case OFFER, HEADER, RECORDS, IMAGE, END -> receiver.receive(from, message);
+      case ACK, CLOSED, WANTED -> sender.receive(from, message);
+    }
   }
 
   /** Also reports every existing replica, in the next flush. */
-  public void listen(ReplicaListener listener) {}
+  public void listen(ReplicaListener listener) {
+    views.listen(listener);
+    replicas.all().forEach(replicas::wake);
+  }
 
   /**
    * Makes a new cluster's group, with the same arguments on each of its voters; the first voter
    * stands for election first. Call it on every start: a node that has founded it ignores the call.
    */
-  public void found(long group, Bounds bounds, List<Long> voters) {}
+  public void found(long group, Bounds bounds, List<Long> voters) {
+    replicas.found(group, bounds, voters);
+  }
 
-  /** Ends a turn: sends, starts the log write, applies, and tells the listener. */
-  public void flush() {}
+  /** Ends a turn: applies, sends, tells the listener, and starts the log's sync. */
+  public void flush() {
+    replicas.step();
+    log.sync();
+  }
 
   /** True if {@link #flush} has more to do at once, so the thread must not sleep. */
   public boolean hasWork() {
-    return false;
+    return replicas.hasWork();
   }
 
   /** The connection to that node was reset or refused, so its followers may elect at once. */
-  public void peerLost(long node) {}
+  public void peerLost(long node) {
+    replicas.all().forEach(replica -> replica.drive().peerLost(node));
+  }
 
   public @Nullable ReplicaView view(long group) {
-    return null;
+    LocalReplica replica = replicas.get(group);
+    return replica == null ? null : Views.of(replica);
   }
 
   public List<ReplicaView> views() {
-    return List.of();
+    return replicas.all().stream().map(Views::of).toList();
+  }
+
+  /** The group's state here, if any. A snapshot replaces it, so do not keep it across turns. */
+  public @Nullable StateMachine machine(long group) {
+    LocalReplica replica = replicas.get(group);
+    AppliedState state = replica == null ? null : replica.state();
+    return state == null ? null : state.machine();
   }
 
   /** On a leader: whether that member answers and has nearly all of the log. */
   public boolean hasCaughtUp(long group, long node) {
-    return false;
+    return ifServing(group, replica -> replica.raft().isCaughtUp(node));
   }
 
   /**
-   * Proposes a split before each point, in ascending order and each with a {@code keyLow} of 0.
-   * This and the next three calls return false and do nothing unless this node serves the group and
-   * no other split or membership change is under way. True means proposed: watch the views.
+   * Proposes a split before each point, in ascending order and each with a {@code keyLow} of 0. The
+   * children get the parent's voters, and this node leads them all at first.
+   *
+   * <p>This and the next three calls return false and do nothing unless this node serves the group
+   * and no other split or membership change is under way. True means proposed: watch the views.
    */
   public boolean split(long group, List<Position> points) {
-    return false;
+    return ifServing(group, replica -> replica.proposeSplit(points));
   }
 
   public boolean addLearner(long group, long node) {
-    return false;
+    return ifServing(group, replica -> replica.proposeChange(Membership.Change.ADD_LEARNER, node));
   }
 
   /** Also false unless the learner {@link #hasCaughtUp}. */
   public boolean promote(long group, long node) {
-    return false;
+    return ifServing(group, replica -> replica.proposeChange(Membership.Change.PROMOTE, node));
   }
 
   /** Removes a voter or learner other than this node, which must hand over leadership first. */
   public boolean remove(long group, long node) {
-    return false;
+    return node != host.self()
+        && ifServing(group, replica -> replica.proposeChange(Membership.Change.REMOVE, node));
   }
 
   /** False unless this node serves the group and that voter {@link #hasCaughtUp}. */
   public boolean transferLeadership(long group, long node) {
-    return false;
+    return ifServing(group, replica -> replica.drive().transferTo(node));
   }
 
-  /** An operator states that this node's disk is not an old copy. */
-  public void vouch() {}
+  /**
+   * An operator states that this node's disk is not an old copy. False, with nothing done, if the
+   * node knows better because it found the disk damaged.
+   */
+  public boolean vouch() {
+    if (replicas.lostState()) {
+      return false;
+    }
+    replicas.all().forEach(replica -> replica.drive().vouch());
+    return true;
+  }
 
   /**
-   * Drops the local replica if a descriptor that does not list this node has a higher generation.
-   * Replicas also find this out from their peers; this serves when all of those have left too.
+   * Drops a leaderless local replica if a descriptor that does not list this node has a higher
+   * generation. Replicas also find this out from their peers; this serves when those have all left.
    */
-  public void dropIfOlder(long group, long generation) {}
+  public void dropIfOlder(long group, long generation) {
+    LocalReplica replica = replicas.get(group);
+    AppliedState state = replica == null ? null : replica.state();
+    if (replica != null
+        && state != null
+        && replica.raft().leader() == Raft.NOBODY
+        && state.descriptor().generation() < generation) {
+      replicas.drop(replica, Membership.NONE);
+    }
+  }
 
-  /** Every replica that this node restarted with knows a leader and has applied its commits. */
+  /** Every voter here has recovered, met a leader and applied its commits since the node started. */
   public boolean isCaughtUp() {
-    return false;
+    return replicas.all().stream()
+        .filter(replica -> replica.raft().membership().isVoter(host.self()))
+        .allMatch(upkeep::hasSettled);
+  }
+
+  /** Closes the log, once the workers have stopped. */
+  public void close() throws IOException {
+    log.close();
+  }
+
+  private boolean ifServing(long group, Predicate<LocalReplica> action) {
+    LocalReplica replica = replicas.get(group);
+    return replica != null && replica.isServing() && action.test(replica);
   }
 }

@@ -1,0 +1,67 @@
+package io.tallyhall.replication;
+
+import java.util.ArrayList;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.raft.Entry;
+import java.util.List;
+import io.tallyhall.raft.LogId;
+import org.jspecify.annotations.Nullable;
+
+/** What a group's committed entries add up to. Live replicas and recovery both apply through it. */
+final class AppliedState {
+  static final int COMMAND = Entry.FIRST_HOST_KIND;
+  static final int SPLIT = Entry.FIRST_HOST_KIND + 1;
+
+  /** A group that a split has just made. */
+  record Child(long group, long firstLeader, AppliedState state) {}
+
+  private final StateMachine machine;
+  private Descriptor descriptor;
+
+  AppliedState(Descriptor descriptor, StateMachine machine) {
+    this.descriptor = descriptor;
+    this.machine = machine;
+  }
+
+  Descriptor descriptor() {
+    return descriptor;
+  }
+
+  Bounds bounds() {
+    return descriptor.bounds();
+  }
+
+  StateMachine machine() {
+    return machine;
+  }
+
+  /** Returns the children that the entry makes: none unless it is a split. */
+  List<Child> apply(Entry entry, @Nullable Object proposal) {
+    switch (entry.kind()) {
+      case COMMAND -> machine.apply(entry.command(), proposal);
+      case SPLIT -> {
+        return split(entry.id(), Split.decode(entry.command()));
+      }
+      case Entry.MEMBERSHIP -> descriptor = descriptor.nextGeneration();
+      case Entry.NO_OP -> {}
+      default -> throw new IllegalStateException("unknown kind of entry: " + entry.kind());
+    }
+    return List.of();
+  }
+
+  private List<Child> split(LogId entry, Split split) {
+    List<Bounds> bounds = split.children().stream().map(Split.Child::bounds).toList();
+    if (!bounds.getLast().last().equals(bounds().last())) {
+      throw new IllegalStateException("split " + entry + " was made for other bounds");
+    }
+    descriptor = descriptor.narrowed(entry, bounds.getFirst().first());
+    List<StateMachine> machines = machine.split(bounds);
+    List<Child> children = new ArrayList<>();
+    for (int i = 0; i < bounds.size(); i++) {
+      var born = new Descriptor(bounds.get(i), descriptor.generation(), List.of());
+      var state = new AppliedState(born, machines.get(i));
+      children.add(new Child(split.children().get(i).group(), split.firstLeader(), state));
+    }
+    return children;
+  }
+}

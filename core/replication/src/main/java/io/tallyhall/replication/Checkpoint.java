@@ -1,0 +1,79 @@
+package io.tallyhall.replication;
+
+import java.util.ArrayList;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.util.function.Consumer;
+import io.tallyhall.platform.Disk;
+import java.io.IOException;
+import java.util.List;
+import io.tallyhall.raft.Membership;
+import io.tallyhall.storage.PieceFile;
+import java.util.TreeMap;
+
+/**
+ * Every replica of the node at one instant, which replaces the log before {@code logStart}. Because
+ * it is one instant, a split is either wholly inside it or wholly in the log after it.
+ *
+ * @param lostState the disk was found damaged, and its replicas may not have recovered yet
+ * @param tombstones why each dropped replica was dropped, by group
+ */
+record Checkpoint(
+    long logStart, boolean lostState, TreeMap<Long, Membership> tombstones, List<Part> parts) {
+  static final String FILE = "checkpoint";
+
+  /** One replica. An empty one has an image of no pieces. */
+  record Part(SavedReplica replica, StateMachine.Image image) {}
+
+  static Checkpoint empty(long logStart, boolean lostState) {
+    return new Checkpoint(logStart, lostState, new TreeMap<>(), List.of());
+  }
+
+  /** Blocks. The file has every image's pieces, then a table of contents. Returns about its size. */
+  long write(Disk disk) throws IOException {
+    long[] bytes = {0};
+    PieceFile.write(
+        disk,
+        FILE,
+        file ->
+            emit(
+                piece -> {
+                  bytes[0] += piece.length;
+                  file.accept(piece);
+                }));
+    return bytes[0];
+  }
+
+  private void emit(Consumer<byte[]> file) {
+    ByteWriter contents = new ByteWriter().varint(logStart).bool(lostState);
+    contents.list(tombstones.entrySet(), (t, out) -> t.getValue().write(out.fixed64(t.getKey())));
+    contents.varint(parts.size());
+    for (Part part : parts) {
+      int[] pieces = {0};
+      part.image().encode(file.andThen(_ -> pieces[0]++));
+      part.replica().write(contents.varint(pieces[0]));
+    }
+    file.accept(contents.toArray());
+  }
+
+  /** Blocks. A new disk has an empty checkpoint. */
+  static Checkpoint read(Disk disk) throws IOException {
+    return PieceFile.read(disk, FILE).map(Checkpoint::decode).orElseGet(() -> empty(0, false));
+  }
+
+  private static Checkpoint decode(List<byte[]> pieces) {
+    ByteReader contents = new ByteReader(pieces.getLast());
+    var checkpoint =
+        new Checkpoint(contents.varint(), contents.bool(), new TreeMap<>(), new ArrayList<>());
+    for (int left = contents.count(); left > 0; left--) {
+      checkpoint.tombstones.put(contents.fixed64(), Membership.read(contents));
+    }
+    int from = 0;
+    for (int left = contents.count(); left > 0; left--) {
+      List<byte[]> image = pieces.subList(from, from + contents.upTo(pieces.size()));
+      checkpoint.parts.add(new Part(SavedReplica.read(contents), image::forEach));
+      from += image.size();
+    }
+    return checkpoint;
+  }
+}

@@ -1,0 +1,72 @@
+package io.tallyhall.replication;
+
+import io.tallyhall.platform.Environment;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.tallyhall.storage.log.SharedLog;
+import io.tallyhall.platform.Workers;
+
+/** Decides when to take a {@link Checkpoint}, and drops the log that it replaces. */
+final class Checkpointer {
+  private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
+  private static final long RETRY_MILLIS = 1_000;
+
+  private final Host host;
+  private final SharedLog log;
+  private final Replicas replicas;
+  private final SnapshotFiles snapshotFiles;
+  private long dueAtBytes;
+  private boolean busy;
+
+  Checkpointer(Host host, SharedLog log, Replicas replicas, SnapshotFiles snapshotFiles) {
+    this.host = host;
+    this.log = log;
+    this.replicas = replicas;
+    this.snapshotFiles = snapshotFiles;
+    this.dueAtBytes = log.isDamaged() ? 0 : interval(0) - log.bytes();
+  }
+
+  void tick() {
+    long grown = host.journal().bytesWritten() + snapshotFiles.bytesInUse();
+    if (!busy && grown >= dueAtBytes) {
+      begin();
+    }
+  }
+
+  private void begin() {
+    busy = true;
+    long bytesAtFreeze = host.journal().bytesWritten();
+    List<Long> replaced = snapshotFiles.inUse();
+    Checkpoint checkpoint = replicas.freeze(log.end());
+    Runnable write = () -> write(checkpoint, bytesAtFreeze, replaced);
+    // The log is the only copy of its records until they are in synced files.
+    host.records().flush(() -> host.journal().whenDurable(write));
+  }
+
+  private void write(Checkpoint checkpoint, long bytesAtFreeze, List<Long> replacedSnapshots) {
+    Environment environment = host.environment();
+    environment
+        .workers()
+        .submit(
+            Workers.Lane.FLUSH,
+            () -> checkpoint.write(environment.disk()),
+            size -> {
+              log.dropBefore(checkpoint.logStart());
+              replacedSnapshots.forEach(snapshotFiles::delete);
+              dueAtBytes = bytesAtFreeze + interval(size);
+              busy = false;
+            },
+            failure -> {
+              Host.stopUnlessFull(failure);
+              LOG.warn("No room for a checkpoint: {}", failure.getMessage());
+              environment.timers().after(RETRY_MILLIS, () -> busy = false);
+            });
+  }
+
+  /** Varies, so that the replicas of a range do not all write their checkpoints together. */
+  private long interval(long lastSize) {
+    long longest = Math.max(host.settings().checkpointBytes(), 2 * lastSize);
+    return longest - host.environment().random().nextLong(longest / 4 + 1);
+  }
+}

@@ -1,0 +1,43 @@
+package io.tallyhall.replication;
+
+import java.util.ArrayList;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.util.List;
+import io.tallyhall.raft.LogId;
+import io.tallyhall.api.Position;
+
+/**
+ * The part of a group's replicated state that the host keeps.
+ *
+ * @param splits the group's latest split entries, oldest first
+ */
+record Descriptor(Bounds bounds, long generation, List<LogId> splits) {
+  private static final int SPLITS_KEPT = 32;
+
+  static Descriptor founding(Bounds bounds) {
+    return new Descriptor(bounds, 1, List.of());
+  }
+
+  Descriptor nextGeneration() {
+    return new Descriptor(bounds, generation + 1, splits);
+  }
+
+  /** The parent, once {@code split} has taken everything from {@code firstLost} on. */
+  Descriptor narrowed(LogId split, Position firstLost) {
+    List<LogId> kept =
+        new ArrayList<>(splits.subList(splits.size() < SPLITS_KEPT ? 0 : 1, splits.size()));
+    kept.add(split);
+    return new Descriptor(new Bounds(bounds.first(), firstLost.previous()), generation + 1, kept);
+  }
+
+  void write(ByteWriter out) {
+    bounds.write(out);
+    out.varint(generation).list(splits, LogId::write);
+  }
+
+  static Descriptor read(ByteReader in) {
+    return new Descriptor(Bounds.read(in), in.varint(), in.list(LogId::read));
+  }
+}

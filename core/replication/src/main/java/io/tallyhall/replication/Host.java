@@ -1,0 +1,38 @@
+package io.tallyhall.replication;
+
+import io.tallyhall.platform.Disk;
+import io.tallyhall.platform.Environment;
+import java.io.IOException;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.storage.records.RecordStore;
+import java.util.concurrent.TimeUnit;
+import java.io.UncheckedIOException;
+
+/** What all the parts of a {@link ReplicaHost} share. */
+record Host(
+    Environment environment,
+    Peers peers,
+    RecordStore records,
+    Journal journal,
+    Machines machines,
+    ReplicationSettings settings) {
+
+  long self() {
+    return peers.self();
+  }
+
+  long nanos() {
+    return environment.clock().nanos();
+  }
+
+  boolean hasPassed(long millis, long sinceNanos) {
+    return nanos() - sinceNanos >= TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  /** A full disk passes. After any other failure nothing is known of the disk. */
+  static void stopUnlessFull(IOException failure) {
+    if (!(failure instanceof Disk.FullException)) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+}

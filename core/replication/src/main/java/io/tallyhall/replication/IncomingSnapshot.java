@@ -1,0 +1,157 @@
+package io.tallyhall.replication;
+
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import io.tallyhall.storage.DamagedException;
+import java.util.HashMap;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.storage.records.RecordImport;
+import io.tallyhall.platform.Workers;
+
+import io.tallyhall.replication.SnapshotMessage.Kind;
+
+/** One snapshot as it arrives: records into the store, then the image into a file, both synced. */
+final class IncomingSnapshot {
+  /** The receiving node's say in a transfer. */
+  interface Destination {
+    boolean wants(long group, SnapshotHeader header);
+
+    boolean install(long group, long snapshot, SnapshotHeader header, AppliedState state);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(IncomingSnapshot.class);
+  private static final long SILENCE_MILLIS = 10_000;
+
+  private final Host host;
+  private final SnapshotFiles files;
+  private final Destination destination;
+  private final long from;
+  private final SnapshotMessage offer;
+
+  /** Not the transfer's id, since a repeated offer must not overwrite an installed file. */
+  private final long fileId;
+
+  private final Map<Long, SnapshotMessage> outOfOrder = new HashMap<>();
+  private final List<byte[]> image = new ArrayList<>();
+  private @Nullable SnapshotHeader header;
+  private @Nullable RecordImport records;
+  private long taken;
+  private int unfinished;
+  private long heardNanos;
+  private boolean over;
+
+  IncomingSnapshot(
+      Host host, SnapshotFiles files, Destination destination, long from, SnapshotMessage offer) {
+    this.host = host;
+    this.files = files;
+    this.destination = destination;
+    this.from = from;
+    this.offer = offer;
+    this.fileId = host.environment().random().nextLong(1, Long.MAX_VALUE);
+  }
+
+  long transfer() {
+    return offer.transfer();
+  }
+
+  long sender() {
+    return from;
+  }
+
+  boolean isOver() {
+    return over || host.hasPassed(SILENCE_MILLIS, heardNanos);
+  }
+
+  void receive(SnapshotMessage chunk) {
+    heardNanos = host.nanos();
+    if (chunk.number() >= taken && chunk.number() < taken + SnapshotMessage.WINDOW) {
+      outOfOrder.put(chunk.number(), chunk);
+    }
+    while (!over && outOfOrder.containsKey(taken)) {
+      take(outOfOrder.remove(taken++));
+    }
+    acknowledge();
+  }
+
+  void close() {
+    over = true;
+    if (records != null) {
+      records.abandon();
+      records = null;
+    }
+    offer.reply(Kind.CLOSED, 0).send(host.peers(), from);
+  }
+
+  private void take(SnapshotMessage chunk) {
+    switch (chunk.kind()) {
+      case HEADER -> begin(SnapshotHeader.decode(chunk.payload()));
+      case RECORDS -> {
+        unfinished++;
+        requireNonNull(records).add(chunk.payload(), this::recordsAdded, this::failed);
+      }
+      case IMAGE -> image.add(chunk.payload());
+      case END -> {
+        unfinished++;
+        if (records == null) {
+          saveImage();
+        } else {
+          records.finish(this::saveImage, this::failed);
+        }
+      }
+      default -> {}
+    }
+  }
+
+  private void begin(SnapshotHeader offered) {
+    header = offered;
+    if (!destination.wants(offer.group(), offered)) {
+      close();
+    } else if (offer.group() != ReplicaHost.DIRECTORY) {
+      records = host.records().beginImport(offered.descriptor().bounds());
+    }
+  }
+
+  private void recordsAdded() {
+    unfinished--;
+    acknowledge();
+  }
+
+  private void acknowledge() {
+    if (!over) {
+      offer.reply(Kind.ACK, taken - unfinished).send(host.peers(), from);
+    }
+  }
+
+  private void saveImage() {
+    records = null;
+    Descriptor descriptor = requireNonNull(header).descriptor();
+    Workers.Job<AppliedState> job =
+        () -> {
+          files.write(fileId, image);
+          return host.machines().restore(offer.group(), descriptor, image);
+        };
+    host.environment().workers().submit(Workers.Lane.FLUSH, job, this::install, this::failed);
+  }
+
+  private void install(AppliedState state) {
+    if (!over && destination.install(offer.group(), fileId, requireNonNull(header), state)) {
+      files.use(fileId, image);
+    } else {
+      files.delete(fileId);
+    }
+    host.journal().whenDurable(this::close);
+  }
+
+  private void failed(IOException failure) {
+    if (!(failure instanceof DamagedException)) {
+      Host.stopUnlessFull(failure);
+    }
+    LOG.warn("Cannot take a snapshot of group {}: {}", offer.group(), failure.getMessage());
+    close();
+  }
+}

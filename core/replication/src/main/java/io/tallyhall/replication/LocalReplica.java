@@ -1,0 +1,301 @@
+package io.tallyhall.replication;
+
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayDeque;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.raft.Entry;
+import java.util.List;
+import io.tallyhall.raft.LogId;
+import io.tallyhall.raft.Membership;
+import io.tallyhall.raft.Message;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.api.Position;
+import java.util.Queue;
+import io.tallyhall.raft.Raft;
+import io.tallyhall.raft.RaftHost;
+import io.tallyhall.raft.RaftStart;
+import io.tallyhall.raft.Vote;
+
+import io.tallyhall.replication.JournalRecord.Appended;
+import io.tallyhall.replication.JournalRecord.Committed;
+import io.tallyhall.replication.JournalRecord.Started;
+import io.tallyhall.replication.JournalRecord.Voted;
+
+/** Joins one group's Raft replica to its state machine, the shared log and the network. */
+final class LocalReplica implements Replica, RaftHost {
+  /** What a replica asks of the set that it belongs to. */
+  interface Owner {
+    /** The replica needs a {@link #step} in this turn. */
+    void wake(LocalReplica replica);
+
+    void send(long node, RaftEnvelope envelope);
+
+    void splitApplied(LocalReplica parent, Entry split, List<AppliedState.Child> children);
+
+    void snapshotNeeded(long group, long node);
+  }
+
+  private record Proposal(long index, Object token) {}
+
+  /** A replica that is catching up must not hold up the groups that this node leads. */
+  private static final int APPLY_BYTES_PER_TURN = 64 << 10;
+
+  private final long group;
+  private final Host host;
+  private final Owner owner;
+  private final Raft raft;
+  private final Queue<Proposal> proposals = new ArrayDeque<>();
+  private @Nullable AppliedState state;
+
+  /** The term in which the machine was told to lead, or 0 while it follows. */
+  private long leadingTerm;
+
+  private long lastReshapingIndex;
+  private long lastTicket;
+  private boolean awaitsSync;
+  private boolean installUnsynced;
+  private boolean retired;
+
+  LocalReplica(long group, RaftStart start, @Nullable AppliedState state, Host host, Owner owner) {
+    this.group = group;
+    this.state = state;
+    this.host = host;
+    this.owner = owner;
+    this.raft = Raft.start(group, host.self(), start, this, host.environment().random());
+  }
+
+  @Override
+  public long group() {
+    return group;
+  }
+
+  /** For reading. To change it, use {@link #drive}. */
+  Raft raft() {
+    return raft;
+  }
+
+  /** The Raft replica, which will be stepped in this turn. */
+  Raft drive() {
+    owner.wake(this);
+    return raft;
+  }
+
+  @Nullable AppliedState state() {
+    return state;
+  }
+
+  /** The positions whose records this replica needs: none if it is empty or the directory's. */
+  @Nullable Bounds positions() {
+    return state == null || group == ReplicaHost.DIRECTORY ? null : state.bounds();
+  }
+
+  boolean isServing() {
+    return leadingTerm != 0 && leadingTerm == raft.servingTerm();
+  }
+
+  boolean isRetired() {
+    return retired;
+  }
+
+  boolean hasUnapplied() {
+    return raft.applied().index() < raft.committed();
+  }
+
+  @Override
+  public boolean canPropose() {
+    return isServing() && raft.canPropose() && host.journal().hasRoom();
+  }
+
+  @Override
+  public void propose(byte[] command, Object proposal) {
+    if (command.length > MAX_COMMAND_BYTES) {
+      throw new IllegalArgumentException("a command of " + command.length + " bytes is too long");
+    }
+    proposals.add(new Proposal(drive().propose(AppliedState.COMMAND, command), proposal));
+  }
+
+  boolean proposeSplit(List<Position> points) {
+    Bounds bounds = positions();
+    if (bounds == null || !mayReshape() || !Split.fits(bounds, points)) {
+      return false;
+    }
+    Split split = Split.at(bounds, points, host.self(), host.environment().random());
+    lastReshapingIndex = drive().propose(AppliedState.SPLIT, split.encode());
+    return true;
+  }
+
+  boolean proposeChange(Membership.Change change, long node) {
+    if (!mayReshape() || !drive().changeMembership(change, node)) {
+      return false;
+    }
+    lastReshapingIndex = raft.lastIndex();
+    return true;
+  }
+
+  /** One split or change at a time, so each is proposed for the bounds and members it will meet. */
+  private boolean mayReshape() {
+    return canPropose() && lastReshapingIndex <= raft.applied().index();
+  }
+
+  /**
+   * Applies a turn's share of what is committed, stopping after a split, then sends. Returns true
+   * if it stopped at a split.
+   */
+  boolean step() {
+    boolean split = applySome();
+    if (leadingTerm != raft.servingTerm()) {
+      follow();
+      leadIfServing();
+    }
+    raft.flush();
+    return split;
+  }
+
+  /** Returns true if it stopped at a split. */
+  boolean applySome() {
+    int bytes = 0;
+    while (bytes < APPLY_BYTES_PER_TURN) {
+      Entry entry = raft.nextCommitted();
+      if (entry == null) {
+        break;
+      }
+      apply(entry);
+      if (entry.kind() == AppliedState.SPLIT) {
+        return true;
+      }
+      bytes += entry.command().length + 1;
+    }
+    return false;
+  }
+
+  private void apply(Entry entry) {
+    // A deposed leader may still answer for the commands of its own term.
+    if (entry.term() != leadingTerm || (entry.kind() == AppliedState.SPLIT && !isServing())) {
+      follow();
+    }
+    Proposal next = proposals.peek();
+    Object token = next != null && next.index() == entry.index() ? proposals.remove().token() : null;
+    List<AppliedState.Child> children = requireNonNull(state).apply(entry, token);
+    if (!children.isEmpty()) {
+      owner.splitApplied(this, entry, children);
+    }
+    if (leadingTerm != 0 && (!children.isEmpty() || entry.kind() == Entry.MEMBERSHIP)) {
+      raft.announceCommit();
+    }
+  }
+
+  private void leadIfServing() {
+    leadingTerm = raft.servingTerm();
+    if (leadingTerm != 0) {
+      lastReshapingIndex = 0;
+      requireNonNull(state).machine().lead(this);
+    }
+  }
+
+  private void follow() {
+    if (leadingTerm != 0) {
+      leadingTerm = 0;
+      proposals.clear();
+      requireNonNull(state).machine().follow();
+    }
+  }
+
+  /** The replica is dropped or replaced; nothing calls into its Raft replica again. */
+  void retire() {
+    retired = true;
+    follow();
+  }
+
+  /** Jumps to a snapshot whose file and records are synced. False if it is of no use any more. */
+  boolean install(long snapshot, SnapshotHeader header, AppliedState restored) {
+    // A split that is only in this log may be its children's last copy: apply it, do not skip it.
+    header.descriptor().splits().forEach(drive()::learnCommitted);
+    while (holdsCommittedSplit()) {
+      applySome();
+    }
+    if (!drive().install(header.last(), header.membership())) {
+      return false;
+    }
+    follow();
+    state = restored;
+    host.journal().write(new Started(save(), snapshot));
+    installUnsynced = true;
+    host.journal().whenDurable(() -> installUnsynced = false);
+    return true;
+  }
+
+  private boolean holdsCommittedSplit() {
+    return hasUnapplied()
+        && raft.entriesAfter(raft.applied().index()).stream()
+            .anyMatch(e -> e.kind() == AppliedState.SPLIT && e.index() <= raft.committed());
+  }
+
+  SavedReplica save() {
+    LogId applied = raft.applied();
+    var start =
+        new RaftStart(
+            RaftStart.Mode.RECOVERING,
+            raft.vote(),
+            applied,
+            raft.appliedMembership(),
+            List.copyOf(raft.entriesAfter(applied.index())),
+            raft.committed());
+    return new SavedReplica(group, state == null ? null : state.descriptor(), start);
+  }
+
+  @Override
+  public void send(long node, Message message) {
+    if (installUnsynced) {
+      // Nothing may acknowledge a snapshot that a power cut could still take back.
+      host.journal().whenDurable(() -> transmit(node, message));
+    } else {
+      transmit(node, message);
+    }
+  }
+
+  private void transmit(long node, Message message) {
+    Bounds bounds = positions();
+    owner.send(node, new RaftEnvelope(group, bounds == null ? null : bounds.first(), message));
+  }
+
+  @Override
+  public long write(Entry entry) {
+    return journal(new Appended(group, entry, Math.min(raft.committed(), entry.index() - 1)));
+  }
+
+  @Override
+  public long write(Vote vote) {
+    return journal(new Voted(group, vote));
+  }
+
+  @Override
+  public long writeCommitted(long index) {
+    return journal(new Committed(group, index));
+  }
+
+  @Override
+  public void snapshotNeeded(long node) {
+    owner.snapshotNeeded(group, node);
+  }
+
+  private long journal(JournalRecord record) {
+    lastTicket = host.journal().write(record);
+    if (!awaitsSync) {
+      awaitsSync = true;
+      host.journal().onNextSync(this::synced);
+    }
+    return lastTicket;
+  }
+
+  private void synced() {
+    if (retired) {
+      return;
+    }
+    long durable = host.journal().durable();
+    awaitsSync = lastTicket > durable;
+    if (awaitsSync) {
+      host.journal().onNextSync(this::synced);
+    }
+    drive().persisted(durable);
+  }
+}

@@ -1,0 +1,174 @@
+package io.tallyhall.replication;
+
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import io.tallyhall.api.Bounds;
+import java.util.function.Consumer;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.Queue;
+import io.tallyhall.raft.Raft;
+import io.tallyhall.storage.records.RecordExport;
+import io.tallyhall.platform.Workers;
+
+import io.tallyhall.replication.SnapshotMessage.Kind;
+
+/** One attempt to ship a replica's image and records to one node, while the replica goes on. */
+final class OutgoingSnapshot {
+  private static final Logger LOG = LoggerFactory.getLogger(OutgoingSnapshot.class);
+  private static final long RESEND_MILLIS = 250;
+  private static final long SILENCE_MILLIS = 3_000;
+
+  private final Host host;
+  private final LocalReplica replica;
+  private final long node;
+  private final long transfer;
+  private final long term;
+  private final Runnable onProgress;
+  private final Queue<SnapshotMessage> ready = new ArrayDeque<>();
+  private final Queue<SnapshotMessage> unacknowledged = new ArrayDeque<>();
+  private @Nullable RecordExport export;
+  private StateMachine.@Nullable Image image;
+  private long chunks;
+  private long heardNanos;
+  private long progressNanos;
+  private boolean reading;
+  private boolean over;
+
+  /** {@code onProgress} runs when a worker has made more to send. */
+  OutgoingSnapshot(Host host, LocalReplica replica, long node, Runnable onProgress) {
+    this.host = host;
+    this.replica = replica;
+    this.node = node;
+    this.onProgress = onProgress;
+    this.transfer = host.environment().random().nextLong(1, Long.MAX_VALUE);
+    this.term = replica.raft().term();
+    this.heardNanos = host.nanos();
+    add(Kind.OFFER, SnapshotMessage.NOTHING);
+  }
+
+  boolean isFor(long group, long receiver) {
+    return replica.group() == group && node == receiver;
+  }
+
+  void receive(SnapshotMessage message) {
+    if (message.transfer() != transfer) {
+      return;
+    }
+    heardNanos = host.nanos();
+    over |= message.kind() == Kind.CLOSED;
+    while (!unacknowledged.isEmpty() && unacknowledged.element().number() < message.number()) {
+      progressNanos = heardNanos;
+      if (unacknowledged.remove().kind() == Kind.OFFER && !isOver()) {
+        freeze();
+      }
+    }
+  }
+
+  /** Sends what the window and the allowance permit, and returns the bytes sent. */
+  long send(long allowance) {
+    long sent = 0;
+    if (!unacknowledged.isEmpty() && host.hasPassed(RESEND_MILLIS, progressNanos)) {
+      progressNanos = host.nanos();
+      unacknowledged.element().send(host.peers(), node);
+      sent += unacknowledged.element().payload().length;
+    }
+    while (sent < allowance && !ready.isEmpty() && unacknowledged.size() < SnapshotMessage.WINDOW) {
+      if (unacknowledged.isEmpty()) {
+        progressNanos = host.nanos();
+        heardNanos = progressNanos;
+      }
+      SnapshotMessage chunk = ready.remove();
+      unacknowledged.add(chunk);
+      chunk.send(host.peers(), node);
+      sent += chunk.payload().length;
+    }
+    if (!reading && ready.isEmpty()) {
+      readMore();
+    }
+    return sent;
+  }
+
+  boolean isOver() {
+    return over
+        || replica.isRetired()
+        || replica.raft().term() != term
+        || replica.raft().leader() != host.self()
+        || !replica.raft().membership().contains(node)
+        || (!unacknowledged.isEmpty() && host.hasPassed(SILENCE_MILLIS, heardNanos));
+  }
+
+  void close() {
+    over = true;
+    closeExport();
+    if (!replica.isRetired()) {
+      replica.drive().snapshotEnded(node);
+    }
+  }
+
+  /** The image and the export begin in one instant, so the records are complete for the image. */
+  private void freeze() {
+    AppliedState state = requireNonNull(replica.state());
+    Raft raft = replica.raft();
+    var header = new SnapshotHeader(raft.applied(), raft.appliedMembership(), state.descriptor());
+    LOG.debug("Sending group {} at {} to {}", replica.group(), header.last(), node);
+    add(Kind.HEADER, header.encode());
+    image = state.machine().freeze();
+    Bounds positions = replica.positions();
+    export = positions == null ? null : host.records().export(positions);
+  }
+
+  private void readMore() {
+    if (export != null) {
+      reading = true;
+      export.next(this::recordsRead, this::failed);
+    } else if (image != null) {
+      reading = true;
+      encode(image);
+      image = null;
+    }
+  }
+
+  private void recordsRead(Optional<byte[]> chunk) {
+    reading = false;
+    chunk.ifPresentOrElse(records -> add(Kind.RECORDS, records), this::closeExport);
+    onProgress.run();
+  }
+
+  private void encode(StateMachine.Image frozen) {
+    Workers.Job<List<byte[]>> job =
+        () -> {
+          List<byte[]> pieces = new ArrayList<>();
+          frozen.encode(pieces::add);
+          return pieces;
+        };
+    Consumer<List<byte[]>> done =
+        pieces -> {
+          pieces.forEach(piece -> add(Kind.IMAGE, piece));
+          add(Kind.END, SnapshotMessage.NOTHING);
+          onProgress.run();
+        };
+    host.environment().workers().submit(Workers.Lane.FLUSH, job, done, this::failed);
+  }
+
+  private void failed(IOException failure) {
+    LOG.warn("Cannot read group {} for a snapshot: {}", replica.group(), failure.getMessage());
+    over = true;
+  }
+
+  private void closeExport() {
+    if (export != null) {
+      export.close();
+      export = null;
+    }
+  }
+
+  private void add(Kind kind, byte[] payload) {
+    ready.add(new SnapshotMessage(kind, replica.group(), transfer, chunks++, payload));
+  }
+}

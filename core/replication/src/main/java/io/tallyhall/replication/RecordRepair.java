@@ -1,0 +1,51 @@
+package io.tallyhall.replication;
+
+import io.tallyhall.api.Bounds;
+import java.util.HashMap;
+import java.util.Map;
+import io.tallyhall.raft.Raft;
+
+/**
+ * Fetches records that the store has lost. The replica keeps its log and its vote, which are sound,
+ * and meanwhile the store answers no miss in the damaged bounds.
+ */
+final class RecordRepair {
+  private final Host host;
+  private final Replicas replicas;
+
+  /** By group: no lost record came from a later entry than this. */
+  private final Map<Long, Long> lostThrough = new HashMap<>();
+
+  RecordRepair(Host host, Replicas replicas) {
+    this.host = host;
+    this.replicas = replicas;
+  }
+
+  void recordsDamaged() {
+    lostThrough.clear();
+  }
+
+  boolean isNeededBy(LocalReplica replica) {
+    Bounds positions = replica.positions();
+    return positions != null && host.records().isDamaged(positions);
+  }
+
+  /** Whether the records of a snapshot at that index include all that the replica has lost. */
+  boolean isMendedBy(LocalReplica replica, long index) {
+    return isNeededBy(replica) && index >= lostThrough.getOrDefault(replica.group(), Long.MAX_VALUE);
+  }
+
+  void askLeaders() {
+    for (LocalReplica replica : replicas.all()) {
+      long leader = replica.raft().leader();
+      if (!isNeededBy(replica)) {
+        lostThrough.remove(replica.group());
+      } else if (leader != Raft.NOBODY && leader != host.self()) {
+        lostThrough.putIfAbsent(replica.group(), replica.raft().applied().index());
+        var kind = SnapshotMessage.Kind.WANTED;
+        new SnapshotMessage(kind, replica.group(), 0, 0, SnapshotMessage.NOTHING)
+            .send(host.peers(), leader);
+      }
+    }
+  }
+}

@@ -1,0 +1,36 @@
+package io.tallyhall.replication;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.raft.Entry;
+import io.tallyhall.raft.LogId;
+import io.tallyhall.raft.Membership;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.raft.RaftStart;
+import io.tallyhall.raft.Vote;
+
+/**
+ * All that a disk holds of a replica, apart from its machine's image and its records.
+ *
+ * @param descriptor null for an empty replica
+ */
+record SavedReplica(long group, @Nullable Descriptor descriptor, RaftStart start) {
+  void write(ByteWriter out) {
+    out.fixed64(group).bool(descriptor != null);
+    if (descriptor != null) {
+      descriptor.write(out);
+    }
+    start.vote().write(out);
+    start.base().write(out);
+    start.membership().write(out);
+    out.list(start.entries(), Entry::write).varint(start.committed());
+  }
+
+  static SavedReplica read(ByteReader in) {
+    return new SavedReplica(
+        in.fixed64(),
+        in.bool() ? Descriptor.read(in) : null,
+        RaftStart.restarted(
+            Vote.read(in), LogId.read(in), Membership.read(in), in.list(Entry::read), in.varint()));
+  }
+}

@@ -1,0 +1,22 @@
+package io.tallyhall.replication;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.raft.LogId;
+import io.tallyhall.raft.Membership;
+
+/** Which state a snapshot holds: that of the group once {@code last} is applied. */
+record SnapshotHeader(LogId last, Membership membership, Descriptor descriptor) {
+  byte[] encode() {
+    ByteWriter out = new ByteWriter();
+    last.write(out);
+    membership.write(out);
+    descriptor.write(out);
+    return out.toArray();
+  }
+
+  static SnapshotHeader decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new SnapshotHeader(LogId.read(in), Membership.read(in), Descriptor.read(in));
+  }
+}

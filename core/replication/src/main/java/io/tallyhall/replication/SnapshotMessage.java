@@ -1,0 +1,50 @@
+package io.tallyhall.replication;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.platform.Peers;
+
+/**
+ * One message of a snapshot's transfer. The sender numbers its chunks from 0, in the order of the
+ * first five kinds, and repeats them until they are acknowledged.
+ *
+ * @param transfer random, and different for each attempt
+ */
+record SnapshotMessage(Kind kind, long group, long transfer, long number, byte[] payload) {
+  /** Chunks that may be unacknowledged at one time. */
+  static final int WINDOW = 8;
+
+  static final byte[] NOTHING = {};
+
+  /** The order is part of the wire format. */
+  enum Kind {
+    /** Asks for a place, before the sender spends anything. */
+    OFFER,
+    HEADER,
+    RECORDS,
+    IMAGE,
+    END,
+    /** The receiver has dealt with {@code number} chunks. */
+    ACK,
+    /** The receiver has installed the snapshot, or will not. */
+    CLOSED,
+    /** A follower that has lost records asks its leader for a snapshot. */
+    WANTED
+  }
+
+  SnapshotMessage reply(Kind replyKind, long replyNumber) {
+    return new SnapshotMessage(replyKind, group, transfer, replyNumber, NOTHING);
+  }
+
+  void send(Peers peers, long node) {
+    ByteWriter out = new ByteWriter(payload.length + 48).varint(kind.ordinal());
+    out.fixed64(group).fixed64(transfer).varint(number).bytes(payload);
+    peers.send(node, Peers.Topic.SNAPSHOT, out.toArray());
+  }
+
+  static SnapshotMessage decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new SnapshotMessage(
+        in.oneOf(Kind.values()), in.fixed64(), in.fixed64(), in.varint(), in.bytes());
+  }
+}

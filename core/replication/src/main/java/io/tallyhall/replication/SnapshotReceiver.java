@@ -1,0 +1,121 @@
+package io.tallyhall.replication;
+
+import static java.util.Objects.requireNonNull;
+import io.tallyhall.api.Bounds;
+import java.util.LinkedHashMap;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+import io.tallyhall.replication.SnapshotMessage.Kind;
+
+/** Admits incoming snapshots: one for a group, a few for the node, and none that is out of date. */
+final class SnapshotReceiver implements IncomingSnapshot.Destination {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
+
+  private final Host host;
+  private final Replicas replicas;
+  private final SnapshotFiles files;
+  private final RecordRepair repair;
+  private final Map<Long, IncomingSnapshot> byGroup = new LinkedHashMap<>();
+
+  SnapshotReceiver(Host host, Replicas replicas, SnapshotFiles files, RecordRepair repair) {
+    this.host = host;
+    this.replicas = replicas;
+    this.files = files;
+    this.repair = repair;
+  }
+
+  void receive(long from, SnapshotMessage chunk) {
+    IncomingSnapshot snapshot = byGroup.get(chunk.group());
+    if (snapshot == null || snapshot.transfer() != chunk.transfer()) {
+      snapshot = chunk.kind() == Kind.OFFER ? admit(from, chunk) : null;
+    } else if (snapshot.isOver()) {
+      snapshot = null;
+    }
+    if (snapshot == null) {
+      chunk.reply(Kind.CLOSED, 0).send(host.peers(), from);
+    } else {
+      snapshot.receive(chunk);
+    }
+  }
+
+  /** Gives up on what has ended, and on what comes from a node that no longer leads. */
+  void sweep() {
+    closeIf((group, snapshot) -> snapshot.isOver() || !isLeader(snapshot.sender(), group));
+  }
+
+  /** What was imported so far may be among the records that were lost. */
+  void recordsDamaged() {
+    closeIf((_, _) -> true);
+  }
+
+  private @Nullable IncomingSnapshot admit(long from, SnapshotMessage offer) {
+    if (!isLeader(from, offer.group())) {
+      return null;
+    }
+    sweep();
+    // A leader makes one attempt at a time, so it has given up the one before.
+    closeIf((group, _) -> group == offer.group());
+    if (byGroup.size() >= host.settings().snapshotsAtOnce() || !host.journal().hasRoom()) {
+      return null;
+    }
+    IncomingSnapshot snapshot = new IncomingSnapshot(host, files, this, from, offer);
+    byGroup.put(offer.group(), snapshot);
+    return snapshot;
+  }
+
+  private boolean isLeader(long node, long group) {
+    LocalReplica replica = replicas.get(group);
+    return replica != null && replica.raft().leader() == node;
+  }
+
+  private void closeIf(BiPredicate<Long, IncomingSnapshot> test) {
+    for (var each = byGroup.entrySet().iterator(); each.hasNext(); ) {
+      var running = each.next();
+      if (test.test(running.getKey(), running.getValue())) {
+        running.getValue().close();
+        each.remove();
+      }
+    }
+  }
+
+  @Override
+  public boolean wants(long group, SnapshotHeader header) {
+    LocalReplica replica = replicas.get(group);
+    if (replica == null || predatesLocalReplica(group, header.descriptor())) {
+      return false;
+    }
+    long index = header.last().index();
+    return index > replica.raft().applied().index() || repair.isMendedBy(replica, index);
+  }
+
+  /** Its import would claim to have made whole the records of positions that it no longer owns. */
+  private boolean predatesLocalReplica(long group, Descriptor offered) {
+    if (group == ReplicaHost.DIRECTORY) {
+      return false;
+    }
+    for (LocalReplica other : replicas.all()) {
+      Bounds positions = other.positions();
+      if (positions != null
+          && positions.overlaps(offered.bounds())
+          && requireNonNull(other.state()).descriptor().generation() > offered.generation()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public boolean install(long group, long snapshot, SnapshotHeader header, AppliedState state) {
+    LocalReplica replica = replicas.get(group);
+    if (replica == null || !replica.install(snapshot, header, state)) {
+      return false;
+    }
+    LOG.info("Installed a snapshot of group {} at entry {}", group, header.last().index());
+    replicas.installed(group);
+    return true;
+  }
+}

@@ -1,0 +1,19 @@
+package io.tallyhall.replication;
+
+import java.util.LinkedHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** The followers that wait for a snapshot from this node, longest wait first, each at most once. */
+final class SnapshotRequests {
+  record Request(long group, long node) {}
+
+  private final LinkedHashSet<Request> waiting = new LinkedHashSet<>();
+
+  void add(long group, long node) {
+    waiting.add(new Request(group, node));
+  }
+
+  @Nullable Request poll() {
+    return waiting.isEmpty() ? null : waiting.removeFirst();
+  }
+}

@@ -1,0 +1,74 @@
+package io.tallyhall.replication;
+
+import java.util.ArrayList;
+import io.tallyhall.api.Bounds;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import io.tallyhall.raft.Raft;
+
+/** Runs a node's outgoing snapshots, a few at a time and at a bounded rate. */
+final class SnapshotSender {
+  private final Host host;
+  private final Replicas replicas;
+  private final SnapshotRequests requests;
+  private final List<OutgoingSnapshot> running = new ArrayList<>();
+  private long allowance;
+
+  SnapshotSender(Host host, Replicas replicas, SnapshotRequests requests) {
+    this.host = host;
+    this.replicas = replicas;
+    this.requests = requests;
+  }
+
+  void tick() {
+    long perTick = host.settings().snapshotBytesPerSecond() * Raft.TICK_MILLIS / 1_000;
+    allowance = Math.min(allowance + perTick, perTick);
+    // Each in turn gets the first claim on the allowance.
+    Collections.rotate(running, 1);
+    advance();
+  }
+
+  void receive(long from, SnapshotMessage message) {
+    if (message.kind() == SnapshotMessage.Kind.WANTED) {
+      requests.add(message.group(), from);
+    } else {
+      running.forEach(snapshot -> snapshot.receive(message));
+    }
+    advance();
+  }
+
+  private void advance() {
+    for (Iterator<OutgoingSnapshot> each = running.iterator(); each.hasNext(); ) {
+      OutgoingSnapshot snapshot = each.next();
+      if (snapshot.isOver()) {
+        each.remove();
+        snapshot.close();
+      }
+    }
+    SnapshotRequests.Request request;
+    while (running.size() < host.settings().snapshotsAtOnce()
+        && (request = requests.poll()) != null) {
+      begin(request.group(), request.node());
+    }
+    for (OutgoingSnapshot snapshot : running) {
+      allowance -= snapshot.send(allowance);
+    }
+  }
+
+  private void begin(long group, long node) {
+    LocalReplica replica = replicas.get(group);
+    if (replica == null || running.stream().anyMatch(snapshot -> snapshot.isFor(group, node))) {
+      return;
+    }
+    Bounds positions = replica.positions();
+    if (replica.raft().leader() == host.self()
+        && replica.state() != null
+        && replica.raft().membership().contains(node)
+        && (positions == null || !host.records().isDamaged(positions))) {
+      running.add(new OutgoingSnapshot(host, replica, node, this::advance));
+    } else {
+      replica.drive().snapshotEnded(node);
+    }
+  }
+}

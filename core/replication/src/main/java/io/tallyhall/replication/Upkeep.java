@@ -1,0 +1,107 @@
+package io.tallyhall.replication;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.tallyhall.raft.Raft;
+
+/** The slow round over all replicas: trims logs, relieves unfit leaders, clears out strays. */
+final class Upkeep {
+  static final long INTERVAL_MILLIS = 500;
+
+  /** A stale message can make an empty replica that no leader will ever fill. */
+  private static final int STRAY_ROUNDS = 60;
+
+  /** After damage, groups that the disk has forgotten have this long to make themselves known. */
+  private static final int LOST_STATE_ROUNDS = 120;
+
+  /** How many times the node's allowance one group's log may take while a snapshot is shipped. */
+  private static final int PINNED_LOG_FACTOR = 4;
+
+  private static final class Notes {
+    long appliedLastRound;
+    int leaderlessRounds;
+    boolean hasSettled;
+  }
+
+  private final Host host;
+  private final Replicas replicas;
+  private final RecordRepair repair;
+  private final Map<LocalReplica, Notes> notes = new LinkedHashMap<>();
+  private int rounds;
+  private int roundsWithoutRoom;
+
+  Upkeep(Host host, Replicas replicas, RecordRepair repair) {
+    this.host = host;
+    this.replicas = replicas;
+    this.repair = repair;
+  }
+
+  void run() {
+    notes.keySet().removeIf(LocalReplica::isRetired);
+    roundsWithoutRoom = host.journal().hasRoom() ? 0 : roundsWithoutRoom + 1;
+    List<LocalReplica> all = replicas.all();
+    long allowance = host.settings().keptLogBytes();
+    long spare = allowance - all.stream().mapToLong(replica -> replica.raft().logBytes()).sum();
+    for (LocalReplica replica : all) {
+      trimLog(replica, Math.max(allowance / all.size(), replica.raft().logBytes() + spare));
+      if (roundsWithoutRoom > 2 || repair.isNeededBy(replica)) {
+        handOver(replica);
+      }
+      dropIfStray(replica);
+    }
+    repair.askLeaders();
+    replicas.earlyMessages().expire();
+    if (++rounds > LOST_STATE_ROUNDS
+        && all.stream().allMatch(replica -> replica.raft().recoveryWait() == null)) {
+      replicas.forgetLostState();
+    }
+  }
+
+  /** Whether the replica has, at some time since it started, been a full and current member. */
+  boolean hasSettled(LocalReplica replica) {
+    Raft raft = replica.raft();
+    Notes noted = notesOn(replica);
+    noted.hasSettled |=
+        raft.recoveryWait() == null && raft.leader() != Raft.NOBODY && !replica.hasUnapplied();
+    return noted.hasSettled;
+  }
+
+  /** Stays a round behind, so that a follower that comes to lead can serve the others. */
+  private void trimLog(LocalReplica replica, long keepBytes) {
+    Raft raft = replica.raft();
+    Notes noted = notesOn(replica);
+    if (raft.logBytes() > PINNED_LOG_FACTOR * host.settings().keptLogBytes()) {
+      raft.membership().nodes().forEach(replica.drive()::snapshotEnded);
+    }
+    raft.compact(noted.appliedLastRound, keepBytes);
+    if (hasSettled(replica) || raft.logBytes() > keepBytes) {
+      noted.appliedLastRound = raft.applied().index();
+    }
+  }
+
+  private void handOver(LocalReplica replica) {
+    List<Long> voters = new ArrayList<>(replica.raft().membership().voters());
+    Collections.shuffle(voters, host.environment().random());
+    for (long voter : voters) {
+      if (voter != host.self() && replica.isServing() && replica.drive().transferTo(voter)) {
+        return;
+      }
+    }
+  }
+
+  private void dropIfStray(LocalReplica replica) {
+    Notes noted = notesOn(replica);
+    boolean stray = replica.state() == null && replica.raft().leader() == Raft.NOBODY;
+    noted.leaderlessRounds = stray ? noted.leaderlessRounds + 1 : 0;
+    if (noted.leaderlessRounds > STRAY_ROUNDS) {
+      replicas.drop(replica, replicas.removedBy(replica.group()));
+    }
+  }
+
+  private Notes notesOn(LocalReplica replica) {
+    return notes.computeIfAbsent(replica, _ -> new Notes());
+  }
+}

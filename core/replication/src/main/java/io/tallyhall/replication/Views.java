@@ -1,0 +1,67 @@
+package io.tallyhall.replication;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.tallyhall.raft.Membership;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.raft.Raft;
+import io.tallyhall.raft.RecoveryWait;
+
+/** Describes replicas, and tells the listener when a description changes. */
+final class Views {
+  private final Map<Long, ReplicaView> reported = new HashMap<>();
+  private @Nullable ReplicaListener listener;
+
+  void listen(ReplicaListener listener) {
+    this.listener = listener;
+    reported.clear();
+  }
+
+  static ReplicaView of(LocalReplica replica) {
+    Raft raft = replica.raft();
+    AppliedState state = replica.state();
+    Membership members = state == null ? Membership.NONE : raft.appliedMembership();
+    RecoveryWait wait = raft.recoveryWait();
+    return new ReplicaView(
+        replica.group(),
+        state == null ? null : state.bounds(),
+        state == null ? 0 : state.descriptor().generation(),
+        raft.term(),
+        raft.leader(),
+        members.voters(),
+        members.learners(),
+        replica.isServing(),
+        waitsFor(wait, raft.leader()),
+        wait == null ? List.of() : wait.nodes());
+  }
+
+  void report(LocalReplica replica) {
+    if (listener == null) {
+      return;
+    }
+    ReplicaView now = of(replica);
+    if (!now.equals(reported.get(replica.group()))) {
+      reported.put(replica.group(), now);
+      listener.changed(now);
+    }
+  }
+
+  void dropped(long group) {
+    ReplicaView last = reported.remove(group);
+    if (listener != null && last != null) {
+      listener.dropped(last);
+    }
+  }
+
+  private static ReplicaView.Wait waitsFor(@Nullable RecoveryWait wait, long leader) {
+    if (wait == null) {
+      return leader == Raft.NOBODY ? ReplicaView.Wait.LEADER : ReplicaView.Wait.NOTHING;
+    }
+    return switch (wait.reason()) {
+      case SNAPSHOT -> ReplicaView.Wait.SNAPSHOT;
+      case UNHEARD_VOTERS -> ReplicaView.Wait.PEERS;
+      case BETTER_LOG -> ReplicaView.Wait.BEST_LOG;
+    };
+  }
+}
