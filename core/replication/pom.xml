@@ -18,5 +18,9 @@
       <groupId>io.tallyhall</groupId>
       <artifactId>tallyhall-storage</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
   </dependencies>
 </project>

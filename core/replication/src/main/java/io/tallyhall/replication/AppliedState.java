@@ -1,10 +1,10 @@
 package io.tallyhall.replication;
 
-import java.util.ArrayList;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.raft.Entry;
-import java.util.List;
 import io.tallyhall.raft.LogId;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a group's committed entries add up to. Live replicas and recovery both apply through it. */

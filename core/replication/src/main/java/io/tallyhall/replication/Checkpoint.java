@@ -1,15 +1,15 @@
 package io.tallyhall.replication;
 
-import java.util.ArrayList;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import java.util.function.Consumer;
 import io.tallyhall.platform.Disk;
-import java.io.IOException;
-import java.util.List;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.storage.PieceFile;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Every replica of the node at one instant, which replaces the log before {@code logStart}. Because
@@ -29,7 +29,9 @@ record Checkpoint(
     return new Checkpoint(logStart, lostState, new TreeMap<>(), List.of());
   }
 
-  /** Blocks. The file has every image's pieces, then a table of contents. Returns about its size. */
+  /**
+   * Blocks. The file has every image's pieces, then a table of contents. Returns about its size.
+   */
   long write(Disk disk) throws IOException {
     long[] bytes = {0};
     PieceFile.write(

@@ -1,11 +1,11 @@
 package io.tallyhall.replication;
 
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.log.SharedLog;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.tallyhall.storage.log.SharedLog;
-import io.tallyhall.platform.Workers;
 
 /** Decides when to take a {@link Checkpoint}, and drops the log that it replaces. */
 final class Checkpointer {

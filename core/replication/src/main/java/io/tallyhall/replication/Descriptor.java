@@ -1,12 +1,12 @@
 package io.tallyhall.replication;
 
-import java.util.ArrayList;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import java.util.List;
 import io.tallyhall.raft.LogId;
-import io.tallyhall.api.Position;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The part of a group's replicated state that the host keeps.

@@ -1,10 +1,10 @@
 package io.tallyhall.replication;
 
+import io.tallyhall.raft.Message;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.tallyhall.raft.Message;
 
 /** Holds messages for children whose split this node has not applied yet. */
 final class EarlyMessages {

@@ -2,11 +2,11 @@ package io.tallyhall.replication;
 
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
-import java.io.IOException;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.storage.records.RecordStore;
-import java.util.concurrent.TimeUnit;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.TimeUnit;
 
 /** What all the parts of a {@link ReplicaHost} share. */
 record Host(

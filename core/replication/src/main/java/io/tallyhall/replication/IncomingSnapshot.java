@@ -1,19 +1,19 @@
 package io.tallyhall.replication;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
+
+import io.tallyhall.platform.Workers;
+import io.tallyhall.replication.SnapshotMessage.Kind;
 import io.tallyhall.storage.DamagedException;
-import java.util.HashMap;
+import io.tallyhall.storage.records.RecordImport;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.tallyhall.storage.records.RecordImport;
-import io.tallyhall.platform.Workers;
-
-import io.tallyhall.replication.SnapshotMessage.Kind;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One snapshot as it arrives: records into the store, then the image into a file, both synced. */
 final class IncomingSnapshot {

@@ -1,9 +1,9 @@
 package io.tallyhall.replication;
 
-import java.util.ArrayDeque;
 import io.tallyhall.api.bytes.ByteWriter;
-import java.util.Queue;
 import io.tallyhall.storage.log.SharedLog;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
 /** Writes {@link JournalRecord}s to the shared log, and says when they are durable. */
 final class Journal {

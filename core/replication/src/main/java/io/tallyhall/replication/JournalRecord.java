@@ -2,11 +2,11 @@ package io.tallyhall.replication;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.raft.Entry;
-import java.util.List;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Vote;
+import java.util.List;
 
 /** One event in the life of a replica, as the shared log holds it. */
 sealed interface JournalRecord {

@@ -1,25 +1,25 @@
 package io.tallyhall.replication;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayDeque;
+
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.raft.Entry;
-import java.util.List;
 import io.tallyhall.raft.LogId;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Message;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.api.Position;
-import java.util.Queue;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.RaftHost;
 import io.tallyhall.raft.RaftStart;
 import io.tallyhall.raft.Vote;
-
 import io.tallyhall.replication.JournalRecord.Appended;
 import io.tallyhall.replication.JournalRecord.Committed;
 import io.tallyhall.replication.JournalRecord.Started;
 import io.tallyhall.replication.JournalRecord.Voted;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Joins one group's Raft replica to its state machine, the shared log and the network. */
 final class LocalReplica implements Replica, RaftHost {
@@ -174,7 +174,8 @@ final class LocalReplica implements Replica, RaftHost {
       follow();
     }
     Proposal next = proposals.peek();
-    Object token = next != null && next.index() == entry.index() ? proposals.remove().token() : null;
+    Object token =
+        next != null && next.index() == entry.index() ? proposals.remove().token() : null;
     List<AppliedState.Child> children = requireNonNull(state).apply(entry, token);
     if (!children.isEmpty()) {
       owner.splitApplied(this, entry, children);

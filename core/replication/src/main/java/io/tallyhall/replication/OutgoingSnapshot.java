@@ -1,28 +1,31 @@
 package io.tallyhall.replication;
 
 import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.raft.Raft;
+import io.tallyhall.replication.SnapshotMessage.Kind;
+import io.tallyhall.storage.records.RecordExport;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import io.tallyhall.api.Bounds;
-import java.util.function.Consumer;
-import java.io.IOException;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.Queue;
-import io.tallyhall.raft.Raft;
-import io.tallyhall.storage.records.RecordExport;
-import io.tallyhall.platform.Workers;
-
-import io.tallyhall.replication.SnapshotMessage.Kind;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One attempt to ship a replica's image and records to one node, while the replica goes on. */
 final class OutgoingSnapshot {
   private static final Logger LOG = LoggerFactory.getLogger(OutgoingSnapshot.class);
   private static final long RESEND_MILLIS = 250;
   private static final long SILENCE_MILLIS = 3_000;
+
+/** The log that the receiver will need stays in memory, but only up to this. */
+private static final long MAX_PINNED_LOG_BYTES = 256 << 20;
 
   private final Host host;
   private final LocalReplica replica;
@@ -96,7 +99,7 @@ final class OutgoingSnapshot {
 
   boolean isOver() {
     return over
-        || replica.isRetired()
+        || replica.isRetired() || replica.raft().logBytes() > MAX_PINNED_LOG_BYTES
         || replica.raft().term() != term
         || replica.raft().leader() != host.self()
         || !replica.raft().membership().contains(node)

@@ -1,10 +1,10 @@
 package io.tallyhall.replication;
 
+import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.raft.Message;
 import org.jspecify.annotations.Nullable;
-import io.tallyhall.api.Position;
 
 /**
  * A Raft message on its way between nodes.

@@ -1,10 +1,10 @@
 package io.tallyhall.replication;
 
+import io.tallyhall.api.Position;
+import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Message;
 import org.jspecify.annotations.Nullable;
-import io.tallyhall.platform.Peers;
-import io.tallyhall.api.Position;
 
 /** Hands each Raft message to its replica, and decides what a message for no replica means. */
 final class RaftInbox implements Peers.Listener {

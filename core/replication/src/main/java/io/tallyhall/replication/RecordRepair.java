@@ -1,9 +1,9 @@
 package io.tallyhall.replication;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.raft.Raft;
 import java.util.HashMap;
 import java.util.Map;
-import io.tallyhall.raft.Raft;
 
 /**
  * Fetches records that the store has lost. The replica keeps its log and its vote, which are sound,
@@ -32,7 +32,8 @@ final class RecordRepair {
 
   /** Whether the records of a snapshot at that index include all that the replica has lost. */
   boolean isMendedBy(LocalReplica replica, long index) {
-    return isNeededBy(replica) && index >= lostThrough.getOrDefault(replica.group(), Long.MAX_VALUE);
+    return isNeededBy(replica)
+        && index >= lostThrough.getOrDefault(replica.group(), Long.MAX_VALUE);
   }
 
   void askLeaders() {

@@ -1,13 +1,13 @@
 package io.tallyhall.replication;
 
-import java.util.ArrayDeque;
 import io.tallyhall.raft.Entry;
-import java.util.List;
 import io.tallyhall.raft.LogId;
 import io.tallyhall.raft.Membership;
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.raft.RaftStart;
 import io.tallyhall.raft.Vote;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One replica during {@link Recovery}. It applies only as far as its last split, so that the later

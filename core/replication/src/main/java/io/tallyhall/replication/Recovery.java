@@ -1,31 +1,31 @@
 package io.tallyhall.replication;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
+
 import io.tallyhall.api.bytes.ByteReader;
-import java.util.Collection;
-import io.tallyhall.storage.DamagedException;
 import io.tallyhall.platform.Environment;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.tallyhall.raft.Membership;
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.RaftStart;
-import io.tallyhall.storage.log.SharedLog;
-import io.tallyhall.storage.StorageSettings;
-import java.util.TreeMap;
-import java.io.UncheckedIOException;
 import io.tallyhall.raft.Vote;
-
 import io.tallyhall.replication.JournalRecord.Appended;
 import io.tallyhall.replication.JournalRecord.Committed;
 import io.tallyhall.replication.JournalRecord.Dropped;
 import io.tallyhall.replication.JournalRecord.SplitApplied;
 import io.tallyhall.replication.JournalRecord.Started;
 import io.tallyhall.replication.JournalRecord.Voted;
+import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.StorageSettings;
+import io.tallyhall.storage.log.SharedLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Rebuilds a node's replicas from its checkpoint and the log after it, blocking.

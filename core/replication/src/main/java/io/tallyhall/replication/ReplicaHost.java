@@ -1,18 +1,18 @@
 package io.tallyhall.replication;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.Membership;
+import io.tallyhall.raft.Raft;
+import io.tallyhall.storage.StorageSettings;
+import io.tallyhall.storage.log.SharedLog;
+import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.util.List;
-import io.tallyhall.raft.Membership;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.platform.Peers;
-import io.tallyhall.api.Position;
 import java.util.function.Predicate;
-import io.tallyhall.raft.Raft;
-import io.tallyhall.storage.records.RecordStore;
-import io.tallyhall.storage.log.SharedLog;
-import io.tallyhall.storage.StorageSettings;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs all of a node's Raft groups on one log. Decision thread only.
@@ -107,10 +107,13 @@ public final class ReplicaHost {
 
   /**
    * Makes a new cluster's group, with the same arguments on each of its voters; the first voter
-   * stands for election first. Call it on every start: a node that has founded it ignores the call.
+   * leads. Call it on every start: a node that has founded it ignores the call.
+   *
+   * @param newIdentity false if this node's identity was read from its disk, which may be a copy
+   *     from before an earlier founding; the replica then starts as recovering
    */
-  public void found(long group, Bounds bounds, List<Long> voters) {
-    replicas.found(group, bounds, voters);
+  public void found(long group, Bounds bounds, List<Long> voters, boolean newIdentity) {
+    replicas.found(group, bounds, voters, newIdentity);
   }
 
   /** Ends a turn: applies, sends, tells the listener, and starts the log's sync. */
@@ -208,7 +211,9 @@ public final class ReplicaHost {
     }
   }
 
-  /** Every voter here has recovered, met a leader and applied its commits since the node started. */
+  /**
+   * Every voter here has recovered, met a leader and applied its commits since the node started.
+   */
   public boolean isCaughtUp() {
     return replicas.all().stream()
         .filter(replica -> replica.raft().membership().isVoter(host.self()))

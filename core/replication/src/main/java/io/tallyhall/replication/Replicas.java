@@ -1,33 +1,33 @@
 package io.tallyhall.replication;
 
-import java.util.ArrayList;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.storage.DamagedException;
-import io.tallyhall.raft.Entry;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.tallyhall.raft.Membership;
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.Entry;
+import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.RaftStart;
-import java.util.TreeMap;
-import java.io.UncheckedIOException;
 import io.tallyhall.raft.Vote;
-
 import io.tallyhall.replication.JournalRecord.Dropped;
 import io.tallyhall.replication.JournalRecord.SplitApplied;
 import io.tallyhall.replication.JournalRecord.Started;
+import io.tallyhall.storage.DamagedException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The replicas of one node: how they come and go, and which have work in this turn.
  *
  * <p>Two of them may overlap for a while, when one lags behind a split or has not yet learned of
- * its removal. That does no harm: the stale one can commit nothing, and records are only ever added.
+ * its removal. That does no harm: the stale one can commit nothing, and records are only ever
+ * added.
  */
 final class Replicas implements LocalReplica.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(Replicas.class);
@@ -121,8 +121,7 @@ final class Replicas implements LocalReplica.Owner {
     return !split && replica.hasUnapplied();
   }
 
-  /** Starts as recovering: an old or damaged disk could make a node found a group twice. */
-  void found(long group, Bounds bounds, List<Long> voters) {
+  void found(long group, Bounds bounds, List<Long> voters, boolean newIdentity) {
     if (isInitialized(group) || tombstones.containsKey(group)) {
       return;
     }
@@ -132,7 +131,10 @@ final class Replicas implements LocalReplica.Owner {
       throw new UncheckedIOException(e);
     }
     RaftStart start =
-        RaftStart.founding(host.self(), voters, voters.getFirst()).filling(voteIn(group));
+        RaftStart.founding(host.self(), voters, voters.getFirst());
+if (!newIdentity || byGroup.containsKey(group)) {
+  start = start.filling(voteIn(group));
+}
     Descriptor descriptor = Descriptor.founding(bounds);
     host.journal().write(new Started(new SavedReplica(group, descriptor, start), Started.FOUNDED));
     start(group, start, host.machines().empty(group, descriptor));

@@ -1,6 +1,5 @@
 package io.tallyhall.replication;
 
-
 /**
  * The host's bounds on memory, disk and bandwidth.
  *

@@ -5,9 +5,9 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.LogId;
 import io.tallyhall.raft.Membership;
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.raft.RaftStart;
 import io.tallyhall.raft.Vote;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that a disk holds of a replica, apart from its machine's image and its records.

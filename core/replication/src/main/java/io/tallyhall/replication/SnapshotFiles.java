@@ -1,13 +1,13 @@
 package io.tallyhall.replication;
 
-import io.tallyhall.storage.DamagedException;
 import io.tallyhall.platform.Environment;
-import java.util.HexFormat;
-import java.io.IOException;
-import java.util.List;
-import io.tallyhall.storage.PieceFile;
-import java.util.TreeMap;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.PieceFile;
+import java.io.IOException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.TreeMap;
 
 /** The images of installed snapshots, which the log refers to until the next checkpoint. */
 final class SnapshotFiles {

@@ -1,15 +1,15 @@
 package io.tallyhall.replication;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
+import io.tallyhall.replication.SnapshotMessage.Kind;
 import java.util.LinkedHashMap;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
-
-import io.tallyhall.replication.SnapshotMessage.Kind;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Admits incoming snapshots: one for a group, a few for the node, and none that is out of date. */
 final class SnapshotReceiver implements IncomingSnapshot.Destination {

@@ -1,11 +1,11 @@
 package io.tallyhall.replication;
 
-import java.util.ArrayList;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.raft.Raft;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import io.tallyhall.raft.Raft;
 
 /** Runs a node's outgoing snapshots, a few at a time and at a bounded rate. */
 final class SnapshotSender {

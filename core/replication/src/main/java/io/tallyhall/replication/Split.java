@@ -1,11 +1,11 @@
 package io.tallyhall.replication;
 
-import java.util.ArrayList;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
-import io.tallyhall.api.Position;
 import java.util.random.RandomGenerator;
 
 /** The one log entry that narrows a parent and makes its children. */

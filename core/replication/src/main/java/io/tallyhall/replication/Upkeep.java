@@ -1,11 +1,11 @@
 package io.tallyhall.replication;
 
+import io.tallyhall.raft.Raft;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.tallyhall.raft.Raft;
 
 /** The slow round over all replicas: trims logs, relieves unfit leaders, clears out strays. */
 final class Upkeep {
@@ -17,8 +17,7 @@ final class Upkeep {
   /** After damage, groups that the disk has forgotten have this long to make themselves known. */
   private static final int LOST_STATE_ROUNDS = 120;
 
-  /** How many times the node's allowance one group's log may take while a snapshot is shipped. */
-  private static final int PINNED_LOG_FACTOR = 4;
+  
 
   private static final class Notes {
     long appliedLastRound;
@@ -73,9 +72,7 @@ final class Upkeep {
   private void trimLog(LocalReplica replica, long keepBytes) {
     Raft raft = replica.raft();
     Notes noted = notesOn(replica);
-    if (raft.logBytes() > PINNED_LOG_FACTOR * host.settings().keptLogBytes()) {
-      raft.membership().nodes().forEach(replica.drive()::snapshotEnded);
-    }
+    
     raft.compact(noted.appliedLastRound, keepBytes);
     if (hasSettled(replica) || raft.logBytes() > keepBytes) {
       noted.appliedLastRound = raft.applied().index();

@@ -1,12 +1,12 @@
 package io.tallyhall.replication;
 
+import io.tallyhall.raft.Membership;
+import io.tallyhall.raft.Raft;
+import io.tallyhall.raft.RecoveryWait;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.tallyhall.raft.Membership;
 import org.jspecify.annotations.Nullable;
-import io.tallyhall.raft.Raft;
-import io.tallyhall.raft.RecoveryWait;
 
 /** Describes replicas, and tells the listener when a description changes. */
 final class Views {
