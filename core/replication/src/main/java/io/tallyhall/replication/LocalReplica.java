@@ -210,7 +210,7 @@ final class LocalReplica implements Replica, RaftHost {
   /** Jumps to a snapshot whose file and records are synced. False if it is of no use any more. */
   boolean install(long snapshot, SnapshotHeader header, AppliedState restored) {
     // A split that is only in this log may be its children's last copy: apply it, do not skip it.
-    header.descriptor().splits().forEach(drive()::learnCommitted);
+
     while (holdsCommittedSplit()) {
       applySome();
     }

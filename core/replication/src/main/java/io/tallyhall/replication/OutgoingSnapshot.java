@@ -24,8 +24,8 @@ final class OutgoingSnapshot {
   private static final long RESEND_MILLIS = 250;
   private static final long SILENCE_MILLIS = 3_000;
 
-/** The log that the receiver will need stays in memory, but only up to this. */
-private static final long MAX_PINNED_LOG_BYTES = 256 << 20;
+  /** The log that the receiver will need stays in memory, but only up to this. */
+  private static final long MAX_PINNED_LOG_BYTES = 256 << 20;
 
   private final Host host;
   private final LocalReplica replica;
@@ -99,7 +99,8 @@ private static final long MAX_PINNED_LOG_BYTES = 256 << 20;
 
   boolean isOver() {
     return over
-        || replica.isRetired() || replica.raft().logBytes() > MAX_PINNED_LOG_BYTES
+        || replica.isRetired()
+        || replica.raft().logBytes() > MAX_PINNED_LOG_BYTES
         || replica.raft().term() != term
         || replica.raft().leader() != host.self()
         || !replica.raft().membership().contains(node)

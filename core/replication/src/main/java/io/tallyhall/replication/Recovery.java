@@ -22,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -86,7 +87,7 @@ final class Recovery {
     return replicas.values();
   }
 
-  TreeMap<Long, Membership> tombstones() {
+  Map<Long, Membership> tombstones() {
     return tombstones;
   }
 

@@ -35,7 +35,7 @@ final class Replicas implements LocalReplica.Owner {
   private final Host host;
   private final Views views;
   private final Map<Long, LocalReplica> byGroup = new LinkedHashMap<>();
-  private final TreeMap<Long, Membership> tombstones;
+  private final Map<Long, Membership> tombstones;
   private final LinkedHashSet<LocalReplica> awake = new LinkedHashSet<>();
   private final EarlyMessages earlyMessages;
   private final ByteWriter scratch = new ByteWriter();
@@ -130,11 +130,10 @@ final class Replicas implements LocalReplica.Owner {
     } catch (DamagedException e) {
       throw new UncheckedIOException(e);
     }
-    RaftStart start =
-        RaftStart.founding(host.self(), voters, voters.getFirst());
-if (!newIdentity || byGroup.containsKey(group)) {
-  start = start.filling(voteIn(group));
-}
+    RaftStart start = RaftStart.founding(host.self(), voters, voters.getFirst());
+    if (!newIdentity || byGroup.containsKey(group)) {
+      start = start.filling(voteIn(group));
+    }
     Descriptor descriptor = Descriptor.founding(bounds);
     host.journal().write(new Started(new SavedReplica(group, descriptor, start), Started.FOUNDED));
     start(group, start, host.machines().empty(group, descriptor));

@@ -17,8 +17,6 @@ final class Upkeep {
   /** After damage, groups that the disk has forgotten have this long to make themselves known. */
   private static final int LOST_STATE_ROUNDS = 120;
 
-  
-
   private static final class Notes {
     long appliedLastRound;
     int leaderlessRounds;
@@ -72,7 +70,7 @@ final class Upkeep {
   private void trimLog(LocalReplica replica, long keepBytes) {
     Raft raft = replica.raft();
     Notes noted = notesOn(replica);
-    
+
     raft.compact(noted.appliedLastRound, keepBytes);
     if (hasSettled(replica) || raft.logBytes() > keepBytes) {
       noted.appliedLastRound = raft.applied().index();
