@@ -40,6 +40,8 @@ public final class Resender {
   private final int maxCalls;
   private final Map<Long, Gate> gates = new HashMap<>();
   private int calls;
+  private long resends;
+  private long callsTurnedAway;
 
   /**
    * @param maxCalls calls beyond this many, in flight or waiting, are answered {@code busy} at once
@@ -91,6 +93,16 @@ public final class Resender {
     dispatch(call, timeoutMs);
   }
 
+  /** How many attempts were made after their call's first. */
+  public long resends() {
+    return resends;
+  }
+
+  /** How many calls were refused, or held for a moving range, at least once. */
+  public long callsTurnedAway() {
+    return callsTurnedAway;
+  }
+
   /** The answer to a call that there is no room for. */
   public static Answer tooManyCalls(int maxCalls) {
     return Router.busy("this client has " + maxCalls + " requests under way");
@@ -129,6 +141,7 @@ public final class Resender {
     if (remainingMs <= 0) {
       call.giveUp();
     } else if (gate != null) {
+      call.turnedAway(gate.refusal);
       gate.held.add(call);
     } else {
       new Try(call, null).start(remainingMs);
@@ -164,6 +177,7 @@ public final class Resender {
     final long deadlineNanos;
     final Consumer<Answer> done;
     Answer.@Nullable Retry lastRefusal;
+    boolean tried;
     boolean inDoubt;
     boolean ended;
     int pauses;
@@ -173,6 +187,11 @@ public final class Resender {
       this.position = position;
       this.deadlineNanos = deadlineNanos;
       this.done = done;
+    }
+
+    void turnedAway(Answer.Retry refusal) {
+      callsTurnedAway += lastRefusal == null ? 1 : 0;
+      lastRefusal = refusal;
     }
 
     void end(Answer answer) {
@@ -204,6 +223,8 @@ public final class Resender {
     }
 
     void start(long remainingMs) {
+      resends += call.tried ? 1 : 0;
+      call.tried = true;
       router.attempt(call.request, call.position, Math.min(remainingMs, ATTEMPT_BUDGET_MS), this);
     }
 
@@ -233,7 +254,7 @@ public final class Resender {
         call.inDoubt = true;
         return;
       }
-      call.lastRefusal = retry;
+      call.turnedAway(retry);
       if (retry.status() == Status.BUSY) {
         dispatchAfter(call, pauseNanos(retry, call.pauses++));
         return;
@@ -327,7 +348,7 @@ public final class Resender {
     }
 
     private void expire(Call call) {
-      call.lastRefusal = refusal;
+      call.turnedAway(refusal);
       call.giveUp();
     }
   }

@@ -153,6 +153,8 @@ class ResenderTest {
       IntStream.range(0, stage.sent.size()).forEach(i -> stage.answerNext(ALLOWED));
     }
     assertThat(waves).containsExactly(1, 2, 4, 8, 16, 32, 37);
+    assertThat(stage.resender.callsTurnedAway()).isEqualTo(100);
+    assertThat(stage.resender.resends()).isEqualTo(6);
     assertThat(stage.answers).hasSize(100).containsOnly(ALLOWED);
     stage.pass(100);
     assertThat(stage.hasTimers()).isFalse();

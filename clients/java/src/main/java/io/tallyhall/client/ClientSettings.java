@@ -1,6 +1,11 @@
 package io.tallyhall.client;
 
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +23,7 @@ public record ClientSettings(
     List<String> seeds, String token, @Nullable SslContext tls, Duration timeout, int maxCalls) {
   public ClientSettings {
     seeds = List.copyOf(seeds);
+    token = token.strip();
     seeds.forEach(Connection::parseAddress);
     if (seeds.isEmpty() || timeout.toMillis() < 1 || maxCalls < 1) {
       throw new IllegalArgumentException(
@@ -37,6 +43,17 @@ public record ClientSettings(
   /** The context decides whom to trust and whether host names are checked. */
   public ClientSettings withTls(@Nullable SslContext context) {
     return new ClientSettings(seeds, token, context, timeout, maxCalls);
+  }
+
+  /** TLS to nodes whose certificates name their hosts and come from this {@code ca.pem}. */
+  public ClientSettings withAuthority(Path caFile) throws IOException {
+    try (InputStream pem = Files.newInputStream(caFile)) {
+      return withTls(
+          SslContextBuilder.forClient()
+              .trustManager(pem)
+              .endpointIdentificationAlgorithm("HTTPS")
+              .build());
+    }
   }
 
   public ClientSettings withTimeout(Duration perCall) {

@@ -1,0 +1,19 @@
+"""The client for Tallyhall. It resends safely by itself, and fails closed."""
+
+from tallyhall._answers import Amounts, Answer, Limit, Period, Refused, Status, Usage
+from tallyhall._clients import AsyncClient, Client
+from tallyhall._reservations import AsyncReservation, Reservation
+
+__all__ = [
+    "Amounts",
+    "Answer",
+    "AsyncClient",
+    "AsyncReservation",
+    "Client",
+    "Limit",
+    "Period",
+    "Refused",
+    "Reservation",
+    "Status",
+    "Usage",
+]

@@ -1,0 +1,113 @@
+"""What calls return."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, field, fields
+from datetime import datetime
+from typing import Any, Literal
+
+Amounts = Mapping[str, int]
+Period = Literal["minute", "hour", "day", "week", "month", "year", "lifetime"]
+Status = Literal[
+    "ok", "allowed", "denied", "voided", "committed", "released", "extended", "expired",
+    "conflict", "mismatch", "moving", "busy", "unknown", "no_limit", "not_found", "too_old",
+    "invalid", "unauthorized", "forbidden", "found", "granted",
+]  # fmt: skip
+
+_SUCCESSES = {"ok", "allowed", "committed", "released", "extended", "found", "granted"}
+_INSTANTS = {"decided_at", "expires_at", "resets_at", "period_start", "period_end", "anchor"}
+
+
+@dataclass(frozen=True)
+class Usage:
+    """One limit's figures for one period. A lifetime limit has no `period_end`."""
+
+    name: str
+    meter: str
+    limit: int
+    used: int
+    held: int
+    remaining: int
+    period_start: datetime
+    period_end: datetime | None
+    final: bool
+    next_limit: int | None = None
+
+
+@dataclass(frozen=True)
+class Limit:
+    """A limit's definition."""
+
+    name: str
+    limit: int
+    period: Period
+    meter: str
+    time_zone: str
+    version: int
+    anchor: datetime | None = None
+
+
+@dataclass(frozen=True)
+class Answer:
+    """How a call ended. It is true only if the call succeeded; `status` says what happened.
+
+    `key` is the request's, to resend or look up a call that ended `unknown`. `limit` names the
+    limit that denied it. `limits` holds the definitions that a call about limits returned.
+    """
+
+    status: Status
+    key: str | None = None
+    message: str | None = None
+    replayed: bool = False
+    decided_at: datetime | None = None
+    decision: Literal["allowed", "denied", "voided"] | None = None
+    hold: Literal["open", "committed", "released", "expired"] | None = None
+    expires_at: datetime | None = None
+    limit: str | None = None
+    resets_at: datetime | None = None
+    amounts: Amounts = field(default_factory=dict)
+    committed: Amounts = field(default_factory=dict)
+    shortfall: Amounts = field(default_factory=dict)
+    amount: int | None = None
+    period_start: datetime | None = None
+    retry_after_ms: int = 0
+    usage: list[Usage] | None = None
+    limits: list[Limit] | None = None
+
+    @property
+    def allowed(self) -> bool:
+        """The only outcome of a charge, reservation or check on which to go ahead."""
+        return self.status == "allowed"
+
+    def __bool__(self) -> bool:
+        return self.status in _SUCCESSES
+
+    def __repr__(self) -> str:
+        return f"Answer({', '.join(f'{k}={v!r}' for k, v in vars(self).items() if v)})"
+
+
+class Refused(Exception):
+    """A scoped reservation could not start, be extended or be settled."""
+
+    def __init__(self, problem: str, answer: Answer) -> None:
+        super().__init__(problem, answer)
+        self.answer = answer
+
+    def __str__(self) -> str:
+        return "{}: {}".format(*self.args)
+
+
+def parse_answer(body: dict[str, Any], key: str | None) -> Answer:
+    if "version" in body:
+        body = {"status": body["status"], "limits": [body]}
+    for name, kind in (("usage", Usage), ("limits", Limit)):
+        if name in body:
+            body[name] = [kind(**_known(kind, item)) for item in body[name]]
+    return Answer(**_known(Answer, body | {"key": key}))
+
+
+def _known(kind: type[Answer | Usage | Limit], body: dict[str, Any]) -> dict[str, Any]:
+    """Leaves out fields that a newer server added, and parses instants."""
+    values = {each.name: body[each.name] for each in fields(kind) if each.name in body}
+    for name in _INSTANTS & values.keys():
+        values[name] = values[name] and datetime.fromisoformat(values[name])
+    return values

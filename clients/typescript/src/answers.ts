@@ -1,0 +1,94 @@
+/** Answers have the HTTP API's own fields. Instants are RFC 3339 strings. */
+
+/** Whole numbers by meter. */
+export type Amounts = Readonly<Record<string, number>>;
+export type Period = "minute" | "hour" | "day" | "week" | "month" | "year" | "lifetime";
+export type HoldState = "open" | "committed" | "released" | "expired";
+
+export interface Usage {
+  name: string;
+  meter: string;
+  limit: number;
+  used: number;
+  held: number;
+  remaining: number;
+  next_limit?: number;
+  period_start: string;
+  period_end: string | null;
+  final: boolean;
+}
+
+export interface Limit {
+  name: string;
+  limit: number;
+  period: Period;
+  meter: string;
+  time_zone: string;
+  anchor?: string;
+  version: number;
+}
+
+/** No decision. After `moving` or `busy` nothing was charged; after `unknown` it may have been. */
+export interface Undecided {
+  status: "moving" | "busy" | "unknown";
+  message: string;
+  retry_after_ms: number;
+}
+
+/** Nothing changed, and resending will not help. */
+export interface Rejected {
+  status:
+    | "conflict"
+    | "mismatch"
+    | "no_limit"
+    | "not_found"
+    | "too_old"
+    | "invalid"
+    | "unauthorized"
+    | "forbidden";
+  message: string;
+  hold?: HoldState;
+}
+
+export interface Allowed {
+  status: "allowed";
+  decided_at: string;
+  hold?: HoldState;
+  expires_at?: string;
+}
+
+export interface Denied {
+  status: "denied";
+  decided_at: string;
+  limit: string;
+  resets_at: string | null;
+}
+
+export interface Committed {
+  status: "committed";
+  amounts: Amounts;
+  shortfall?: Amounts;
+}
+
+export interface Found {
+  status: "found";
+  decision: "allowed" | "denied" | "voided";
+  amounts: Amounts;
+  decided_at: string;
+  hold?: HoldState;
+  expires_at?: string;
+  committed?: Amounts;
+}
+
+/** Any call can end undecided or rejected. */
+export type Answer<Outcome> = Outcome | Undecided | Rejected;
+
+/** An answer with its request's key, to resend or look up a call that ended `unknown`. */
+export type Keyed<Outcome> = Answer<Outcome> & { key: string; replayed?: true; usage?: Usage[] };
+
+/** Go ahead only if `allowed` is true. */
+export type Decision = Keyed<Allowed | Denied | { status: "voided" }> & { allowed: boolean };
+export type Settlement = Keyed<Committed | { status: "released" | "expired" }>;
+export type Extension = Keyed<{ status: "extended"; expires_at: string } | { status: "expired" }>;
+export type Grant = Keyed<{ status: "granted"; amount: number; period_start: string }>;
+export type Check = Answer<Allowed | Denied> & { allowed: boolean; usage?: Usage[] };
