@@ -18,14 +18,18 @@ final class Checkpointer {
   private final SnapshotFiles snapshotFiles;
   private long dueAtBytes;
   private boolean busy;
+private boolean logHasGap;
 
   Checkpointer(Host host, SharedLog log, Replicas replicas, SnapshotFiles snapshotFiles) {
     this.host = host;
     this.log = log;
     this.replicas = replicas;
     this.snapshotFiles = snapshotFiles;
-    this.dueAtBytes = log.isDamaged() ? 0 : interval(0) - log.bytes();
-  }
+    this.logHasGap = log.isDamaged();
+this.dueAtBytes = logHasGap ? 0 : interval(0) - log.bytes(); }
+
+/** Until a checkpoint replaces a damaged log, a restart would not replay what is written now. */
+boolean logHasGap() { return logHasGap; }
 
   void tick() {
     long grown = host.journal().bytesWritten() + snapshotFiles.bytesInUse();
@@ -52,7 +56,7 @@ final class Checkpointer {
             Workers.Lane.FLUSH,
             () -> checkpoint.write(environment.disk()),
             size -> {
-              log.dropBefore(checkpoint.logStart());
+              log.dropBefore(checkpoint.logStart()); logHasGap = false;
               replacedSnapshots.forEach(snapshotFiles::delete);
               dueAtBytes = bytesAtFreeze + interval(size);
               busy = false;

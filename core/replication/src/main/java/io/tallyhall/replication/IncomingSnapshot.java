@@ -73,7 +73,7 @@ final class IncomingSnapshot {
       outOfOrder.put(chunk.number(), chunk);
     }
     while (!over && outOfOrder.containsKey(taken)) {
-      take(outOfOrder.remove(taken++));
+      take(requireNonNull(outOfOrder.remove(taken++)));
     }
     acknowledge();
   }

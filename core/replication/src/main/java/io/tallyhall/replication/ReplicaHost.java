@@ -71,8 +71,8 @@ public final class ReplicaHost {
 
   private void start() {
     replicas.applyCommitted();
-    host.peers().listen(Peers.Topic.RAFT, new RaftInbox(host, replicas));
-    host.peers().listen(Peers.Topic.SNAPSHOT, this::receiveSnapshot);
+    listenWhileSound(Peers.Topic.RAFT, new RaftInbox(host, replicas));
+listenWhileSound(Peers.Topic.SNAPSHOT, this::receiveSnapshot);
     host.records()
         .onDamage(
             () -> {
@@ -83,7 +83,12 @@ public final class ReplicaHost {
     host.environment().timers().every(Upkeep.INTERVAL_MILLIS, upkeep::run);
   }
 
-  private void tick() {
+  /** A node that hears nothing can promise nothing. */
+private void listenWhileSound(Peers.Topic topic, Peers.Listener listener) {
+  host.peers().listen(topic, (from, bytes) -> { if (!checkpointer.logHasGap()) { listener.receive(from, bytes); } });
+}
+
+private void tick() {
     ticks++;
     replicas.all().forEach(replica -> replica.drive().tick(ticks));
     sender.tick();
