@@ -18,7 +18,7 @@ final class Checkpointer {
   private final SnapshotFiles snapshotFiles;
   private long dueAtBytes;
   private boolean busy;
-private boolean logHasGap;
+  private boolean logHasGap;
 
   Checkpointer(Host host, SharedLog log, Replicas replicas, SnapshotFiles snapshotFiles) {
     this.host = host;
@@ -26,10 +26,13 @@ private boolean logHasGap;
     this.replicas = replicas;
     this.snapshotFiles = snapshotFiles;
     this.logHasGap = log.isDamaged();
-this.dueAtBytes = logHasGap ? 0 : interval(0) - log.bytes(); }
+    this.dueAtBytes = logHasGap ? 0 : interval(0) - log.bytes();
+  }
 
-/** Until a checkpoint replaces a damaged log, a restart would not replay what is written now. */
-boolean logHasGap() { return logHasGap; }
+  /** Until a checkpoint replaces a damaged log, a restart would not replay what is written now. */
+  boolean logHasGap() {
+    return logHasGap;
+  }
 
   void tick() {
     long grown = host.journal().bytesWritten() + snapshotFiles.bytesInUse();
@@ -56,7 +59,8 @@ boolean logHasGap() { return logHasGap; }
             Workers.Lane.FLUSH,
             () -> checkpoint.write(environment.disk()),
             size -> {
-              log.dropBefore(checkpoint.logStart()); logHasGap = false;
+              log.dropBefore(checkpoint.logStart());
+              logHasGap = false;
               replacedSnapshots.forEach(snapshotFiles::delete);
               dueAtBytes = bytesAtFreeze + interval(size);
               busy = false;

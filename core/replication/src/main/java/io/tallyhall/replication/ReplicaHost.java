@@ -72,7 +72,7 @@ public final class ReplicaHost {
   private void start() {
     replicas.applyCommitted();
     listenWhileSound(Peers.Topic.RAFT, new RaftInbox(host, replicas));
-listenWhileSound(Peers.Topic.SNAPSHOT, this::receiveSnapshot);
+    listenWhileSound(Peers.Topic.SNAPSHOT, this::receiveSnapshot);
     host.records()
         .onDamage(
             () -> {
@@ -84,11 +84,18 @@ listenWhileSound(Peers.Topic.SNAPSHOT, this::receiveSnapshot);
   }
 
   /** A node that hears nothing can promise nothing. */
-private void listenWhileSound(Peers.Topic topic, Peers.Listener listener) {
-  host.peers().listen(topic, (from, bytes) -> { if (!checkpointer.logHasGap()) { listener.receive(from, bytes); } });
-}
+  private void listenWhileSound(Peers.Topic topic, Peers.Listener listener) {
+    host.peers()
+        .listen(
+            topic,
+            (from, bytes) -> {
+              if (!checkpointer.logHasGap()) {
+                listener.receive(from, bytes);
+              }
+            });
+  }
 
-private void tick() {
+  private void tick() {
     ticks++;
     replicas.all().forEach(replica -> replica.drive().tick(ticks));
     sender.tick();
