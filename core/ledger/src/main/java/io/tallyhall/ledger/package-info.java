@@ -1,4 +1,13 @@
-/** The replicated state of a range: limits, allotments and holds. */
+/**
+ * The replicated state of a range. {@link io.tallyhall.ledger.Ledger} applies {@link
+ * io.tallyhall.ledger.Command}s from the log; it reads no clock and never looks a key up, so every
+ * replica reaches the same state. For each limit and period, over all the ranges of a workspace:
+ *
+ * <pre>in transit + sum of (free + held + used) = limit</pre>
+ *
+ * <p>All of it belongs to the decision thread, except a frozen {@link
+ * io.tallyhall.ledger.LedgerImage}.
+ */
 @NullMarked
 package io.tallyhall.ledger;
 

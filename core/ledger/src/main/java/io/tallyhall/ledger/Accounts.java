@@ -1,0 +1,106 @@
+package io.tallyhall.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.table.PagedMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A range's accounts. Names that share a hash are told apart by their rank of arrival. */
+public final class Accounts {
+  private final PagedMap<Account> bySlot;
+  private Object token = new Object();
+
+  Accounts() {
+    this(new PagedMap<>(_ -> Long.MAX_VALUE));
+  }
+
+  private Accounts(PagedMap<Account> bySlot) {
+    this.bySlot = bySlot;
+  }
+
+  /** The account of the workspace that {@code position} lies in, for reading. */
+  public @Nullable Account find(Position position, String name) {
+    for (int rank = 0; ; rank++) {
+      Account account = bySlot.get(slot(position, rank));
+      if (account == null || account.name().equals(name)) {
+        return account;
+      }
+    }
+  }
+
+  /** Every account with the hash of the workspace that {@code position} lies in. */
+  public List<Account> sharingHash(Position position) {
+    List<Account> found = new ArrayList<>();
+    scan(
+        position,
+        account -> account.slot().workspace() == position.workspace() && found.add(account));
+    return found;
+  }
+
+  /** Visits accounts from that workspace on, for as long as the visitor returns true. */
+  public void scan(Position from, Predicate<Account> visitor) {
+    bySlot.scan(from.firstOfWorkspace(), visitor);
+  }
+
+  Account get(Position position, int rank) {
+    return requireNonNull(bySlot.get(slot(position, rank)));
+  }
+
+  Account edit(Account account) {
+    Account owned = account.ownedBy(token);
+    if (owned != account) {
+      put(owned);
+    }
+    return owned;
+  }
+
+  /** An account with no limits, which is kept only once it is edited. */
+  Account blank(Position home, String name, Bounds bounds) {
+    Position holder = bounds.contains(home) ? home : bounds.first();
+    return new Account(
+        name,
+        slot(home, sharingHash(home).size()),
+        holder,
+        !bounds.covers(Bounds.ofWorkspace(home)));
+  }
+
+  void put(Account account) {
+    bySlot.put(account.slot(), account);
+  }
+
+  Accounts freeze() {
+    token = new Object();
+    return new Accounts(bySlot.freeze());
+  }
+
+  /** Hands over what lies in {@code upper}, the top of {@code bounds}. */
+  Accounts cut(Bounds bounds, Bounds upper, long nowMs) {
+    Position first = upper.first();
+    if (first.equals(first.firstOfWorkspace())) {
+      return new Accounts(bySlot.cutAt(first));
+    }
+    Accounts child = new Accounts(bySlot.cutAt(first.lastOfWorkspace()));
+    for (Account account : sharingHash(first)) {
+      // Home counts as one more whole workspace, and so keeps half of the budget as the pool.
+      double claims = keyShare(account.holder(), bounds.last()) + (account.isHome() ? 1 : 0);
+      child.put(edit(account).divide(first, keyShare(first, upper.last()) / claims, nowMs));
+    }
+    return child;
+  }
+
+  /** The fraction of a workspace's keys that lie from {@code first} to {@code last}. */
+  private static double keyShare(Position first, Position last) {
+    long lastKey = last.workspace() == first.workspace() ? last.keyHigh() : -1;
+    return (((lastKey - first.keyHigh()) >>> 11) + 1) * 0x1p-53;
+  }
+
+  private static Position slot(Position position, int rank) {
+    return new Position(position.workspace(), 0, rank);
+  }
+}

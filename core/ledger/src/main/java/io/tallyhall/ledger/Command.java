@@ -1,0 +1,78 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.budget.Units;
+import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Plan;
+import java.math.BigInteger;
+
+/** One step of a log entry. The leader has already looked its key up. */
+public sealed interface Command {
+  /** A command about one key, turned down if a split has taken the position away. */
+  sealed interface OnKey extends Command {
+    Position position();
+  }
+
+  /** A command that needs budget, which a holder may have to fetch or prove absent. */
+  sealed interface Spending extends OnKey {
+    Spending with(Proof proof);
+  }
+
+  /** A charge, or with a {@code ttlMs} a reservation; only that needs the {@code key} itself. */
+  record Admit(Position position, int rank, Cost cost, long ttlMs, byte[] key, Proof proof)
+      implements Spending {
+    @Override
+    public Admit with(Proof newProof) {
+      return new Admit(position, rank, cost, ttlMs, key, newProof);
+    }
+  }
+
+  /** {@code keptOpen} marks a retry: the commit came in time, then waited for its excess. */
+  record Commit(Position position, Cost asked, boolean keptOpen, Proof proof) implements Spending {
+    @Override
+    public Commit with(Proof newProof) {
+      return new Commit(position, asked, true, newProof);
+    }
+  }
+
+  record Release(Position position) implements OnKey {}
+
+  record Extend(Position position, long ttlMs) implements OnKey {}
+
+  /** Expires the hold if it is due, and tells how it stands. */
+  record Review(Position position) implements OnKey {}
+
+  /** Closes an unseen key, because its original may still be on its way. */
+  record Close(Position position) implements OnKey {}
+
+  /** A command about a workspace; {@code home} is its first position. */
+  sealed interface OnAccount extends Command {
+    String workspace();
+
+    Position home();
+  }
+
+  /** A {@link Request.PutLimit}, {@link Request.DeleteLimit} or {@link Request.Grant}. */
+  record Change(Position home, Request.OnWorkspace request) implements OnAccount {
+    @Override
+    public String workspace() {
+      return request.workspace();
+    }
+  }
+
+  /** A holder takes on home's plan. */
+  record Adopt(Position home, String workspace, Plan plan) implements OnAccount {}
+
+  /** Home notes that every holder obeys that version, and has returned what its cuts wanted. */
+  record Settle(Position home, String workspace, long planVersion) implements OnAccount {}
+
+  /** The debit of a transfer: up to {@code units}, as far as they are free. */
+  record Give(Position home, String workspace, Position peer, Units units) implements OnAccount {}
+
+  /** The credit of a transfer: {@code total} is all that the peer has ever given. */
+  record Receive(Position home, String workspace, Position peer, Budget budget, BigInteger total)
+      implements OnAccount {}
+}

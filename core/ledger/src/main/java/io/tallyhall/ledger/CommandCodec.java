@@ -1,0 +1,156 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Link;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.budget.Units;
+import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Plan;
+import org.jspecify.annotations.Nullable;
+
+/** Commands as they stand in the log. */
+public final class CommandCodec {
+  /** The order is part of the disk format. */
+  private enum Tag {
+    CHARGE,
+    RESERVE,
+    COMMIT,
+    RELEASE,
+    EXTEND,
+    REVIEW,
+    CLOSE,
+    PUT,
+    DELETE,
+    GRANT,
+    ADOPT,
+    SETTLE,
+    GIVE,
+    RECEIVE
+  }
+
+  private static final Tag[] TAGS = Tag.values();
+  private static final byte[] NO_KEY = new byte[0];
+
+  private CommandCodec() {}
+
+  public static void write(Command command, ByteWriter out) {
+    switch (command) {
+      case Command.Admit admit -> {
+        start(admit.ttlMs() == 0 ? Tag.CHARGE : Tag.RESERVE, admit.position(), out)
+            .varint(admit.rank());
+        admit.cost().write(out);
+        if (admit.ttlMs() != 0) {
+          out.varint(admit.ttlMs()).bytes(admit.key());
+        }
+        admit.proof().write(out);
+      }
+      case Command.Commit commit -> {
+        commit.asked().write(start(Tag.COMMIT, commit.position(), out));
+        commit.proof().write(out.bool(commit.keptOpen()));
+      }
+      case Command.Release(Position position) -> start(Tag.RELEASE, position, out);
+      case Command.Extend(Position position, long ttlMs) ->
+          start(Tag.EXTEND, position, out).varint(ttlMs);
+      case Command.Review(Position position) -> start(Tag.REVIEW, position, out);
+      case Command.Close(Position position) -> start(Tag.CLOSE, position, out);
+      case Command.Change change -> writeChange(change, out);
+      case Command.Adopt adopt -> adopt.plan().write(start(Tag.ADOPT, adopt, out));
+      case Command.Settle settle -> start(Tag.SETTLE, settle, out).varint(settle.planVersion());
+      case Command.Give give -> {
+        give.peer().write(start(Tag.GIVE, give, out));
+        give.units().write(out);
+      }
+      case Command.Receive receive -> {
+        receive.peer().write(start(Tag.RECEIVE, receive, out));
+        receive.budget().write(out);
+        Link.writeTotal(receive.total(), out);
+      }
+    }
+  }
+
+  public static Command read(ByteReader in) {
+    Tag tag = in.oneOf(TAGS);
+    Position at = Position.read(in);
+    return switch (tag) {
+      case CHARGE ->
+          new Command.Admit(
+              at, in.upTo(Integer.MAX_VALUE), Cost.read(in), 0, NO_KEY, Proof.read(in));
+      case RESERVE ->
+          new Command.Admit(
+              at,
+              in.upTo(Integer.MAX_VALUE),
+              Cost.read(in),
+              in.varint(),
+              in.bytes(),
+              Proof.read(in));
+      case COMMIT -> new Command.Commit(at, Cost.read(in), in.bool(), Proof.read(in));
+      case RELEASE -> new Command.Release(at);
+      case EXTEND -> new Command.Extend(at, in.varint());
+      case REVIEW -> new Command.Review(at);
+      case CLOSE -> new Command.Close(at);
+      case PUT ->
+          new Command.Change(
+              at,
+              new Request.PutLimit(
+                  in.string(),
+                  in.string(),
+                  LimitSpec.read(in),
+                  in.varint(),
+                  readVersion(in),
+                  in.fixed64()));
+      case DELETE ->
+          new Command.Change(
+              at, new Request.DeleteLimit(in.string(), in.string(), readVersion(in), in.fixed64()));
+      case GRANT ->
+          new Command.Change(
+              at, new Request.Grant(in.string(), in.string(), in.string(), in.varint()));
+      case ADOPT -> new Command.Adopt(at, in.string(), Plan.read(in));
+      case SETTLE -> new Command.Settle(at, in.string(), in.varint());
+      case GIVE -> new Command.Give(at, in.string(), Position.read(in), Units.read(in));
+      case RECEIVE ->
+          new Command.Receive(
+              at, in.string(), Position.read(in), Budget.read(in), Link.readTotal(in));
+    };
+  }
+
+  private static void writeChange(Command.Change change, ByteWriter out) {
+    switch (change.request()) {
+      case Request.PutLimit put -> {
+        put.spec().write(start(Tag.PUT, change, out).string(put.name()));
+        writeVersion(put.ifVersion(), out.varint(put.size())).fixed64(put.changeId());
+      }
+      case Request.DeleteLimit delete ->
+          writeVersion(delete.ifVersion(), start(Tag.DELETE, change, out).string(delete.name()))
+              .fixed64(delete.changeId());
+      case Request.Grant grant ->
+          start(Tag.GRANT, change, out)
+              .string(grant.name())
+              .string(grant.key())
+              .varint(grant.amount());
+      default -> throw new AssertionError(change);
+    }
+  }
+
+  private static ByteWriter start(Tag tag, Command.OnAccount command, ByteWriter out) {
+    return start(tag, command.home(), out).string(command.workspace());
+  }
+
+  private static ByteWriter start(Tag tag, Position position, ByteWriter out) {
+    position.write(out.u8(tag.ordinal()));
+    return out;
+  }
+
+  private static ByteWriter writeVersion(@Nullable Long version, ByteWriter out) {
+    return out.varint(version == null ? 0 : version + 1);
+  }
+
+  private static @Nullable Long readVersion(ByteReader in) {
+    long shifted = in.varint();
+    return shifted == 0 ? null : shifted - 1;
+  }
+}

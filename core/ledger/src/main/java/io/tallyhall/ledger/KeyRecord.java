@@ -1,0 +1,96 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Plan;
+
+/**
+ * A key's finished outcome, which never changes. A one-meter charge encodes to about four bytes.
+ */
+public sealed interface KeyRecord extends KeyState {
+  record Charged(long decidedAtMs, Cost cost) implements KeyRecord {}
+
+  /** {@code limit} is the id of the limit that had no room. */
+  record Denied(long decidedAtMs, boolean reservation, Cost cost, int limit) implements KeyRecord {}
+
+  /** A finish-only resend or a release came before any original. */
+  record Voided(long decidedAtMs) implements KeyRecord {}
+
+  /** A hold that was given back: {@code RELEASED} or {@code EXPIRED}. */
+  record Unused(long decidedAtMs, long expiresAtMs, Cost cost, HoldState state)
+      implements KeyRecord {}
+
+  /** {@code charged} is less than {@code asked} where an excess over the hold did not fit. */
+  record Committed(long decidedAtMs, long expiresAtMs, Cost cost, Cost asked, Cost charged)
+      implements KeyRecord {}
+
+  /** The first byte of a stored record. The order is part of the disk format. */
+  enum Kind {
+    CHARGED,
+    CHARGE_DENIED,
+    RESERVE_DENIED,
+    VOIDED,
+    RELEASED,
+    EXPIRED,
+    COMMITTED,
+    COMMITTED_SHORT
+  }
+
+  /** The store keeps {@code endedAtMs} itself, so times are written relative to it. */
+  default void write(long endedAtMs, ByteWriter out) {
+    switch (this) {
+      case Charged charged -> charged.cost.write(out.u8(Kind.CHARGED.ordinal()));
+      case Denied denied -> {
+        denied.cost.write(
+            out.u8((denied.reservation ? Kind.RESERVE_DENIED : Kind.CHARGE_DENIED).ordinal()));
+        out.varint(denied.limit);
+      }
+      case Voided _ -> out.u8(Kind.VOIDED.ordinal());
+      case Unused unused -> {
+        out.u8((unused.state == HoldState.RELEASED ? Kind.RELEASED : Kind.EXPIRED).ordinal());
+        out.varint(endedAtMs - unused.decidedAtMs).varint(unused.expiresAtMs - unused.decidedAtMs);
+        unused.cost.write(out);
+      }
+      case Committed committed -> {
+        boolean whole = committed.asked.equals(committed.charged);
+        out.u8((whole ? Kind.COMMITTED : Kind.COMMITTED_SHORT).ordinal());
+        out.varint(endedAtMs - committed.decidedAtMs)
+            .varint(committed.expiresAtMs - committed.decidedAtMs);
+        committed.cost.write(out);
+        committed.asked.write(out);
+        if (!whole) {
+          committed.charged.write(out);
+        }
+      }
+    }
+  }
+
+  static KeyRecord read(long endedAtMs, ByteReader in) {
+    Kind kind = in.oneOf(Kind.values());
+    return switch (kind) {
+      case CHARGED -> new Charged(endedAtMs, Cost.read(in));
+      case CHARGE_DENIED, RESERVE_DENIED ->
+          new Denied(
+              endedAtMs, kind == Kind.RESERVE_DENIED, Cost.read(in), in.upTo(Plan.MAX_LIMITS_EVER));
+      case VOIDED -> new Voided(endedAtMs);
+      case RELEASED, EXPIRED -> {
+        long decidedAtMs = endedAtMs - in.varint();
+        yield new Unused(
+            decidedAtMs,
+            decidedAtMs + in.varint(),
+            Cost.read(in),
+            kind == Kind.RELEASED ? HoldState.RELEASED : HoldState.EXPIRED);
+      }
+      case COMMITTED, COMMITTED_SHORT -> {
+        long decidedAtMs = endedAtMs - in.varint();
+        long expiresAtMs = decidedAtMs + in.varint();
+        Cost cost = Cost.read(in);
+        Cost asked = Cost.read(in);
+        yield new Committed(
+            decidedAtMs, expiresAtMs, cost, asked, kind == Kind.COMMITTED ? asked : Cost.read(in));
+      }
+    };
+  }
+}

@@ -1,0 +1,268 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Rules;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Units;
+import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.table.PagedMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The state of one range, and what each command does to it. */
+public final class Ledger {
+  /** Takes each record in the step that makes its decision, so neither exists without the other. */
+  public interface RecordSink {
+    void put(Position position, long endedAtMs, KeyRecord record);
+  }
+
+  private final RecordSink records;
+  private final Accounts accounts;
+  private final PagedMap<Hold> holds;
+  private Bounds bounds;
+  private long timeMs;
+
+  public Ledger(Bounds bounds, RecordSink records) {
+    this(bounds, records, new Accounts(), new PagedMap<>(Hold::expiresAtMs), 0);
+  }
+
+  private Ledger(
+      Bounds bounds, RecordSink records, Accounts accounts, PagedMap<Hold> holds, long timeMs) {
+    this.bounds = bounds;
+    this.records = records;
+    this.accounts = accounts;
+    this.holds = holds;
+    this.timeMs = timeMs;
+  }
+
+  public Bounds bounds() {
+    return bounds;
+  }
+
+  /** The latest stamp applied. */
+  public long timeMs() {
+    return timeMs;
+  }
+
+  public Accounts accounts() {
+    return accounts;
+  }
+
+  /** Open holds, due by their expiry. For reading only, except while an image is restored. */
+  public PagedMap<Hold> holds() {
+    return holds;
+  }
+
+  /** A range's time never goes back, whatever a new leader's clock says. */
+  public void advanceTo(long stampMs) {
+    timeMs = Math.max(timeMs, stampMs);
+  }
+
+  public Outcome apply(Command command) {
+    return switch (command) {
+      case Command.OnKey onKey ->
+          bounds.contains(onKey.position()) ? applyOnKey(onKey) : Outcome.Plain.MOVED;
+      case Command.OnAccount onAccount -> applyOnAccount(onAccount);
+    };
+  }
+
+  /** What must be free here for the command to be decided at {@code nowMs}, given its proof. */
+  public List<Units> needs(Command.Spending command, long nowMs) {
+    List<Units> needs = new ArrayList<>(2);
+    switch (command) {
+      case Command.Admit admit -> {
+        Account account = accounts.get(admit.position(), admit.rank());
+        int[] limits = account.plan().limitsOn(admit.cost());
+        if (Spend.denyingLimit(account, limits, admit.cost(), nowMs, admit.proof()) == Spend.NONE) {
+          for (int limit : limits) {
+            needs.add(
+                new Units(
+                    account.budgetAt(limit, nowMs), Spend.amountOn(account, limit, admit.cost())));
+          }
+        }
+      }
+      case Command.Commit commit -> {
+        Hold hold = holds.get(commit.position());
+        if (hold != null) {
+          Account account = accounts.get(hold.position(), hold.rank());
+          Cost charged = Spend.chargeable(account, hold, commit);
+          for (int limit : hold.limits()) {
+            needs.add(
+                new Units(
+                    account.budgetAt(limit, hold.decidedAtMs()),
+                    Spend.excessOn(account, limit, hold, charged)));
+          }
+        }
+      }
+    }
+    return needs;
+  }
+
+  /** Whether this holder alone has enough for the cost at {@code nowMs}. */
+  public static boolean hasFree(Account account, Cost cost, long nowMs) {
+    return Spend.isFree(account, account.plan().limitsOn(cost), cost, nowMs);
+  }
+
+  /** Keeps what lies before the first child. No hold or record is visited. */
+  public List<Ledger> split(List<Bounds> children) {
+    List<Ledger> made = new ArrayList<>();
+    for (Bounds child : children.reversed()) {
+      made.add(
+          new Ledger(
+              child,
+              records,
+              accounts.cut(bounds, child, timeMs),
+              holds.cutAt(child.first()),
+              timeMs));
+      bounds = new Bounds(bounds.first(), child.first().previous());
+    }
+    return made.reversed();
+  }
+
+  public LedgerImage freeze() {
+    return new LedgerImage(timeMs, accounts.freeze(), holds.freeze());
+  }
+
+  private Outcome applyOnKey(Command.OnKey command) {
+    return switch (command) {
+      case Command.Admit admit -> admit(admit);
+      case Command.Close(Position position) -> record(position, new KeyRecord.Voided(timeMs));
+      case Command.Commit commit -> onHold(commit, commit.keptOpen(), hold -> commit(hold, commit));
+      case Command.Release release ->
+          onHold(release, false, hold -> giveBack(hold, HoldState.RELEASED));
+      case Command.Extend extend -> onHold(extend, false, hold -> extend(hold, extend.ttlMs()));
+      case Command.Review review -> onHold(review, false, hold -> hold);
+    };
+  }
+
+  private Outcome onHold(Command.OnKey command, boolean keptOpen, Function<Hold, Outcome> action) {
+    Hold hold = holds.get(command.position());
+    if (hold == null) {
+      return Outcome.Plain.HOLD_GONE;
+    }
+    return hold.expiresAtMs() <= timeMs && !keptOpen
+        ? giveBack(hold, HoldState.EXPIRED)
+        : action.apply(hold);
+  }
+
+  private Outcome admit(Command.Admit admit) {
+    Account account = accounts.edit(accounts.get(admit.position(), admit.rank()));
+    Cost cost = admit.cost();
+    int[] limits = account.plan().limitsOn(cost);
+    boolean reservation = admit.ttlMs() != 0;
+    if (limits.length == 0) {
+      return Outcome.Plain.NO_LIMIT;
+    } else if (!Spend.isFree(account, limits, cost, timeMs)) {
+      int limit = Spend.denyingLimit(account, limits, cost, timeMs, admit.proof());
+      return limit == Spend.NONE
+          ? Outcome.Plain.SHORT
+          : record(admit.position(), new KeyRecord.Denied(timeMs, reservation, cost, limit));
+    }
+    for (int limit : limits) {
+      Allotment allotment = account.touch(limit, timeMs, timeMs);
+      long amount = Spend.amountOn(account, limit, cost);
+      if (reservation) {
+        allotment.hold(amount);
+      } else {
+        allotment.charge(amount);
+      }
+    }
+    return reservation
+        ? keep(
+            new Hold(
+                admit.position(),
+                admit.rank(),
+                admit.key(),
+                cost,
+                limits,
+                timeMs,
+                timeMs + admit.ttlMs()))
+        : record(admit.position(), new KeyRecord.Charged(timeMs, cost));
+  }
+
+  private Outcome commit(Hold hold, Command.Commit commit) {
+    Account account = accounts.get(hold.position(), hold.rank());
+    Cost charged = Spend.chargeable(account, hold, commit);
+    for (int limit : hold.limits()) {
+      long excess = Spend.excessOn(account, limit, hold, charged);
+      if (excess > 0 && account.peek(limit, hold.decidedAtMs()).free() < excess) {
+        return Outcome.Plain.SHORT;
+      }
+    }
+    end(hold, charged);
+    return record(
+        hold.position(),
+        new KeyRecord.Committed(
+            hold.decidedAtMs(), hold.expiresAtMs(), hold.cost(), commit.asked(), charged));
+  }
+
+  private Outcome giveBack(Hold hold, HoldState state) {
+    end(hold, null);
+    return record(
+        hold.position(),
+        new KeyRecord.Unused(hold.decidedAtMs(), hold.expiresAtMs(), hold.cost(), state));
+  }
+
+  private Hold extend(Hold hold, long ttlMs) {
+    long wanted = Math.min(timeMs + ttlMs, hold.decidedAtMs() + Rules.MAX_TTL_MS);
+    return keep(hold.expiringAt(Math.max(hold.expiresAtMs(), wanted)));
+  }
+
+  /** A hold is settled in the period that admitted it. */
+  private void end(Hold hold, @Nullable Cost charged) {
+    Account account = accounts.edit(accounts.get(hold.position(), hold.rank()));
+    for (int limit : hold.limits()) {
+      account
+          .touch(limit, hold.decidedAtMs(), timeMs)
+          .settle(
+              Spend.amountOn(account, limit, hold.cost()),
+              charged == null ? 0 : Spend.amountOn(account, limit, charged));
+    }
+    holds.remove(hold.position());
+  }
+
+  private Hold keep(Hold hold) {
+    holds.put(hold.position(), hold);
+    return hold;
+  }
+
+  private KeyRecord record(Position position, KeyRecord record) {
+    records.put(position, timeMs, record);
+    return record;
+  }
+
+  private Outcome applyOnAccount(Command.OnAccount command) {
+    Position home = command.home();
+    boolean here =
+        command instanceof Command.Change
+            ? bounds.contains(home)
+            : bounds.overlaps(Bounds.ofWorkspace(home));
+    if (!here) {
+      return Outcome.Plain.MOVED;
+    }
+    Account found = accounts.find(home, command.workspace());
+    Account account = found == null ? accounts.blank(home, command.workspace(), bounds) : found;
+    switch (command) {
+      case Command.Change change -> {
+        return new LimitChanges(accounts, account, timeMs).apply(change.request());
+      }
+      case Command.Adopt adopt -> accounts.edit(account).adopt(adopt.plan());
+      case Command.Settle settle -> accounts.edit(account).settle(settle.planVersion());
+      case Command.Give give ->
+          allotment(account, give.units().budget()).give(give.peer(), give.units().amount());
+      case Command.Receive receive ->
+          allotment(account, receive.budget()).receive(receive.peer(), receive.total());
+    }
+    return Outcome.Plain.DONE;
+  }
+
+  private Allotment allotment(Account account, Budget budget) {
+    return accounts.edit(account).touch(budget.limit(), budget.periodStartMs(), timeMs);
+  }
+}

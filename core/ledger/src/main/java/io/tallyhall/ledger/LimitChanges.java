@@ -1,0 +1,180 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.Status;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.Plan;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Applies PUTs, DELETEs and grants at a workspace's home. A refused one changes nothing. */
+final class LimitChanges {
+  private final Accounts accounts;
+  private final long nowMs;
+  private Account account;
+
+  LimitChanges(Accounts accounts, Account account, long nowMs) {
+    this.accounts = accounts;
+    this.account = account;
+    this.nowMs = nowMs;
+  }
+
+  Outcome.Changed apply(Request request) {
+    Answer answer =
+        switch (request) {
+          case Request.PutLimit put -> once(put.changeId(), () -> put(put));
+          case Request.DeleteLimit delete -> once(delete.changeId(), () -> delete(delete));
+          case Request.Grant grant -> grant(grant);
+          default -> throw new AssertionError(request);
+        };
+    boolean refused = answer instanceof Answer.Refused || answer instanceof Answer.Conflict;
+    return new Outcome.Changed(answer, refused ? 0 : account.plan().version());
+  }
+
+  private Answer once(long changeId, Supplier<Answer> change) {
+    Limit earlier = account.resultOf(changeId);
+    return earlier == null ? change.get() : earlier.view();
+  }
+
+  private Answer put(Request.PutLimit put) {
+    Plan plan = account.plan();
+    Limit live = plan.live(put.name());
+    Answer conflict = versionConflict(put.ifVersion(), live);
+    if (conflict != null) {
+      return conflict;
+    } else if (live != null && !live.spec().equals(put.spec())) {
+      return new Answer.Conflict(
+          "a PUT changes only the size; delete the limit to change its meter, period, time_zone or anchor",
+          null);
+    } else if (live != null && live.size() == put.size()) {
+      return remember(put.changeId(), live);
+    } else if (live == null && plan.live().size() == Plan.MAX_LIVE_LIMITS) {
+      return invalid("name: a workspace may have " + Plan.MAX_LIVE_LIMITS + " limits");
+    }
+    Limit limit = successor(put);
+    if (limit.id() == Plan.MAX_LIMITS_EVER) {
+      return invalid(
+          "name: a workspace may have "
+              + Plan.MAX_LIMITS_EVER
+              + " different limits, deleted ones included");
+    }
+    define(limit);
+    account.touch(limit.id(), nowMs, nowMs);
+    for (Allotment allotment : account.periods(limit.id()).all()) {
+      if (allotment.period().endMs() > nowMs) {
+        allotment.resize(limit.size(), account.plan().version());
+      }
+    }
+    settleIfAlone();
+    return remember(put.changeId(), limit);
+  }
+
+  /** The same limit put again resumes its ledger, and a name's version never repeats. */
+  private Limit successor(Request.PutLimit put) {
+    Plan plan = account.plan();
+    int id = plan.limits().size();
+    long createdAtMs = nowMs;
+    long version = 0;
+    for (Limit namesake : namesakes(put.name())) {
+      version = Math.max(version, namesake.version());
+      if (namesake.spec().equals(put.spec())) {
+        id = namesake.id();
+        createdAtMs = namesake.createdAtMs();
+      }
+    }
+    return new Limit(
+        id,
+        put.name(),
+        plan.indexOf(put.spec().meter()),
+        put.spec(),
+        createdAtMs,
+        put.size(),
+        version + 1,
+        true);
+  }
+
+  private Answer delete(Request.DeleteLimit delete) {
+    Limit live = account.plan().live(delete.name());
+    if (live == null) {
+      return noSuchLimit(delete.name());
+    }
+    Answer conflict = versionConflict(delete.ifVersion(), live);
+    if (conflict != null) {
+      return conflict;
+    }
+    Limit deleted = live.changed(live.size(), false);
+    define(deleted);
+    settleIfAlone();
+    return remember(delete.changeId(), deleted);
+  }
+
+  private Answer grant(Request.Grant grant) {
+    for (Limit namesake : namesakes(grant.name())) {
+      for (Allotment allotment : account.periods(namesake.id()).all()) {
+        Long granted = allotment.pool().grants().get(grant.key());
+        if (granted != null) {
+          return granted == grant.amount()
+              ? new Answer.Granted(granted, allotment.period().startMs(), true)
+              : new Answer.Refused(Status.MISMATCH, "this key already granted " + granted);
+        }
+      }
+    }
+    Limit live = account.plan().live(grant.name());
+    if (live == null) {
+      return noSuchLimit(grant.name());
+    }
+    Pool pool = account.peek(live.id(), nowMs).pool();
+    if (pool.cap() + grant.amount() > Rules.MAX_AMOUNT) {
+      return invalid("amount would raise this period's limit above " + Rules.MAX_AMOUNT);
+    } else if (pool.grants().size() == Pool.MAX_GRANTS) {
+      return invalid("key: a limit may have " + Pool.MAX_GRANTS + " grants in one period");
+    }
+    define(live.changed(live.size(), true));
+    Allotment allotment = account.touch(live.id(), nowMs, nowMs);
+    allotment.grant(grant.key(), grant.amount());
+    settleIfAlone();
+    return new Answer.Granted(grant.amount(), allotment.period().startMs(), false);
+  }
+
+  private List<Limit> namesakes(String name) {
+    return account.plan().limits().stream().filter(limit -> limit.name().equals(name)).toList();
+  }
+
+  private void define(Limit limit) {
+    account = accounts.edit(account);
+    account.adopt(account.plan().with(limit));
+  }
+
+  private void settleIfAlone() {
+    if (!account.isShared()) {
+      account.settle(account.plan().version());
+    }
+  }
+
+  private Answer remember(long changeId, Limit result) {
+    account = accounts.edit(account);
+    account.remember(new Account.Change(changeId, result));
+    return result.view();
+  }
+
+  private static @Nullable Answer versionConflict(@Nullable Long wanted, @Nullable Limit live) {
+    long version = live == null ? 0 : live.version();
+    return wanted == null || wanted == version
+        ? null
+        : new Answer.Conflict("if_version is " + wanted + ", but the version is " + version, null);
+  }
+
+  private static Answer noSuchLimit(String name) {
+    return new Answer.Refused(Status.NOT_FOUND, "the workspace has no limit named " + name);
+  }
+
+  private static Answer invalid(String message) {
+    return new Answer.Refused(Status.INVALID, message);
+  }
+}

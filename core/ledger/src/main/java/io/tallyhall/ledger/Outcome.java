@@ -1,0 +1,22 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Answer;
+
+/** What applying a command came to. Only the leader that proposed it looks. */
+public sealed interface Outcome permits KeyState, Outcome.Plain, Outcome.Changed {
+  /** Outcomes without details. All but {@code DONE} changed nothing. */
+  enum Plain implements Outcome {
+    DONE,
+    /** A split took the position away after the command was proposed. */
+    MOVED,
+    /** The hold ended after the command was proposed. */
+    HOLD_GONE,
+    /** A limit was deleted after the command was proposed. */
+    NO_LIMIT,
+    /** This holder has too little, and no proof that the others have too. */
+    SHORT
+  }
+
+  /** {@code answer} may be given once every holder obeys {@code planVersion}. */
+  record Changed(Answer answer, long planVersion) implements Outcome {}
+}

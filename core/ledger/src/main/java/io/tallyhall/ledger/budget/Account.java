@@ -1,0 +1,176 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.Plan;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A workspace as one range holds it. Only the apply of a command may call what changes it; the
+ * leader reads it through {@link #plan} and {@link #peek}.
+ */
+public final class Account {
+  /** A PUT or DELETE that was made, kept so that its resend gets the same answer. */
+  public record Change(long id, Limit result) {}
+
+  private static final int REMEMBERED_CHANGES = 128;
+
+  private final String name;
+  private final Position slot;
+  private final Position holder;
+  private final List<Periods> periodsByLimit = new ArrayList<>(1);
+  private final List<Change> changes = new ArrayList<>(1);
+  private Plan plan = Plan.EMPTY;
+  private long settledVersion;
+  private boolean shared;
+  private @Nullable Object owner;
+
+  /**
+   * @param slot the workspace's hash, then its rank among the names that have that hash
+   * @param holder this range's lowest position in the workspace
+   * @param shared whether other ranges hold the workspace too
+   */
+  public Account(String name, Position slot, Position holder, boolean shared) {
+    this.name = name;
+    this.slot = slot;
+    this.holder = holder;
+    this.shared = shared;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public Position slot() {
+    return slot;
+  }
+
+  /** Names this holder for good, whichever range has it. */
+  public Position holder() {
+    return holder;
+  }
+
+  public boolean isHome() {
+    return holder.keyHigh() == 0 && holder.keyLow() == 0;
+  }
+
+  public boolean isShared() {
+    return shared;
+  }
+
+  public Plan plan() {
+    return plan;
+  }
+
+  /** At home: the newest plan version that every holder is known to obey. */
+  public long settledVersion() {
+    return settledVersion;
+  }
+
+  public Periods periods(int limit) {
+    return periodsByLimit.get(limit);
+  }
+
+  public Allotment peek(int limit, long timeMs) {
+    return periods(limit).peek(plan.limit(limit), isHome(), timeMs);
+  }
+
+  public Allotment peek(Budget budget) {
+    return peek(budget.limit(), budget.periodStartMs());
+  }
+
+  public Budget budgetAt(int limit, long timeMs) {
+    return new Budget(limit, peek(limit, timeMs).period().startMs());
+  }
+
+  /** The allotment for the period that holds {@code timeMs}, ready to be changed. */
+  public Allotment touch(int limit, long timeMs, long nowMs) {
+    Periods periods = periods(limit);
+    if (periods.find(timeMs) == null) {
+      periods.forgetOld(!shared, nowMs);
+    }
+    return periods.touch(plan.limit(limit), isHome(), timeMs);
+  }
+
+  public void adopt(Plan newer) {
+    if (newer.version() > plan.version()) {
+      plan = newer;
+      while (periodsByLimit.size() < plan.limits().size()) {
+        periodsByLimit.add(new Periods());
+      }
+    }
+  }
+
+  public void settle(long planVersion) {
+    settledVersion = Math.max(settledVersion, planVersion);
+    periodsByLimit.forEach(periods -> periods.all().forEach(each -> each.endCut(planVersion)));
+  }
+
+  public @Nullable Limit resultOf(long changeId) {
+    return changes.stream()
+        .filter(change -> change.id() == changeId && changeId != 0)
+        .map(Change::result)
+        .findAny()
+        .orElse(null);
+  }
+
+  public void remember(Change change) {
+    if (changes.size() == REMEMBERED_CHANGES) {
+      changes.removeFirst();
+    }
+    changes.add(change);
+  }
+
+  /** Makes the holder at {@code first}, with a fraction of what is free now or funded ahead. */
+  public Account divide(Position first, double fraction, long nowMs) {
+    shared = true;
+    Account child = new Account(name, slot, first, true);
+    child.adopt(plan);
+    for (Limit limit : plan.live()) {
+      touch(limit.id(), nowMs, nowMs);
+      for (Allotment allotment : periods(limit.id()).all()) {
+        if (allotment.period().endMs() > nowMs) {
+          child.periods(limit.id()).keep(allotment.divide(fraction));
+        }
+      }
+    }
+    return child;
+  }
+
+  /** This account if {@code token} already owns it, or else a copy: a frozen image may share it. */
+  public Account ownedBy(Object token) {
+    if (owner == token) {
+      return this;
+    }
+    Account copy = new Account(name, slot, holder, shared);
+    copy.owner = token;
+    copy.plan = plan;
+    copy.settledVersion = settledVersion;
+    copy.changes.addAll(changes);
+    periodsByLimit.forEach(periods -> copy.periodsByLimit.add(periods.copy()));
+    return copy;
+  }
+
+  public void write(ByteWriter out) {
+    out.string(name);
+    slot.write(out);
+    holder.write(out);
+    out.bool(shared).varint(settledVersion);
+    plan.write(out);
+    out.list(periodsByLimit, Periods::write);
+    out.list(changes, (change, to) -> change.result().write(to.fixed64(change.id())));
+  }
+
+  public static Account read(ByteReader in) {
+    Account account = new Account(in.string(), Position.read(in), Position.read(in), in.bool());
+    account.settledVersion = in.varint();
+    account.plan = Plan.read(in);
+    account.periodsByLimit.addAll(in.list(Periods::read));
+    account.changes.addAll(in.list(from -> new Change(from.fixed64(), Limit.read(from))));
+    return account;
+  }
+}

@@ -1,0 +1,181 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.plan.Period;
+import java.math.BigInteger;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One holder's share of one budget. Its methods are the only ways in which budget moves. */
+public final class Allotment {
+  private final Period period;
+  private final TreeMap<Position, Link> links = new TreeMap<>();
+  private Pool pool;
+  private long free;
+  private long used;
+  private long admitted;
+  private long freed;
+  private long openHolds;
+
+  Allotment(Period period, Pool pool, Figures figures) {
+    this.period = period;
+    this.pool = pool;
+    free = figures.free();
+    used = figures.used();
+    admitted = figures.admitted();
+    freed = figures.freed();
+    openHolds = figures.openHolds();
+  }
+
+  static Allotment unspent(Period period, Pool pool, long free) {
+    return new Allotment(period, pool, new Figures(free, 0, 0, 0, 0));
+  }
+
+  public Period period() {
+    return period;
+  }
+
+  public Pool pool() {
+    return pool;
+  }
+
+  public long free() {
+    return free;
+  }
+
+  public Figures figures() {
+    return new Figures(free, used, admitted, freed, openHolds);
+  }
+
+  public Link link(Position peer) {
+    return links.getOrDefault(peer, Link.UNUSED);
+  }
+
+  /** By the peer's lowest position in the workspace. */
+  public Map<Position, Link> links() {
+    return Collections.unmodifiableMap(links);
+  }
+
+  public void charge(long amount) {
+    take(amount);
+    admitted += amount;
+    used += amount;
+  }
+
+  public void hold(long amount) {
+    take(amount);
+    admitted += amount;
+    openHolds++;
+  }
+
+  /** Ends a hold of {@code held}, of which {@code charged} becomes usage; that may be more. */
+  public void settle(long held, long charged) {
+    long covered = Math.min(held, charged);
+    charge(charged - covered);
+    used += covered;
+    freed += held - covered;
+    free += held - covered;
+    openHolds--;
+  }
+
+  /** Debits as much of {@code amount} as is free; the peer is told only once this is committed. */
+  public void give(Position peer, long amount) {
+    payCut();
+    long given = Math.min(amount, free);
+    if (given > 0) {
+      take(given);
+      Link link = link(peer);
+      links.put(peer, new Link(link.given().add(BigInteger.valueOf(given)), link.received()));
+    }
+  }
+
+  public void receive(Position peer, BigInteger peerGiven) {
+    Link link = link(peer);
+    long due = link.dueFrom(peerGiven);
+    if (due > 0) {
+      free += due;
+      links.put(peer, new Link(link.given(), peerGiven));
+      payCut();
+    }
+  }
+
+  /** At home. A cut takes what the pool has now, and the rest as holders return it. */
+  public void resize(long size, long planVersion) {
+    long target = pool.capFor(size);
+    long cap = Math.max(target, pool.cap());
+    free += cap - pool.cap();
+    pool = new Pool(size, cap, cap - target, planVersion, pool.grants());
+    payCut();
+  }
+
+  /** At home, once every holder has returned what it had at that version: the cut stops here. */
+  public void endCut(long planVersion) {
+    if (pool.owed() > 0 && pool.cutVersion() <= planVersion) {
+      payCut();
+      pool = new Pool(pool.size(), pool.cap(), 0, 0, pool.grants());
+    }
+  }
+
+  public void grant(String key, long amount) {
+    Map<String, Long> grants = new TreeMap<>();
+    grants.putAll(pool.grants());
+    grants.put(key, amount);
+    free += amount;
+    pool = new Pool(pool.size(), pool.cap() + amount, pool.owed(), pool.cutVersion(), grants);
+  }
+
+  /** Moves a fraction of what is free into the allotment of a holder that a split is making. */
+  Allotment divide(double fraction) {
+    payCut();
+    long share = Math.min(free, (long) (free * fraction));
+    take(share);
+    return unspent(period, Pool.NONE, share);
+  }
+
+  Allotment copy() {
+    Allotment copy = new Allotment(period, pool, figures());
+    copy.links.putAll(links);
+    return copy;
+  }
+
+  void write(ByteWriter out) {
+    out.varint(period.startMs()).varint(period.endMs());
+    pool.write(out);
+    figures().write(out);
+    out.list(
+        links.entrySet(),
+        (link, to) -> {
+          link.getKey().write(to);
+          link.getValue().write(to);
+        });
+  }
+
+  static Allotment read(ByteReader in) {
+    Allotment allotment =
+        new Allotment(new Period(in.varint(), in.varint()), Pool.read(in), Figures.read(in));
+    for (int left = in.count(); left > 0; left--) {
+      allotment.links.put(Position.read(in), Link.read(in));
+    }
+    return allotment;
+  }
+
+  private void payCut() {
+    long paid = Math.min(free, pool.owed());
+    if (paid > 0) {
+      take(paid);
+      pool =
+          new Pool(
+              pool.size(), pool.cap() - paid, pool.owed() - paid, pool.cutVersion(), pool.grants());
+    }
+  }
+
+  private void take(long amount) {
+    if (amount < 0 || amount > free) {
+      throw new AssertionError("taking %d of %d free in %s".formatted(amount, free, period));
+    }
+    free -= amount;
+  }
+}

@@ -1,0 +1,16 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.plan.Plan;
+
+/** Names one limit's budget for one period. */
+public record Budget(int limit, long periodStartMs) {
+  public void write(ByteWriter out) {
+    out.varint(limit).varint(periodStartMs);
+  }
+
+  public static Budget read(ByteReader in) {
+    return new Budget(in.upTo(Plan.MAX_LIMITS_EVER), in.varint());
+  }
+}

@@ -1,0 +1,37 @@
+package io.tallyhall.ledger.budget;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+
+/**
+ * One holder's counters for one budget, or their sum over holders. A split hands over holds but not
+ * these running totals, so {@link #held} and {@code openHolds} mean something only when summed over
+ * the whole workspace. {@code admitted} and {@code freed} may wrap; their difference stays right.
+ *
+ * @param admitted everything ever charged or held
+ * @param freed everything that holds ever gave back
+ */
+public record Figures(long free, long used, long admitted, long freed, long openHolds) {
+  public static final Figures ZERO = new Figures(0, 0, 0, 0, 0);
+
+  public long held() {
+    return admitted - freed - used;
+  }
+
+  public Figures plus(Figures other) {
+    return new Figures(
+        free + other.free,
+        used + other.used,
+        admitted + other.admitted,
+        freed + other.freed,
+        openHolds + other.openHolds);
+  }
+
+  public void write(ByteWriter out) {
+    out.varint(free).varint(used).varint(admitted).varint(freed).varint(openHolds);
+  }
+
+  public static Figures read(ByteReader in) {
+    return new Figures(in.varint(), in.varint(), in.varint(), in.varint(), in.varint());
+  }
+}

@@ -1,0 +1,77 @@
+package io.tallyhall.ledger.plan;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.temporal.ChronoUnit;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
+import java.util.function.LongUnaryOperator;
+
+/** Finds the period that holds an instant. A limit's periods tile time with no gap or overlap. */
+public final class Calendar {
+  /** The first day of a week, a month and a year. */
+  private static final LocalDateTime ORIGIN = LocalDate.of(2001, 1, 1).atStartOfDay();
+
+  private Calendar() {}
+
+  /** {@code createdAtMs} is where a lifetime without an anchor starts. */
+  public static Period periodAt(LimitSpec spec, long createdAtMs, long timeMs) {
+    ZoneId zone = ZoneId.of(spec.timeZone());
+    Long anchorMs = spec.anchorMs();
+    ZonedDateTime origin =
+        anchorMs == null ? ORIGIN.atZone(zone) : Instant.ofEpochMilli(anchorMs).atZone(zone);
+    return switch (spec.period()) {
+      case MINUTE -> onTheClock(origin, 60_000, timeMs);
+      case HOUR -> onTheClock(origin, 3_600_000, timeMs);
+      case DAY -> onTheCalendar(origin, ChronoUnit.DAYS, timeMs);
+      case WEEK -> onTheCalendar(origin, ChronoUnit.WEEKS, timeMs);
+      case MONTH -> onTheCalendar(origin, ChronoUnit.MONTHS, timeMs);
+      case YEAR -> onTheCalendar(origin, ChronoUnit.YEARS, timeMs);
+      case LIFETIME -> new Period(anchorMs == null ? createdAtMs : anchorMs, Answer.NEVER);
+    };
+  }
+
+  private static Period onTheCalendar(ZonedDateTime origin, ChronoUnit unit, long timeMs) {
+    long count = unit.between(origin, Instant.ofEpochMilli(timeMs).atZone(origin.getZone()));
+    while (boundary(origin, unit, count) > timeMs) {
+      count--;
+    }
+    while (boundary(origin, unit, count + 1) <= timeMs) {
+      count++;
+    }
+    return new Period(boundary(origin, unit, count), boundary(origin, unit, count + 1));
+  }
+
+  /** Counted from the origin each time, so that the 31st comes back after a short month. */
+  private static long boundary(ZonedDateTime origin, ChronoUnit unit, long count) {
+    return origin.plus(count, unit).toInstant().toEpochMilli();
+  }
+
+  /** A boundary is any instant at which the local clock shows the origin's phase. */
+  private static Period onTheClock(ZonedDateTime origin, long lengthMs, long timeMs) {
+    ZoneRules rules = origin.getZone().getRules();
+    long phaseMs = origin.toLocalDateTime().toInstant(ZoneOffset.UTC).toEpochMilli();
+    LongUnaryOperator sinceBoundary =
+        at ->
+            Math.floorMod(
+                at + rules.getOffset(Instant.ofEpochMilli(at)).getTotalSeconds() * 1_000L - phaseMs,
+                lengthMs);
+    long start = timeMs - sinceBoundary.applyAsLong(timeMs);
+    long end = start + lengthMs;
+    // Some zones shift by half an hour, which moves the boundaries on the other side of the shift.
+    ZoneOffsetTransition shift = rules.nextTransition(Instant.ofEpochMilli(start));
+    long shiftMs = shift == null ? Long.MAX_VALUE : shift.getInstant().toEpochMilli();
+    if (shiftMs <= timeMs) {
+      start = shiftMs - 1 - sinceBoundary.applyAsLong(shiftMs - 1);
+    } else if (shiftMs <= end) {
+      end = shiftMs + Math.floorMod(-sinceBoundary.applyAsLong(shiftMs), lengthMs);
+    }
+    return new Period(start, end);
+  }
+}

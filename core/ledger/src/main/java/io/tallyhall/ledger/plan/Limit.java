@@ -1,0 +1,53 @@
+package io.tallyhall.ledger.plan;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+
+/**
+ * A limit's definition. A deleted one stays, so that its usage and its keys' records keep meaning.
+ *
+ * @param id its index in the {@link Plan}, for good
+ * @param meter its meter's index in the plan
+ */
+public record Limit(
+    int id,
+    String name,
+    int meter,
+    LimitSpec spec,
+    long createdAtMs,
+    long size,
+    long version,
+    boolean live) {
+  public Period periodAt(long timeMs) {
+    return Calendar.periodAt(spec, createdAtMs, timeMs);
+  }
+
+  /** The next version. */
+  public Limit changed(long newSize, boolean nowLive) {
+    return new Limit(id, name, meter, spec, createdAtMs, newSize, version + 1, nowLive);
+  }
+
+  public Answer.Limit view() {
+    return new Answer.Limit(name, spec, size, version);
+  }
+
+  public void write(ByteWriter out) {
+    out.varint(id).string(name).varint(meter);
+    spec.write(out);
+    out.varint(createdAtMs).varint(size).varint(version).bool(live);
+  }
+
+  public static Limit read(ByteReader in) {
+    return new Limit(
+        in.upTo(Plan.MAX_LIMITS_EVER),
+        in.string(),
+        in.upTo(Plan.MAX_LIMITS_EVER),
+        LimitSpec.read(in),
+        in.varint(),
+        in.varint(),
+        in.varint(),
+        in.bool());
+  }
+}
