@@ -54,7 +54,7 @@ public final class Accounts {
 
   Account edit(Account account) {
     Account owned = account.ownedBy(token);
-    if (owned != account) {
+    if (!owned.equals(account)) {
       put(owned);
     }
     return owned;

@@ -110,6 +110,19 @@ public final class Account {
     periodsByLimit.forEach(periods -> periods.all().forEach(each -> each.endCut(planVersion)));
   }
 
+  /** At home: the budgets that a cut still wants something back from. */
+  public List<Budget> budgetsBeingCut() {
+    List<Budget> budgets = new ArrayList<>();
+    for (Limit limit : plan.limits()) {
+      for (Allotment allotment : periods(limit.id()).all()) {
+        if (allotment.pool().owed() > 0) {
+          budgets.add(new Budget(limit.id(), allotment.period().startMs()));
+        }
+      }
+    }
+    return budgets;
+  }
+
   public @Nullable Limit resultOf(long changeId) {
     return changes.stream()
         .filter(change -> change.id() == changeId && changeId != 0)
@@ -143,7 +156,7 @@ public final class Account {
 
   /** This account if {@code token} already owns it, or else a copy: a frozen image may share it. */
   public Account ownedBy(Object token) {
-    if (owner == token) {
+    if (token.equals(owner)) {
       return this;
     }
     Account copy = new Account(name, slot, holder, shared);

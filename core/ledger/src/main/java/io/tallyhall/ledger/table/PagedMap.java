@@ -149,7 +149,7 @@ public final class PagedMap<V> {
 
   private Page<V> writable(int index) {
     Page<V> page = pages.value(index);
-    if (page.owner != token) {
+    if (!page.owner.equals(token)) {
       page = new Page<>(page.entries.copy(), token, page.soonest);
       pages.set(index, page);
     }

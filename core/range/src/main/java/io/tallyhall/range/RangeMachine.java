@@ -1,0 +1,117 @@
+package io.tallyhall.range;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Figures;
+import io.tallyhall.ledger.budget.Link;
+import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.range.leader.Batch;
+import io.tallyhall.replication.Replica;
+import io.tallyhall.replication.StateMachine;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A replica of a range: its ledger, and its leader while this node leads. */
+public final class RangeMachine implements StateMachine {
+  /**
+   * One holder's part of one budget. Over a workspace's holders, {@code free + held + used + sent -
+   * received} adds up to {@code minted}. {@code held} may be negative: see {@link Figures}.
+   */
+  public record Balance(
+      String workspace,
+      String ledger,
+      long periodStartMs,
+      long minted,
+      long free,
+      long held,
+      long used,
+      long sent,
+      long received) {}
+
+  private final Ledger ledger;
+  private final RangeService service;
+  private @Nullable RangeLeader leader;
+
+  RangeMachine(Ledger ledger, RangeService service) {
+    this.ledger = ledger;
+    this.service = service;
+  }
+
+  @Override
+  public void apply(byte[] command, @Nullable Object proposal) {
+    if (proposal instanceof Batch batch) {
+      requireNonNull(leader).term().apply(batch);
+    } else {
+      Batch.applyEncoded(command, ledger);
+    }
+  }
+
+  @Override
+  public List<StateMachine> split(List<Bounds> children) {
+    List<StateMachine> machines = new ArrayList<>();
+    ledger.split(children).forEach(child -> machines.add(new RangeMachine(child, service)));
+    if (leader != null) {
+      leader.narrowed();
+    }
+    return machines;
+  }
+
+  @Override
+  public Image freeze() {
+    return ledger.freeze()::encode;
+  }
+
+  @Override
+  public void lead(Replica replica) {
+    leader = service.lead(ledger, replica);
+  }
+
+  @Override
+  public void follow() {
+    if (leader != null) {
+      service.resign(leader);
+      leader = null;
+    }
+  }
+
+  /** For audits of conservation. It visits every account. */
+  public List<Balance> balances() {
+    List<Balance> balances = new ArrayList<>();
+    ledger
+        .accounts()
+        .scan(
+            Position.MIN,
+            account -> {
+              for (Limit limit : account.plan().limits()) {
+                account
+                    .periods(limit.id())
+                    .all()
+                    .forEach(allotment -> balances.add(balance(account, limit, allotment)));
+              }
+              return true;
+            });
+    return balances;
+  }
+
+  private static Balance balance(Account account, Limit limit, Allotment allotment) {
+    Figures figures = allotment.figures();
+    Collection<Link> links = allotment.links().values();
+    return new Balance(
+        account.name(),
+        limit.name() + "#" + limit.id(),
+        allotment.period().startMs(),
+        allotment.pool().cap(),
+        figures.free(),
+        figures.held(),
+        figures.used(),
+        links.stream().mapToLong(link -> link.given().longValue()).sum(),
+        links.stream().mapToLong(link -> link.received().longValue()).sum());
+  }
+}

@@ -1,0 +1,58 @@
+package io.tallyhall.range.calls;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.range.escrow.Census;
+import io.tallyhall.range.escrow.Reader;
+import io.tallyhall.range.leader.Call;
+import io.tallyhall.range.leader.Term;
+import java.util.Arrays;
+import java.util.List;
+
+/** Answers whether amounts would fit now, from a census. */
+final class CheckReader extends Reader {
+  private final Amounts amounts;
+
+  CheckReader(Term term, Call call, Amounts amounts) {
+    super(term, call);
+    this.amounts = amounts;
+  }
+
+  /** What is free at home certainly fits, so most checks of a split workspace need no census. */
+  boolean fitsInPool(Account account) {
+    Cost cost = account.plan().costOf(amounts);
+    return cost != null && Ledger.hasFree(account, cost, term.ledger().timeMs());
+  }
+
+  @Override
+  protected List<Budget> budgets(Account account, long timeMs) {
+    Cost cost = account.plan().costOf(amounts);
+    return cost == null
+        ? List.of()
+        : Arrays.stream(account.plan().limitsOn(cost))
+            .mapToObj(limit -> account.budgetAt(limit, timeMs))
+            .toList();
+  }
+
+  @Override
+  protected Answer answer(Account account, Census census, long timeMs) {
+    String uncapped = account.plan().uncappedMeter(amounts);
+    if (uncapped != null) {
+      return Replies.noLimit(uncapped);
+    }
+    for (Budget budget : budgets(account, timeMs)) {
+      Limit limit = account.plan().limit(budget.limit());
+      if (requireNonNull(census.total(budget)).remaining() < amounts.get(limit.spec().meter())) {
+        return Replies.denied(limit, timeMs, false);
+      }
+    }
+    return new Answer.Allowed(timeMs, null, false);
+  }
+}

@@ -1,0 +1,258 @@
+package io.tallyhall.range.calls;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Hold;
+import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.KeyState;
+import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Plan;
+import io.tallyhall.range.escrow.Parked;
+import io.tallyhall.range.leader.Call;
+import io.tallyhall.range.leader.CallStep;
+import io.tallyhall.storage.KeyRecords;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt on one key: look it up, then replay what it stands for or log a command. */
+final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
+  private static final byte[] NO_KEY = new byte[0];
+
+  private final KeyCalls keys;
+  private final Request.Decide request;
+  private List<Call> duplicates = List.of();
+  private @Nullable Command command;
+  private @Nullable Parked parked;
+
+  KeyAttempt(KeyCalls keys, Call call) {
+    super(keys.term, call, true);
+    this.keys = keys;
+    this.request = (Request.Decide) call.request();
+  }
+
+  boolean keepWaiting(Call duplicate, int max) {
+    if (duplicates.isEmpty()) {
+      duplicates = new ArrayList<>(2);
+    }
+    return duplicates.size() < max && duplicates.add(duplicate);
+  }
+
+  void lookUp() {
+    Hold hold = term.ledger().holds().get(call.position());
+    if (hold == null) {
+      term.node().records().find(call.position(), this);
+    } else {
+      propose(commandFor(hold));
+    }
+  }
+
+  /** A record never changes, so even a deposed leader may replay it. */
+  @Override
+  public void found(KeyRecords.Stored stored) {
+    if (stillOwned()) {
+      reply(
+          Replies.to(
+              request,
+              KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload())),
+              plan(),
+              false));
+    }
+  }
+
+  @Override
+  public void absent() {
+    if (!stillOwned()) {
+      return;
+    }
+    boolean admits = request.op() == Op.CHARGE || request.op() == Op.RESERVE;
+    if (isTooOld()) {
+      propose(null);
+    } else if (request.finishOnly() || request.op() == Op.RELEASE) {
+      proposeNew(new Command.Close(call.position()));
+    } else if (admits) {
+      admit();
+    } else {
+      propose(null);
+    }
+  }
+
+  @Override
+  public void unavailable() {
+    refuse("the key's record cannot be read now");
+  }
+
+  @Override
+  public void applied(Outcome outcome) {
+    switch (outcome) {
+      case KeyState state ->
+          reply(Replies.to(request, state, plan(), !(command instanceof Command.Review)));
+      case Outcome.Plain.DONE, Outcome.Plain.NO_LIMIT -> answerUnused();
+      case Outcome.Plain.SHORT -> park((Command.Spending) requireNonNull(command));
+      case Outcome.Plain.MOVED, Outcome.Plain.HOLD_GONE -> startOver();
+      case Outcome.Changed changed -> throw new AssertionError(changed);
+    }
+  }
+
+  @Override
+  public void abandoned(boolean proposed) {
+    release();
+    super.abandoned(proposed && command != null && !(command instanceof Command.Review));
+  }
+
+  @Override
+  public void shed() {
+    release();
+    super.shed();
+  }
+
+  private Command commandFor(Hold hold) {
+    Position position = call.position();
+    Cost asked =
+        request.op() != Op.COMMIT
+            ? null
+            : request.amounts().isEmpty() ? hold.cost() : plan().costOf(request.amounts());
+    if (asked != null && asked.hasMetersOf(hold.cost())) {
+      return new Command.Commit(position, asked, false, Proof.NONE);
+    }
+    return switch (request.op()) {
+      case RELEASE -> new Command.Release(position);
+      case EXTEND -> new Command.Extend(position, request.ttlMs());
+      default -> new Command.Review(position);
+    };
+  }
+
+  private void admit() {
+    Account account = account();
+    Cost cost = account == null ? null : account.plan().costOf(request.amounts());
+    if (account == null || cost == null) {
+      propose(null);
+      return;
+    }
+    byte[] key =
+        request.op() == Op.RESERVE ? request.key().getBytes(StandardCharsets.UTF_8) : NO_KEY;
+    Command.Admit admit =
+        new Command.Admit(
+            call.position(), (int) account.slot().keyLow(), cost, request.ttlMs(), key, Proof.NONE);
+    Command ready =
+        account.isShared() ? keys.escrow.holder(account).prepare(account, admit) : admit;
+    if (ready == null) {
+      park(admit);
+    } else {
+      proposeNew(ready);
+    }
+  }
+
+  /** Runs inside an entry proposed after the look-up, so the key really is unused. */
+  private void answerUnused() {
+    if (!stillOwned()) {
+      return;
+    }
+    if (isTooOld()) {
+      reply(
+          new Answer.Refused(
+              Status.TOO_OLD,
+              "first_sent_at is older than keys are remembered, so this key may have been used"));
+    } else if (request.op() != Op.CHARGE && request.op() != Op.RESERVE) {
+      reply(new Answer.Refused(Status.NOT_FOUND, "nothing is recorded under this key"));
+    } else {
+      String meter = plan().uncappedMeter(request.amounts());
+      if (meter == null) {
+        startOver();
+      } else {
+        reply(Replies.noLimit(meter));
+      }
+    }
+  }
+
+  private void park(Command.Spending spending) {
+    if (parked == null) {
+      parked =
+          new Parked(
+              term, spending instanceof Command.Commit ? spending.with(Proof.NONE) : spending) {
+            @Override
+            protected void retry(Command.Spending provenCommand) {
+              proposeNew(provenCommand);
+            }
+
+            @Override
+            protected void giveUp() {
+              refuse("budget could not be fetched in time");
+            }
+
+            @Override
+            protected void evict() {
+              startOver();
+            }
+          };
+    }
+    keys.escrow.holder(requireNonNull(account())).park(parked);
+  }
+
+  /** Settlements skip this check: they free budget and memory. */
+  private void proposeNew(Command newCommand) {
+    if (term.node().records().hasRoom() || newCommand instanceof Command.Commit) {
+      propose(newCommand);
+    } else {
+      refuse("no room for more key records");
+    }
+  }
+
+  private void propose(@Nullable Command next) {
+    command = next;
+    term.submit(next, this);
+  }
+
+  private boolean isTooOld() {
+    return request.firstSentAtMs() != 0
+        && request.firstSentAtMs() < term.nowMs() - term.node().retentionMs();
+  }
+
+  /** A look-up is good for one range and one term. */
+  private boolean stillOwned() {
+    boolean owned = term.owns(call.position());
+    if (!owned) {
+      startOver();
+    }
+    return owned;
+  }
+
+  private void startOver() {
+    term.node().aimAgain(call);
+    release();
+  }
+
+  private void refuse(String reason) {
+    release();
+    term.refuseAsBusy(call, reason);
+  }
+
+  private void reply(Answer answer) {
+    release();
+    call.reply(answer);
+  }
+
+  private void release() {
+    keys.release(call.position(), duplicates);
+  }
+
+  private @Nullable Account account() {
+    return term.ledger().accounts().find(call.position(), request.workspace());
+  }
+
+  private Plan plan() {
+    Account account = account();
+    return account == null ? Plan.EMPTY : account.plan();
+  }
+}

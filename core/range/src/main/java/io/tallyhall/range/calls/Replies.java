@@ -1,0 +1,151 @@
+package io.tallyhall.range.calls;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.ledger.Hold;
+import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.KeyState;
+import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.Plan;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a call on a key is told, given what the key stands for. */
+final class Replies {
+  private Replies() {}
+
+  /** {@code fresh} says that this very attempt brought the key to that state. */
+  static Answer to(Request.Decide request, KeyState state, Plan plan, boolean fresh) {
+    return switch (request.op()) {
+      case CHARGE, RESERVE -> decision(request, state, plan, !fresh);
+      case COMMIT, RELEASE, EXTEND -> settlement(request, state, plan, !fresh);
+      case LOOKUP -> found(state, plan);
+      case CHECK -> throw new AssertionError("a check has no key");
+    };
+  }
+
+  static Answer noLimit(String meter) {
+    return new Answer.Refused(Status.NO_LIMIT, "the workspace has no limit on the meter " + meter);
+  }
+
+  static Answer denied(Limit limit, long decidedAtMs, boolean replayed) {
+    return new Answer.Denied(
+        decidedAtMs, limit.name(), limit.periodAt(decidedAtMs).endMs(), replayed);
+  }
+
+  private static Answer decision(
+      Request.Decide request, KeyState state, Plan plan, boolean replayed) {
+    Cost cost = costOf(state);
+    if (cost == null) {
+      return new Answer.Closed(Status.VOIDED, replayed);
+    } else if (replayed && isCharge(state) != (request.op() == Op.CHARGE)) {
+      return mismatch("this key was used for a " + (isCharge(state) ? "charge" : "reservation"));
+    } else if (replayed && !cost.equals(plan.costOf(request.amounts()))) {
+      return mismatch("this key was used with the amounts " + plan.amountsOf(cost));
+    }
+    return state instanceof KeyRecord.Denied denied
+        ? denied(plan.limit(denied.limit()), state.decidedAtMs(), replayed)
+        : new Answer.Allowed(state.decidedAtMs(), holdOf(state), replayed);
+  }
+
+  private static Answer settlement(
+      Request.Decide request, KeyState state, Plan plan, boolean replayed) {
+    if (isCharge(state)) {
+      return mismatch("this key was used for a charge, which has no hold");
+    }
+    boolean release = request.op() == Op.RELEASE;
+    return switch (state) {
+      case Hold hold ->
+          request.op() == Op.EXTEND
+              ? new Answer.Extended(hold.expiresAtMs())
+              : mismatch(
+                  "amounts must name the reserved meters, "
+                      + plan.amountsOf(hold.cost()).toMap().keySet());
+      case KeyRecord.Committed committed ->
+          request.op() == Op.COMMIT
+              ? committed(request, committed, plan, replayed)
+              : new Answer.Conflict("the hold was committed", HoldState.COMMITTED);
+      case KeyRecord.Unused unused when unused.state() == HoldState.EXPIRED ->
+          new Answer.Closed(release ? Status.RELEASED : Status.EXPIRED, replayed);
+      case KeyRecord.Unused _ ->
+          release
+              ? new Answer.Closed(Status.RELEASED, replayed)
+              : new Answer.Conflict("the hold was released", HoldState.RELEASED);
+      case KeyRecord.Denied _, KeyRecord.Voided _, KeyRecord.Charged _ ->
+          release
+              ? new Answer.Closed(Status.RELEASED, replayed)
+              : new Answer.Conflict("no hold was granted under this key", null);
+    };
+  }
+
+  private static Answer committed(
+      Request.Decide request, KeyRecord.Committed record, Plan plan, boolean replayed) {
+    if (replayed
+        && !record
+            .asked()
+            .equals(request.amounts().isEmpty() ? record.cost() : plan.costOf(request.amounts()))) {
+      return mismatch("this hold was committed with the amounts " + plan.amountsOf(record.asked()));
+    }
+    Amounts charged = plan.amountsOf(record.charged());
+    if (record.asked().equals(record.charged())) {
+      return new Answer.Committed(charged, Amounts.NONE, replayed);
+    }
+    Map<String, Long> shortfall = plan.amountsOf(record.asked()).toMap();
+    shortfall.replaceAll((meter, asked) -> asked - charged.get(meter));
+    shortfall.values().removeIf(missing -> missing == 0);
+    return new Answer.Committed(charged, Amounts.of(shortfall), replayed);
+  }
+
+  private static Answer found(KeyState state, Plan plan) {
+    Cost cost = costOf(state);
+    Status decision =
+        cost == null
+            ? Status.VOIDED
+            : state instanceof KeyRecord.Denied ? Status.DENIED : Status.ALLOWED;
+    Amounts committed =
+        state instanceof KeyRecord.Committed record
+            ? plan.amountsOf(record.charged())
+            : Amounts.NONE;
+    return new Answer.Found(
+        decision,
+        cost == null ? Amounts.NONE : plan.amountsOf(cost),
+        state.decidedAtMs(),
+        holdOf(state),
+        committed);
+  }
+
+  private static boolean isCharge(KeyState state) {
+    return state instanceof KeyRecord.Charged
+        || (state instanceof KeyRecord.Denied denied && !denied.reservation());
+  }
+
+  private static @Nullable Cost costOf(KeyState state) {
+    return switch (state) {
+      case KeyRecord.Charged charged -> charged.cost();
+      case Hold hold -> hold.cost();
+      case KeyRecord.Committed committed -> committed.cost();
+      case KeyRecord.Unused unused -> unused.cost();
+      case KeyRecord.Denied denied -> denied.cost();
+      case KeyRecord.Voided _ -> null;
+    };
+  }
+
+  private static Answer.@Nullable HoldView holdOf(KeyState state) {
+    return switch (state) {
+      case KeyRecord.Charged _, KeyRecord.Denied _, KeyRecord.Voided _ -> null;
+      case Hold hold -> new Answer.HoldView(HoldState.OPEN, hold.expiresAtMs());
+      case KeyRecord.Committed committed ->
+          new Answer.HoldView(HoldState.COMMITTED, committed.expiresAtMs());
+      case KeyRecord.Unused unused -> new Answer.HoldView(unused.state(), unused.expiresAtMs());
+    };
+  }
+
+  private static Answer mismatch(String message) {
+    return new Answer.Refused(Status.MISMATCH, message);
+  }
+}

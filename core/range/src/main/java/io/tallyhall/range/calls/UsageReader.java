@@ -1,0 +1,84 @@
+package io.tallyhall.range.calls;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Status;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Periods;
+import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.range.escrow.Census;
+import io.tallyhall.range.escrow.Reader;
+import io.tallyhall.range.leader.Call;
+import io.tallyhall.range.leader.Term;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a usage read from a census. */
+final class UsageReader extends Reader {
+  private final @Nullable Long atMs;
+
+  UsageReader(Term term, Call call, @Nullable Long atMs) {
+    super(term, call);
+    this.atMs = atMs;
+  }
+
+  /** Leaves out a limit for which the instant is not in a readable period. */
+  @Override
+  protected List<Budget> budgets(Account account, long timeMs) {
+    return account.plan().live().stream()
+        .filter(limit -> atMs == null || isReadable(limit, atMs, timeMs))
+        .map(limit -> account.budgetAt(limit.id(), atMs == null ? timeMs : atMs))
+        .toList();
+  }
+
+  @Override
+  protected @Nullable Answer answer(Account account, Census census, long timeMs) {
+    List<LimitUsage> usage = new ArrayList<>();
+    for (Budget budget : budgets(account, timeMs)) {
+      Allotment pool = account.peek(budget);
+      if (pool.pool().owed() > 0) {
+        // Half-way through a cut, the cap is neither the old limit nor the new one.
+        return null;
+      }
+      Census.Total total = requireNonNull(census.total(budget));
+      Limit limit = account.plan().limit(budget.limit());
+      Period period = pool.period();
+      long nextLimit =
+          period.isEndless() ? total.cap() : account.peek(limit.id(), period.endMs()).pool().cap();
+      boolean closed = census.earliestMs() >= period.endMs() && total.sum().openHolds() == 0;
+      usage.add(
+          new LimitUsage(
+              limit.name(),
+              limit.spec().meter(),
+              total.cap(),
+              total.sum().used(),
+              total.held(),
+              nextLimit,
+              period.startMs(),
+              period.endMs(),
+              closed));
+    }
+    if (usage.isEmpty() && !account.plan().live().isEmpty()) {
+      return new Answer.Refused(
+          Status.INVALID,
+          "at must lie in the current period or one of the "
+              + (Periods.READABLE - 1)
+              + " before it");
+    }
+    return new Answer.Usage(usage);
+  }
+
+  private static boolean isReadable(Limit limit, long atMs, long nowMs) {
+    Period period = limit.periodAt(nowMs);
+    for (int back = 1; back < Periods.READABLE && atMs < period.startMs(); back++) {
+      period = limit.periodAt(period.startMs() - 1);
+    }
+    return period.contains(atMs);
+  }
+}

@@ -1,0 +1,47 @@
+package io.tallyhall.range.escrow;
+
+import io.tallyhall.api.Rules;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Plan;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** How much of each limit a holder has lately been asked for, and so how much it wants free. */
+final class Demand {
+  /** Holders keep this much demand in hand, which rides out an election at home. */
+  static final long HORIZON_MS = 8_000;
+
+  private static final double MEMORY_MS = 1_000;
+
+  /** By limit: a sum of amounts that fades over about {@link #MEMORY_MS}. */
+  private double[] recent = new double[1];
+
+  void note(Plan plan, Cost cost) {
+    if (recent.length < plan.limits().size()) {
+      recent = Arrays.copyOf(recent, plan.limits().size());
+    }
+    for (int limit : plan.limitsOn(cost)) {
+      recent[limit] += (double) cost.on(plan.limit(limit).meter());
+    }
+  }
+
+  void fade(long elapsedNanos) {
+    Arrays.setAll(recent, limit -> recent[limit] * MEMORY_MS / (MEMORY_MS + elapsedNanos / 1e6));
+  }
+
+  /** For the current periods, and for the next ones when they are about to start. */
+  Map<Budget, Long> wants(Account account, long nowMs) {
+    Map<Budget, Long> wants = new LinkedHashMap<>();
+    for (int limit = 0; limit < recent.length; limit++) {
+      long want = Math.min(Rules.MAX_AMOUNT, (long) (recent[limit] * HORIZON_MS / MEMORY_MS));
+      if (want > 0 && account.plan().limit(limit).live()) {
+        wants.put(account.budgetAt(limit, nowMs), want);
+        wants.put(account.budgetAt(limit, nowMs + HORIZON_MS), want);
+      }
+    }
+    return wants;
+  }
+}

@@ -1,0 +1,79 @@
+package io.tallyhall.range.escrow;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.range.leader.Term;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A leader's homes and holders. Only the workspaces at the two ends of a range can need them. */
+public final class Escrow {
+  private final Term term;
+  private final Map<String, Holder> holders = new LinkedHashMap<>();
+  private final Map<String, Home> homes = new LinkedHashMap<>();
+
+  /** Takes up any limit change that an earlier leader left half done. */
+  public Escrow(Term term) {
+    this.term = term;
+    Ledger ledger = term.ledger();
+    for (Account account : ledger.accounts().sharingHash(ledger.bounds().last())) {
+      if (account.isHome() && account.isShared()) {
+        home(account);
+      }
+    }
+  }
+
+  public Holder holder(Account account) {
+    return holder(account.name(), account.slot().firstOfWorkspace());
+  }
+
+  public Home home(Account account) {
+    return homes.computeIfAbsent(account.name(), name -> new Home(term, name, account.holder()));
+  }
+
+  public void receive(Position to, byte[] bytes) {
+    // The sender repeats itself, so a log that takes nothing need not queue its letters.
+    if (term.isCongested()) {
+      return;
+    }
+    Position home = to.firstOfWorkspace();
+    switch (Letter.decode(bytes)) {
+      case Letter.Notice notice -> holder(notice.workspace(), home).receive(notice);
+      case Letter.Report report -> {
+        Account account = term.ledger().accounts().find(home, report.workspace());
+        if (account != null) {
+          home(account).receive(report);
+        }
+      }
+    }
+  }
+
+  /** True while something waits on a timer. */
+  public boolean tick() {
+    boolean active = false;
+    for (Holder holder : List.copyOf(holders.values())) {
+      active |= holder.tick();
+    }
+    for (Home home : List.copyOf(homes.values())) {
+      active |= home.tick();
+    }
+    return active;
+  }
+
+  /** After a split, or the end of the term. */
+  public void evictStrangers() {
+    holders.values().forEach(Holder::evictStrangers);
+    homes.values().forEach(Home::evictStrangers);
+  }
+
+  private Holder holder(String workspace, Position home) {
+    Holder holder = holders.get(workspace);
+    if (holder == null) {
+      holder = new Holder(term, workspace, home);
+      holders.put(workspace, holder);
+    }
+    return holder;
+  }
+}

@@ -1,0 +1,281 @@
+package io.tallyhall.range.escrow;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.budget.Units;
+import io.tallyhall.ledger.plan.Plan;
+import io.tallyhall.range.leader.Term;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One range's side of escrow for one workspace: asks ahead, parks what is short, answers home. */
+public final class Holder {
+  private static final long PARK_NANOS = 250_000_000;
+  private static final long ASK_AGAIN_NANOS = 40_000_000;
+  private static final long TOP_UP_NANOS = 200_000_000;
+  private static final int MAX_PARKED = 20_000;
+  private static final int MAX_CLAIMS_PER_REPORT = 256;
+
+  private final Term term;
+  private final String workspace;
+  private final Position home;
+  private final long spell;
+  private final Demand demand = new Demand();
+
+  /** In order of arrival. */
+  private final TreeMap<Long, Parked> parked = new TreeMap<>();
+
+  /** Falling below half of what the last notice left is worth asking at once. */
+  private List<Units> lowWater = List.of();
+
+  private Proof byUsageAlone = Proof.NONE;
+  private long lastSerial;
+  private boolean unreportedClaims;
+  private boolean expectingNotice;
+  private long reportedAtNanos;
+  private long tickedAtNanos;
+
+  Holder(Term term, String workspace, Position home) {
+    this.term = term;
+    this.workspace = workspace;
+    this.home = home;
+    spell = term.node().random().nextLong() | 1;
+    tickedAtNanos = term.node().nanos();
+    reportedAtNanos = tickedAtNanos - TOP_UP_NANOS;
+  }
+
+  /** The command to propose at once, or null if the request should be parked instead. */
+  public Command.@Nullable Spending prepare(Account account, Command.Admit admit) {
+    demand.note(account.plan(), admit.cost());
+    if (Ledger.hasFree(account, admit.cost(), term.nowMs())) {
+      if (!expectingNotice && isLow(account)) {
+        askSoon();
+      }
+      return admit;
+    }
+    Command.Spending proven = admit.with(byUsageAlone);
+    return term.ledger().needs(proven, term.nowMs()).isEmpty() ? proven : null;
+  }
+
+  public void park(Parked request) {
+    if (parked.size() >= MAX_PARKED || isOverdue(request)) {
+      request.giveUp();
+      return;
+    }
+    if (request.serial == 0) {
+      request.serial = ++lastSerial;
+    }
+    parked.put(request.serial, request);
+    unreportedClaims = true;
+    if (!expectingNotice) {
+      askSoon();
+    }
+  }
+
+  /** Takes in the plan and the budget, serves the parked, and returns the rest, in that order. */
+  void receive(Letter.Notice notice) {
+    term.catchUpTo(notice.timeMs());
+    Account account = account();
+    Plan plan = notice.plan();
+    if (plan != null && (account == null || account.plan().version() < plan.version())) {
+      term.submit(new Command.Adopt(home, workspace, plan));
+      Letter.Notice rest =
+          new Letter.Notice(
+              workspace,
+              null,
+              notice.timeMs(),
+              notice.census(),
+              notice.fundings(),
+              notice.latest(),
+              notice.covered());
+      term.afterLog(() -> receive(rest));
+      return;
+    } else if (account == null) {
+      return;
+    }
+    learn(notice.latest(), notice.covered());
+    Map<Budget, Long> arriving = new HashMap<>();
+    for (Letter.Funding funding : notice.fundings()) {
+      long due = account.peek(funding.budget()).link(home).dueFrom(funding.given());
+      if (due > 0) {
+        term.submit(new Command.Receive(home, workspace, home, funding.budget(), funding.given()));
+        arriving.put(funding.budget(), due);
+      }
+    }
+    serveParked(account, arriving);
+    for (Letter.Funding funding : notice.fundings()) {
+      if (funding.recall() && !account.isHome()) {
+        term.submit(
+            new Command.Give(home, workspace, home, new Units(funding.budget(), Long.MAX_VALUE)));
+      }
+    }
+    expectingNotice = true;
+    term.afterLog(() -> afterNotice(notice));
+  }
+
+  /** False once there is nothing left to watch. */
+  boolean tick() {
+    long now = term.node().nanos();
+    demand.fade(now - tickedAtNanos);
+    tickedAtNanos = now;
+    dismiss(this::isOverdue, Parked::giveUp);
+    Account account = account();
+    if (account == null) {
+      return false;
+    }
+    serveParked(account, new HashMap<>());
+    Map<Budget, Long> wants = demand.wants(account, term.nowMs());
+    boolean runningLow =
+        !account.isHome()
+            && wants.entrySet().stream()
+                .anyMatch(want -> account.peek(want.getKey()).free() < want.getValue() / 2);
+    long sinceReport = now - reportedAtNanos;
+    if ((!parked.isEmpty() && sinceReport >= ASK_AGAIN_NANOS)
+        || (runningLow && sinceReport >= TOP_UP_NANOS)) {
+      report(Letter.NO_CENSUS, List.of());
+    } else if (sinceReport >= ASK_AGAIN_NANOS) {
+      expectingNotice = false;
+    }
+    return !parked.isEmpty() || !wants.isEmpty();
+  }
+
+  /** After a split, or the end of the term. */
+  void evictStrangers() {
+    dismiss(request -> !term.owns(request.command.position()), Parked::evict);
+  }
+
+  private void learn(Census census, Ticket covered) {
+    byUsageAlone = census.prove(Census.NONE);
+    if (covered.spell() == spell) {
+      for (Parked request : parked.headMap(covered.serial(), true).values()) {
+        if (!request.first.leadsTo(census)) {
+          request.first = census;
+        }
+        request.command = request.command.with(census.prove(request.first));
+      }
+    }
+  }
+
+  /** Oldest first, skipping those too large. {@code spare} starts as what is about to arrive. */
+  private void serveParked(Account account, Map<Budget, Long> spare) {
+    dismiss(
+        request -> {
+          List<Units> needs = term.ledger().needs(request.command, term.nowMs());
+          for (Units need : needs) {
+            if (need.amount()
+                > account.peek(need.budget()).free() + spare.getOrDefault(need.budget(), 0L)) {
+              return false;
+            }
+          }
+          needs.forEach(need -> spare.merge(need.budget(), -need.amount(), Long::sum));
+          return true;
+        },
+        request -> request.retry(request.command));
+  }
+
+  private void afterNotice(Letter.Notice notice) {
+    Account account = account();
+    if (account == null) {
+      return;
+    }
+    List<Budget> budgets = notice.fundings().stream().map(Letter.Funding::budget).toList();
+    lowWater =
+        account.isHome()
+            ? List.of()
+            : budgets.stream()
+                .map(budget -> new Units(budget, account.peek(budget).free() / 2))
+                .toList();
+    expectingNotice = false;
+    if (notice.census() != Letter.NO_CENSUS || (unreportedClaims && !parked.isEmpty())) {
+      report(notice.census(), budgets);
+    }
+  }
+
+  private boolean isLow(Account account) {
+    for (Units mark : lowWater) {
+      if (account.peek(mark.budget()).free() < mark.amount()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** At the end of this turn, so that requests that arrived together share a report. */
+  private void askSoon() {
+    expectingNotice = true;
+    lowWater = List.of();
+    term.node().soon(() -> report(Letter.NO_CENSUS, List.of()));
+  }
+
+  private void report(long census, List<Budget> asked) {
+    Account account = account();
+    if (account == null) {
+      return;
+    }
+    Map<Budget, Long> wants = demand.wants(account, term.nowMs());
+    asked.forEach(budget -> wants.putIfAbsent(budget, 0L));
+    List<Letter.Claim> claims = new ArrayList<>();
+    for (Iterator<Parked> oldest = parked.values().iterator();
+        oldest.hasNext() && claims.size() < MAX_CLAIMS_PER_REPORT; ) {
+      Parked request = oldest.next();
+      List<Units> needs = term.ledger().needs(request.command, term.nowMs());
+      needs.forEach(need -> wants.putIfAbsent(need.budget(), 0L));
+      claims.add(new Letter.Claim(request.sinceMs, needs));
+    }
+    List<Letter.Standing> standings = new ArrayList<>();
+    wants.forEach(
+        (budget, want) -> {
+          Allotment allotment = account.peek(budget);
+          standings.add(
+              new Letter.Standing(budget, allotment.figures(), allotment.link(home), want));
+        });
+    Ledger ledger = term.ledger();
+    Bounds bounds = new Bounds(account.holder(), ledger.bounds().last());
+    term.node()
+        .courier()
+        .send(
+            home,
+            new Letter.Report(
+                    workspace,
+                    bounds,
+                    account.plan().version(),
+                    ledger.timeMs(),
+                    census,
+                    standings,
+                    claims,
+                    new Ticket(spell, lastSerial))
+                .encode());
+    unreportedClaims = false;
+    expectingNotice = census == Letter.NO_CENSUS || !claims.isEmpty();
+    reportedAtNanos = term.node().nanos();
+  }
+
+  /** The action may park the request again, so it runs only once the request is out. */
+  private void dismiss(Predicate<Parked> chosen, Consumer<Parked> action) {
+    List<Parked> leaving = new ArrayList<>();
+    parked.values().removeIf(request -> chosen.test(request) && leaving.add(request));
+    leaving.forEach(action);
+  }
+
+  private boolean isOverdue(Parked request) {
+    return term.node().nanos() - request.sinceNanos > PARK_NANOS;
+  }
+
+  private @Nullable Account account() {
+    Account account = term.ledger().accounts().find(home, workspace);
+    return account != null && term.owns(account.holder()) ? account : null;
+  }
+}

@@ -1,0 +1,316 @@
+package io.tallyhall.range.escrow;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.range.leader.Term;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Home's side of escrow for one workspace: funds the holders and runs the censuses.
+ *
+ * <p>It works in steps, one at a time. A step logs the credits and debits that the newest reports
+ * call for. Once those are applied it ends a complete census, begins the next if anyone needs one,
+ * and sends the notices. Steps do not wait for a census, so a silent holder starves nobody else.
+ */
+public final class Home {
+  private static final long ASK_AGAIN_NANOS = 40_000_000;
+  private static final long GIVE_UP_NANOS = 1_000_000_000;
+  private static final int MAX_READERS = 50_000;
+
+  /** What home has heard from a holder. */
+  private static final class Heard {
+    long planVersion;
+    Ticket ticket = Ticket.NONE;
+  }
+
+  private final Term term;
+  private final String workspace;
+  private final Position home;
+  private final Allotter allotter = new Allotter();
+  private final Map<Position, Heard> holders = new TreeMap<>();
+  private final Map<Position, Letter.Report> unserved = new TreeMap<>();
+
+  /** Budgets that holders have claims on, which the next census must count. */
+  private final Set<Budget> claimed = new LinkedHashSet<>();
+
+  private final List<Reader> waiting = new ArrayList<>();
+  private final List<Reader> beingCounted = new ArrayList<>();
+  private @Nullable Count count;
+  private Census latest = Census.NONE;
+  private Map<Position, Ticket> latestTickets = Map.of();
+  private long nextCensusId;
+  private long askedAtNanos;
+  private boolean stepping;
+  private boolean stepWanted;
+
+  Home(Term term, String workspace, Position home) {
+    this.term = term;
+    this.workspace = workspace;
+    this.home = home;
+    // Consecutive from a random start: ordered within this spell, and unlike any other spell's.
+    nextCensusId = term.node().random().nextLong(1, 1L << 62);
+    holders.put(home, new Heard());
+  }
+
+  public void await(Reader reader) {
+    if (waiting.size() >= MAX_READERS) {
+      reader.giveUp();
+      return;
+    }
+    waiting.add(reader);
+    if (count == null) {
+      stepSoon();
+    }
+  }
+
+  void receive(Letter.Report report) {
+    Account account = account();
+    // A holder with a newer plan has heard from a successor of this leader.
+    if (account == null || report.planVersion() > account.plan().version()) {
+      return;
+    }
+    Position holder = report.bounds().first();
+    Heard heard = holders.computeIfAbsent(holder, _ -> new Heard());
+    heard.planVersion = Math.max(heard.planVersion, report.planVersion());
+    heard.ticket = report.ticket();
+    term.catchUpTo(report.timeMs());
+    Count current = count;
+    if (current != null && report.census() == current.id && !current.isComplete()) {
+      current.accept(report);
+      unserved.put(holder, report);
+      Position next = Count.successor(report);
+      if (next != null && current.ask(next)) {
+        question(account, current, next);
+      }
+      if (current.isComplete()) {
+        stepSoon();
+      }
+    } else if (report.census() == Letter.NO_CENSUS) {
+      unserved.put(holder, report);
+      stepSoon();
+    }
+  }
+
+  /** False once there is nothing left to watch. */
+  boolean tick() {
+    long now = term.node().nanos();
+    dismiss(reader -> now - reader.sinceNanos > GIVE_UP_NANOS, Reader::giveUp);
+    Account account = account();
+    if (account == null) {
+      return false;
+    }
+    Count current = count;
+    if (current != null && !current.isComplete() && now - askedAtNanos >= ASK_AGAIN_NANOS) {
+      askedAtNanos = now;
+      current.silent().forEach(holder -> question(account, current, holder));
+      if (now - current.startedAtNanos > GIVE_UP_NANOS) {
+        allotter.forgetClaims();
+        endCount();
+      }
+      stepSoon();
+    } else if (current == null && needsCensus(account)) {
+      stepSoon();
+    }
+    return count != null || stepWanted;
+  }
+
+  /** After a split, or the end of the term. */
+  void evictStrangers() {
+    dismiss(_ -> !term.owns(home), Reader::evict);
+  }
+
+  private void stepSoon() {
+    if (!stepWanted && !stepping) {
+      term.node().soon(this::step);
+    }
+    stepWanted = true;
+  }
+
+  private void step() {
+    stepWanted = false;
+    Account account = account();
+    if (account == null) {
+      return;
+    }
+    List<Letter.Report> reports = List.copyOf(unserved.values());
+    unserved.clear();
+    Map<Budget, Long> pools = new HashMap<>();
+    List<Command> commands = creditReturns(account, reports, pools);
+    Count complete = count != null && count.isComplete() ? count : null;
+    if (complete != null && complete.planVersion > account.settledVersion()) {
+      // A late report may have displaced an answer, and a cut must see all that was returned.
+      commands.addAll(creditReturns(account, complete.tiling(), new HashMap<>()));
+      commands.add(new Command.Settle(home, workspace, complete.planVersion));
+    }
+    Census newest = complete == null ? latest : complete.sum(account);
+    for (Allotter.Gift gift : allotter.allot(account, reports, pools, holders.size(), newest)) {
+      commands.add(new Command.Give(home, workspace, gift.holder(), gift.units()));
+    }
+    stepping = true;
+    if (commands.isEmpty()) {
+      endStep(reports, complete);
+    } else {
+      commands.forEach(term::submit);
+      term.afterLog(() -> endStep(reports, complete));
+    }
+  }
+
+  private List<Command> creditReturns(
+      Account account, List<Letter.Report> reports, Map<Budget, Long> pools) {
+    List<Command> credits = new ArrayList<>();
+    for (Letter.Report report : reports) {
+      Position holder = report.bounds().first();
+      report.claims().forEach(claim -> claim.needs().forEach(need -> claimed.add(need.budget())));
+      for (Letter.Standing standing : report.standings()) {
+        Allotment pool = account.peek(standing.budget());
+        long returned = pool.link(holder).dueFrom(standing.link().given());
+        pools.put(standing.budget(), pools.getOrDefault(standing.budget(), pool.free()) + returned);
+        if (returned > 0) {
+          credits.add(
+              new Command.Receive(
+                  home, workspace, holder, standing.budget(), standing.link().given()));
+        }
+      }
+    }
+    return credits;
+  }
+
+  private void endStep(List<Letter.Report> served, @Nullable Count complete) {
+    stepping = false;
+    Account account = account();
+    if (account == null) {
+      return;
+    }
+    if (complete != null) {
+      latest = complete.sum(account);
+      latestTickets = complete.tickets;
+      long timeMs = Math.max(latest.latestMs(), term.ledger().timeMs());
+      beingCounted.removeIf(reader -> reader.tryAnswer(account, latest, timeMs));
+      endCount();
+    }
+    boolean questioning = count == null && needsCensus(account);
+    if (questioning) {
+      beginCount(account);
+    }
+    for (Letter.Report report : served) {
+      List<Budget> budgets = report.standings().stream().map(Letter.Standing::budget).toList();
+      boolean asked = questioning && requireNonNull(count).budgets.containsAll(budgets);
+      boolean expectsNotice = report.census() == Letter.NO_CENSUS || !report.claims().isEmpty();
+      boolean willBeAsked = count != null && allotter.isUnpaid(report.bounds().first());
+      if (!asked && (isOwedNotice(account, report) || (expectsNotice && !willBeAsked))) {
+        notify(account, report.bounds().first(), Letter.NO_CENSUS, budgets, Set.of());
+      }
+    }
+    if (stepWanted) {
+      term.node().soon(this::step);
+    }
+  }
+
+  private static boolean isOwedNotice(Account account, Letter.Report report) {
+    return report.standings().stream()
+        .anyMatch(
+            standing ->
+                standing
+                        .link()
+                        .dueFrom(
+                            account.peek(standing.budget()).link(report.bounds().first()).given())
+                    > 0);
+  }
+
+  private boolean needsCensus(Account account) {
+    return !waiting.isEmpty()
+        || allotter.hasUnpaidClaims()
+        || account.settledVersion() < account.plan().version();
+  }
+
+  private void beginCount(Account account) {
+    long nowMs = term.nowMs();
+    Set<Budget> budgets = new LinkedHashSet<>(claimed);
+    claimed.clear();
+    account.plan().live().forEach(limit -> budgets.add(account.budgetAt(limit.id(), nowMs)));
+    waiting.forEach(reader -> budgets.addAll(reader.budgets(account, nowMs)));
+    beingCounted.addAll(waiting);
+    waiting.clear();
+    allotter.scarce().retainAll(budgets);
+    Set<Budget> recalled = new LinkedHashSet<>(allotter.scarce());
+    if (account.settledVersion() < account.plan().version()) {
+      recalled.addAll(account.budgetsBeingCut());
+      budgets.addAll(recalled);
+    }
+    Map<Position, Ticket> tickets = new HashMap<>();
+    holders.forEach((holder, heard) -> tickets.put(holder, heard.ticket));
+    askedAtNanos = term.node().nanos();
+    Count begun =
+        new Count(nextCensusId++, account, askedAtNanos, List.copyOf(budgets), recalled, tickets);
+    count = begun;
+    for (Position holder : List.copyOf(holders.keySet())) {
+      begun.ask(holder);
+      question(account, begun, holder);
+    }
+  }
+
+  private void endCount() {
+    waiting.addAll(beingCounted);
+    beingCounted.clear();
+    count = null;
+  }
+
+  private void question(Account account, Count current, Position holder) {
+    notify(account, holder, current.id, current.budgets, current.recalled);
+  }
+
+  private void notify(
+      Account account, Position holder, long census, List<Budget> budgets, Set<Budget> recalled) {
+    boolean hasPlan =
+        holders.computeIfAbsent(holder, _ -> new Heard()).planVersion == account.plan().version();
+    List<Letter.Funding> fundings =
+        budgets.stream()
+            .map(
+                budget ->
+                    new Letter.Funding(
+                        budget,
+                        account.peek(budget).link(holder).given(),
+                        recalled.contains(budget)))
+            .toList();
+    Ticket covered = latestTickets.getOrDefault(holder, Ticket.NONE);
+    term.node()
+        .courier()
+        .send(
+            holder,
+            new Letter.Notice(
+                    workspace,
+                    hasPlan ? null : account.plan(),
+                    term.nowMs(),
+                    census,
+                    fundings,
+                    latest,
+                    covered)
+                .encode());
+  }
+
+  private void dismiss(Predicate<Reader> chosen, Consumer<Reader> action) {
+    for (List<Reader> readers : List.of(beingCounted, waiting)) {
+      List<Reader> leaving = new ArrayList<>();
+      readers.removeIf(reader -> chosen.test(reader) && leaving.add(reader));
+      leaving.forEach(action);
+    }
+  }
+
+  private @Nullable Account account() {
+    return term.owns(home) ? term.ledger().accounts().find(home, workspace) : null;
+  }
+}

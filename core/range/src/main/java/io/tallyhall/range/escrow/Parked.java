@@ -1,0 +1,31 @@
+package io.tallyhall.range.escrow;
+
+import io.tallyhall.ledger.Command;
+import io.tallyhall.range.leader.Term;
+
+/**
+ * A request that waits for budget, or for proof that there is none. It keeps its place on a retry.
+ */
+public abstract class Parked {
+  final long sinceNanos;
+  final long sinceMs;
+  Command.Spending command;
+  long serial;
+
+  /** The first census that began after this request arrived. */
+  Census first = Census.NONE;
+
+  protected Parked(Term term, Command.Spending command) {
+    this.sinceNanos = term.node().nanos();
+    this.sinceMs = term.nowMs();
+    this.command = command;
+  }
+
+  protected abstract void retry(Command.Spending provenCommand);
+
+  /** Nothing came in time. */
+  protected abstract void giveUp();
+
+  /** The position has another owner now. */
+  protected abstract void evict();
+}

@@ -1,0 +1,55 @@
+package io.tallyhall.range.escrow;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.range.leader.Call;
+import io.tallyhall.range.leader.Term;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A call at home that waits for a census that begins after it arrived. */
+public abstract class Reader {
+  protected final Term term;
+  protected final Call call;
+  final long sinceNanos;
+
+  protected Reader(Term term, Call call) {
+    this.term = term;
+    this.call = call;
+    this.sinceNanos = term.node().nanos();
+  }
+
+  /** What must be counted, if the call is answered at {@code timeMs}. */
+  protected abstract List<Budget> budgets(Account account, long timeMs);
+
+  /** Null to wait for the next census. The census has every one of {@link #budgets}. */
+  protected abstract @Nullable Answer answer(Account account, Census census, long timeMs);
+
+  /** No census was complete in time. */
+  protected void giveUp() {
+    term.refuseAsBusy(call, "one of the workspace's ranges does not answer");
+  }
+
+  /** Home is elsewhere now. */
+  protected void evict() {
+    term.node().aimAgain(call);
+  }
+
+  /** For a workspace inside one range, from inside an entry proposed after the call arrived. */
+  public @Nullable Answer answerLocally(Account account) {
+    long timeMs = term.ledger().timeMs();
+    return answer(account, Census.local(account, budgets(account, timeMs), timeMs), timeMs);
+  }
+
+  /** False if the period or the plan has changed under the census. */
+  boolean tryAnswer(Account account, Census census, long timeMs) {
+    boolean counted =
+        budgets(account, timeMs).stream().allMatch(budget -> census.total(budget) != null);
+    Answer answer = counted ? answer(account, census, timeMs) : null;
+    if (answer != null) {
+      call.reply(answer);
+    }
+    return answer != null;
+  }
+}

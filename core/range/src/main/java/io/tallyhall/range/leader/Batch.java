@@ -1,0 +1,58 @@
+package io.tallyhall.range.leader;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.CommandCodec;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The steps of one log entry: a format, a stamp, then the commands. */
+public final class Batch {
+  private static final int FORMAT = 1;
+
+  /** A step without a command only waits for its place in the log. */
+  record Item(@Nullable Command command, Step step, long queuedAtNanos) {}
+
+  final List<Item> items = new ArrayList<>();
+  private final long stampMs;
+
+  Batch(long stampMs, ByteWriter out) {
+    this.stampMs = stampMs;
+    out.clear();
+    out.u8(FORMAT).varint(stampMs);
+  }
+
+  void add(Item item, ByteWriter out) {
+    items.add(item);
+    if (item.command() != null) {
+      CommandCodec.write(item.command(), out);
+    }
+  }
+
+  /** On the proposer, which still has the commands and somebody waiting for each. */
+  void applyTo(Ledger ledger) {
+    ledger.advanceTo(stampMs);
+    for (Item item : items) {
+      item.step()
+          .applied(item.command() == null ? Outcome.Plain.DONE : ledger.apply(item.command()));
+    }
+  }
+
+  /** On every other replica. */
+  public static void applyEncoded(byte[] entry, Ledger ledger) {
+    ByteReader in = new ByteReader(entry);
+    int format = in.u8();
+    if (format != FORMAT) {
+      throw new MalformedException("entry format " + format + " is unknown to this release");
+    }
+    ledger.advanceTo(in.varint());
+    while (in.remaining() > 0) {
+      ledger.apply(CommandCodec.read(in));
+    }
+  }
+}

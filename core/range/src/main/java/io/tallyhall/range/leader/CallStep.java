@@ -1,0 +1,42 @@
+package io.tallyhall.range.leader;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Status;
+
+/** A step that a caller waits for, who must be told truly whether anything may have changed. */
+public abstract class CallStep implements Step {
+  protected final Term term;
+  protected final Call call;
+  private final boolean changesState;
+
+  protected CallStep(Term term, Call call, boolean changesState) {
+    this.term = term;
+    this.call = call;
+    this.changesState = changesState;
+  }
+
+  /** For an attempt that is in the log, whose fate this node cannot learn. */
+  public static Answer inDoubt(String reason) {
+    return new Answer.Retry(Status.UNKNOWN, reason + "; resend the same key", 0, null);
+  }
+
+  @Override
+  public void abandoned(boolean proposed) {
+    if (proposed && changesState) {
+      call.reply(inDoubt("the leader changed while this attempt was under way"));
+    } else {
+      term.node().aimAgain(call);
+    }
+  }
+
+  @Override
+  public void shed() {
+    term.refuseAsBusy(call, "the range's log is behind");
+  }
+
+  @Override
+  public long deadlineNanos() {
+    // The one value that means "never shed" is kept for the range's own work.
+    return Math.min(call.deadlineNanos(), Long.MAX_VALUE - 1);
+  }
+}

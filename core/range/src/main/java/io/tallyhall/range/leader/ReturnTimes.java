@@ -1,0 +1,32 @@
+package io.tallyhall.range.leader;
+
+/**
+ * A virtual queue that gives each refused caller its own time to come back. Jitter adds no
+ * capacity; spacing the returns at a rate that the range can take does.
+ */
+public final class ReturnTimes {
+  private static final double MIN_RATE = 2_000;
+  private static final long MIN_WAIT_NANOS = 2_000_000;
+
+  /**
+   * Callers that ignore the hint come back early and would otherwise push the queue out for ever.
+   */
+  private static final long MAX_SPREAD_NANOS = 5_000_000_000L;
+
+  private double ratePerSecond = MIN_RATE;
+  private long lastSlotNanos = Long.MIN_VALUE;
+
+  /** How many returning callers a second the range can take beside its new ones. */
+  public void setSpareRate(double perSecond) {
+    ratePerSecond = Math.max(MIN_RATE, perSecond);
+  }
+
+  /** Milliseconds from now until this caller's turn. */
+  long assign(long nowNanos, long notBeforeNanos) {
+    long earliest = Math.max(notBeforeNanos, nowNanos + MIN_WAIT_NANOS);
+    boolean queueFull = lastSlotNanos > earliest + MAX_SPREAD_NANOS;
+    lastSlotNanos =
+        queueFull ? earliest : Math.max(earliest, lastSlotNanos + (long) (1e9 / ratePerSecond));
+    return Math.ceilDiv(lastSlotNanos - nowNanos, 1_000_000);
+  }
+}

@@ -1,0 +1,31 @@
+package io.tallyhall.range.leader;
+
+import io.tallyhall.replication.Courier;
+import io.tallyhall.storage.KeyRecords;
+import java.util.random.RandomGenerator;
+
+/** What the node gives to the leaders of its ranges. */
+public interface Surroundings {
+  /** Monotonic, read once a turn. */
+  long nanos();
+
+  /** Agreed time, read once a turn; 0 while there is none. */
+  long millis();
+
+  long retentionMs();
+
+  RandomGenerator random();
+
+  KeyRecords records();
+
+  Courier courier();
+
+  /** Runs the task before the node sleeps, and before batches are proposed. */
+  void soon(Runnable task);
+
+  /** Starts the call again with whoever owns its position by then, here or elsewhere. */
+  void aimAgain(Call call);
+
+  /** Asks for a flush of that range before the node sleeps. */
+  void wake(Term term);
+}

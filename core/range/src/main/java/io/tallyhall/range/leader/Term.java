@@ -1,0 +1,209 @@
+package io.tallyhall.range.leader;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.Outcome;
+import io.tallyhall.replication.Replica;
+import java.util.ArrayDeque;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One spell of leading a range, and its way into the log. Steps are applied in the order given.
+ * Reads take the same way as commands: state seen from inside an entry that was proposed after a
+ * call arrived is linearizable, with no lease and no clock.
+ */
+public final class Term {
+  /** A step that has not been proposed by then is answered busy. */
+  public static final long MAX_WAIT_NANOS = 500_000_000;
+
+  private static final int MAX_QUEUED = 100_000;
+  private static final int BATCH_STEPS = 1_024;
+  private static final int BATCH_BYTES = 128 << 10;
+
+  /** Beyond this, steps gather until an entry returns, so batches grow with the load. */
+  private static final int SPARSE_ENTRIES_IN_FLIGHT = 2;
+
+  private static final int FULL_ENTRIES_IN_FLIGHT = 8;
+
+  private final Ledger ledger;
+  private final Replica replica;
+  private final Surroundings node;
+  private final ReturnTimes returnTimes = new ReturnTimes();
+  private final ArrayDeque<Batch.Item> queued = new ArrayDeque<>();
+  private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
+  private final ByteWriter entry = new ByteWriter();
+  private long floorMs;
+  private boolean awake;
+  private boolean over;
+
+  public Term(Ledger ledger, Replica replica, Surroundings node) {
+    this.ledger = ledger;
+    this.replica = replica;
+    this.node = node;
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public Surroundings node() {
+    return node;
+  }
+
+  public long range() {
+    return replica.group();
+  }
+
+  public boolean owns(Position position) {
+    return !over && ledger.bounds().contains(position);
+  }
+
+  /** The least that the next entry will be stamped with. */
+  public long nowMs() {
+    return Math.max(node.millis(), Math.max(floorMs, ledger.timeMs()));
+  }
+
+  /** Another range has reached this time, so this one must not decide in an earlier period. */
+  public void catchUpTo(long timeMs) {
+    floorMs = Math.max(floorMs, timeMs);
+  }
+
+  public void submit(@Nullable Command command, Step step) {
+    queued.add(new Batch.Item(command, step, node.nanos()));
+    wake();
+  }
+
+  /** For a command whose effect is read from the ledger afterwards. */
+  public void submit(Command command) {
+    submit(command, _ -> {});
+  }
+
+  /** Runs once all earlier steps are applied, in an entry proposed from now on; or never. */
+  public void afterLog(Runnable action) {
+    submit(null, _ -> action.run());
+  }
+
+  /** Gives a linearizable answer. If {@code read} returns null it has taken the call over. */
+  public void read(Call call, Supplier<@Nullable Answer> read) {
+    submit(
+        null,
+        new CallStep(this, call, false) {
+          @Override
+          public void applied(Outcome outcome) {
+            if (!owns(call.position())) {
+              node.aimAgain(call);
+              return;
+            }
+            Answer answer = read.get();
+            if (answer != null) {
+              call.reply(answer);
+            }
+          }
+        });
+  }
+
+  /** Whether more work would only wait too long. */
+  public boolean isCongested() {
+    Batch.Item oldest = queued.peek();
+    return oldest != null
+        && (queued.size() >= MAX_QUEUED || node.nanos() - oldest.queuedAtNanos() > MAX_WAIT_NANOS);
+  }
+
+  /** Refuses a call that changed nothing, with its own time to come back. */
+  public void refuse(Call call, Status status, long notBeforeNanos, String reason) {
+    String message = reason + ", nothing charged by this attempt; resend the same key";
+    call.reply(
+        new Answer.Retry(status, message, returnTimes.assign(node.nanos(), notBeforeNanos), null));
+  }
+
+  public void refuseAsBusy(Call call, String reason) {
+    refuse(call, Status.BUSY, node.nanos(), "busy: " + reason);
+  }
+
+  public ReturnTimes returnTimes() {
+    return returnTimes;
+  }
+
+  public void flush() {
+    awake = false;
+    while (!queued.isEmpty()
+        && node.millis() != 0
+        && replica.canPropose()
+        && inFlight.size()
+            < (queued.size() < BATCH_STEPS ? SPARSE_ENTRIES_IN_FLIGHT : FULL_ENTRIES_IN_FLIGHT)) {
+      propose();
+    }
+  }
+
+  /** Answers those who wait behind a log that takes nothing, and tries the log again. */
+  public boolean tick() {
+    if (isCongested()) {
+      for (int left = queued.size(); left > 0; left--) {
+        Batch.Item item = queued.remove();
+        if (!shedIfLate(item)) {
+          queued.add(item);
+        }
+      }
+    }
+    flush();
+    return !queued.isEmpty();
+  }
+
+  public void apply(Batch batch) {
+    if (!batch.equals(inFlight.poll())) {
+      throw new AssertionError("range " + range() + " applied its proposals out of order");
+    }
+    batch.applyTo(ledger);
+    if (!queued.isEmpty()) {
+      wake();
+    }
+  }
+
+  public void end() {
+    over = true;
+    while (!inFlight.isEmpty()) {
+      inFlight.remove().items.forEach(item -> item.step().abandoned(true));
+    }
+    while (!queued.isEmpty()) {
+      queued.remove().step().abandoned(false);
+    }
+  }
+
+  private void propose() {
+    Batch batch = new Batch(nowMs(), entry);
+    while (!queued.isEmpty() && batch.items.size() < BATCH_STEPS && entry.size() < BATCH_BYTES) {
+      Batch.Item item = queued.remove();
+      if (!shedIfLate(item)) {
+        batch.add(item, entry);
+      }
+    }
+    if (!batch.items.isEmpty()) {
+      inFlight.add(batch);
+      replica.propose(entry.toArray(), batch);
+    }
+  }
+
+  private boolean shedIfLate(Batch.Item item) {
+    long deadline = item.step().deadlineNanos();
+    long now = node.nanos();
+    boolean late =
+        deadline != Long.MAX_VALUE
+            && (now > deadline || now - item.queuedAtNanos() > MAX_WAIT_NANOS);
+    if (late) {
+      item.step().shed();
+    }
+    return late;
+  }
+
+  private void wake() {
+    if (!awake) {
+      awake = true;
+      node.wake(this);
+    }
+  }
+}
