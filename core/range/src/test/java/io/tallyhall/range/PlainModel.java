@@ -1,0 +1,181 @@
+package io.tallyhall.range;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The contract for one workspace within one period, written the obvious way: no ranges, no log. */
+final class PlainModel {
+  private static final class Counter {
+    final String meter;
+    long size;
+    long limit;
+    long granted;
+    long used;
+    long held;
+
+    Counter(String meter) {
+      this.meter = meter;
+    }
+
+    long remaining() {
+      return limit - used - held;
+    }
+  }
+
+  private static final class Key {
+    Op op;
+    Amounts amounts;
+    Status decision = Status.VOIDED;
+    List<Counter> counters;
+    HoldState hold;
+    long expiresAtMs;
+    Amounts committed;
+    String commitAnswer;
+  }
+
+  private final Map<String, Counter> live = new TreeMap<>();
+  private final Map<String, Counter> ever = new HashMap<>();
+  private final Map<String, Long> grants = new HashMap<>();
+  private final Map<String, Key> keys = new HashMap<>();
+
+  /** The answer, in the words of {@link #describe}. */
+  String answer(Request request, long nowMs) {
+    keys.values().stream()
+        .filter(key -> key.hold == HoldState.OPEN && key.expiresAtMs <= nowMs)
+        .forEach(key -> end(key, HoldState.EXPIRED));
+    return switch (request) {
+      case Request.Decide decide -> decide(decide, nowMs);
+      case Request.PutLimit put -> put(put);
+      case Request.DeleteLimit delete -> live.remove(delete.name()) == null ? "NOT_FOUND" : "OK";
+      case Request.Grant grant -> grant(grant);
+      default ->
+          live.values().stream()
+              .map(c -> List.of(c.limit, c.used, c.held, c.size))
+              .toList()
+              .toString();
+    };
+  }
+
+  static String describe(Answer answer) {
+    return switch (answer) {
+      case Answer.Committed committed -> "COMMITTED " + committed.amounts();
+      case Answer.Found found ->
+          "FOUND " + found.decision() + " " + (found.hold() == null ? null : found.hold().state());
+      case Answer.Usage usage ->
+          usage.limits().stream()
+              .map(u -> List.of(u.limit(), u.used(), u.held(), u.nextLimit()))
+              .toList()
+              .toString();
+      default -> answer.status().name();
+    };
+  }
+
+  private String put(Request.PutLimit put) {
+    Counter counter = ever.computeIfAbsent(put.name(), _ -> new Counter(put.spec().meter()));
+    if (live.put(put.name(), counter) == null || counter.size != put.size()) {
+      counter.size = put.size();
+      counter.limit = Math.max(put.size() + counter.granted, counter.used + counter.held);
+    }
+    return "OK";
+  }
+
+  private String grant(Request.Grant grant) {
+    Long earlier = grants.get(grant.name() + grant.key());
+    Counter counter = live.get(grant.name());
+    if (earlier != null) {
+      return earlier == grant.amount() ? "GRANTED" : "MISMATCH";
+    } else if (counter == null) {
+      return "NOT_FOUND";
+    }
+    grants.put(grant.name() + grant.key(), grant.amount());
+    counter.granted += grant.amount();
+    counter.limit += grant.amount();
+    return "GRANTED";
+  }
+
+  private String decide(Request.Decide request, long nowMs) {
+    Key key = keys.get(request.key());
+    if (key == null) {
+      return decideNew(request, nowMs);
+    } else if (request.op() == Op.LOOKUP) {
+      return "FOUND " + key.decision + " " + key.hold;
+    } else if (request.op() == Op.CHARGE || request.op() == Op.RESERVE) {
+      return key.op == null || (key.op == request.op() && key.amounts.equals(request.amounts()))
+          ? key.decision.name()
+          : "MISMATCH";
+    } else if (key.op == Op.CHARGE) {
+      return "MISMATCH";
+    } else if (request.op() == Op.RELEASE) {
+      if (key.hold == HoldState.OPEN) {
+        end(key, HoldState.RELEASED);
+      }
+      return key.hold == HoldState.COMMITTED ? "CONFLICT" : "RELEASED";
+    } else if (key.hold == HoldState.EXPIRED) {
+      return "EXPIRED";
+    } else if (request.op() == Op.EXTEND && key.hold == HoldState.OPEN) {
+      key.expiresAtMs = Math.max(key.expiresAtMs, nowMs + request.ttlMs());
+      return "EXTENDED";
+    } else if (request.op() == Op.EXTEND || key.hold == null || key.hold == HoldState.RELEASED) {
+      return "CONFLICT";
+    }
+    return commit(key, request.amounts().isEmpty() ? key.amounts : request.amounts());
+  }
+
+  private String decideNew(Request.Decide request, long nowMs) {
+    Amounts amounts = request.amounts();
+    if (request.finishOnly() || request.op() == Op.RELEASE) {
+      keys.put(request.key(), new Key());
+      return request.finishOnly() ? "VOIDED" : "RELEASED";
+    } else if (!List.of(Op.CHARGE, Op.RESERVE, Op.CHECK).contains(request.op())) {
+      return "NOT_FOUND";
+    }
+    Key key = new Key();
+    key.counters =
+        live.values().stream().filter(c -> amounts.toMap().containsKey(c.meter)).toList();
+    if (key.counters.stream().map(c -> c.meter).distinct().count() < amounts.size()) {
+      return "NO_LIMIT";
+    }
+    key.op = request.op();
+    key.amounts = amounts;
+    key.decision =
+        key.counters.stream().allMatch(c -> amounts.get(c.meter) <= c.remaining())
+            ? Status.ALLOWED
+            : Status.DENIED;
+    if (key.op != Op.CHECK) {
+      keys.put(request.key(), key);
+    }
+    if (key.decision == Status.ALLOWED && key.op == Op.CHARGE) {
+      key.counters.forEach(c -> c.used += amounts.get(c.meter));
+    } else if (key.decision == Status.ALLOWED && key.op == Op.RESERVE) {
+      key.counters.forEach(c -> c.held += amounts.get(c.meter));
+      key.hold = HoldState.OPEN;
+      key.expiresAtMs = nowMs + request.ttlMs();
+    }
+    return key.decision.name();
+  }
+
+  private String commit(Key key, Amounts asked) {
+    if (key.hold == HoldState.OPEN && asked.toMap().keySet().equals(key.amounts.toMap().keySet())) {
+      end(key, HoldState.COMMITTED);
+      Map<String, Long> charged = asked.toMap();
+      key.counters.forEach(c -> charged.merge(c.meter, c.remaining(), Math::min));
+      key.counters.forEach(c -> c.used += charged.get(c.meter));
+      key.committed = asked;
+      key.commitAnswer = "COMMITTED " + charged;
+    }
+    return asked.equals(key.committed) ? key.commitAnswer : "MISMATCH";
+  }
+
+  private static void end(Key key, HoldState state) {
+    key.counters.forEach(c -> c.held -= key.amounts.get(c.meter));
+    key.hold = state;
+  }
+}

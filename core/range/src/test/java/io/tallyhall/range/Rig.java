@@ -1,0 +1,299 @@
+package io.tallyhall.range;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
+import io.tallyhall.platform.AgreedClock;
+import io.tallyhall.platform.Clock;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Timers;
+import io.tallyhall.replication.Replica;
+import io.tallyhall.replication.StateMachine;
+import io.tallyhall.storage.KeyRecords;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+
+/** Range leaders with a log, a record store and a courier that a test moves by hand. */
+final class Rig implements Clock, AgreedClock, KeyRecords {
+  static final String SHOP = "shop";
+  static final long START_MS = Instant.parse("2027-01-15T00:00:00Z").toEpochMilli();
+
+  record Mail(Position to, byte[] letter) {}
+
+  /** One range, with a follower that applies only the encoded entries. */
+  final class Range implements Replica {
+    final long id = ranges.size() + 1;
+    final ArrayDeque<Runnable> log = new ArrayDeque<>();
+    final StateMachine follower;
+    StateMachine machine;
+    Bounds bounds;
+    boolean frozen;
+    private int term;
+
+    Range(Bounds bounds, StateMachine machine, StateMachine follower) {
+      this.bounds = bounds;
+      this.machine = machine;
+      this.follower = follower;
+      ranges.add(this);
+      machine.lead(this);
+    }
+
+    @Override
+    public long group() {
+      return id;
+    }
+
+    @Override
+    public boolean canPropose() {
+      return true;
+    }
+
+    @Override
+    public void propose(byte[] command, Object proposal) {
+      int proposedIn = term;
+      log.add(
+          () -> {
+            machine.apply(command, proposedIn == term ? proposal : null);
+            follower.apply(command, null);
+          });
+    }
+
+    /** A new leader takes over from a snapshot; what was proposed commits or is lost. */
+    void changeLeader(boolean proposalsCommit) {
+      machine.follow();
+      term++;
+      while (proposalsCommit && !log.isEmpty()) {
+        log.remove().run();
+      }
+      log.clear();
+      machine = service.machines().restore(bounds, imageOf(machine).iterator());
+      machine.lead(this);
+    }
+  }
+
+  final List<Range> ranges = new ArrayList<>();
+  final List<Mail> mail = new ArrayList<>();
+  final List<Runnable> diskReads = new ArrayList<>();
+  final RangeService service;
+  Predicate<Mail> delivers = _ -> true;
+  boolean slowDisk;
+  private final Map<Position, Stored> stored = new HashMap<>();
+  private final Timers timers = new Timers(this);
+  private long elapsedMs;
+  private long skippedMs;
+  private int keys;
+
+  Rig() {
+    Environment environment =
+        new Environment(this, timers, new SplittableRandom(1), null, null, null);
+    service =
+        new RangeService(
+            environment,
+            this,
+            this,
+            (to, letter) -> mail.add(new Mail(to, letter)),
+            _ -> null,
+            Rules.MAX_TTL_MS);
+    new Range(
+        Bounds.ALL, service.machines().empty(Bounds.ALL), service.machines().empty(Bounds.ALL));
+  }
+
+  static Rig withLimit(long size, int ways) {
+    Rig rig = new Rig();
+    rig.put("tokens", size);
+    if (ways > 1) {
+      rig.split(ways);
+      rig.settle();
+    }
+    return rig;
+  }
+
+  static Amounts tokens(long amount) {
+    return Amounts.of("tokens", amount);
+  }
+
+  Answer put(String name, long size) {
+    return ask(
+        new Request.PutLimit(SHOP, name, LimitSpec.of(name, PeriodKind.MONTH), size, null, 0));
+  }
+
+  Answer charge(String key, long amount) {
+    return ask(Request.Decide.charge(SHOP, key, tokens(amount)));
+  }
+
+  Answer reserve(String key, long amount, long ttlMs) {
+    return ask(Request.Decide.reserve(SHOP, key, tokens(amount), ttlMs));
+  }
+
+  LimitUsage usage() {
+    return ((Answer.Usage) ask(new Request.ReadUsage(SHOP, null))).limits().getLast();
+  }
+
+  /** A fresh key that falls in the range with that index. */
+  String keyIn(int range) {
+    while (!ranges.get(range).bounds.contains(Position.of(SHOP, "k" + ++keys))) {}
+    return "k" + keys;
+  }
+
+  /** Starts an attempt; the list gets its answer. */
+  List<Answer> send(Request request) {
+    List<Answer> answers = new ArrayList<>();
+    service.attempt(request, request.position(), Long.MAX_VALUE, answers::add);
+    service.flush();
+    return answers;
+  }
+
+  Answer ask(Request request) {
+    return await(send(request));
+  }
+
+  Answer await(List<Answer> answers) {
+    settle();
+    for (int waited = 0; answers.isEmpty() && waited < 2_000; waited += 10) {
+      pass(10);
+    }
+    assertThat(answers).hasSize(1);
+    return answers.getFirst();
+  }
+
+  /** Logs a split of the first range into equal parts of the workspace. */
+  void split(int ways) {
+    Range parent = ranges.getFirst();
+    Position home = Position.home(SHOP);
+    long width = Long.divideUnsigned(parent.bounds.last().keyHigh(), ways);
+    List<Bounds> children = new ArrayList<>();
+    for (int i = 1; i < ways; i++) {
+      Position last =
+          i == ways - 1
+              ? parent.bounds.last()
+              : new Position(home.workspace(), (i + 1) * width, 0).previous();
+      children.add(new Bounds(new Position(home.workspace(), i * width, 0), last));
+    }
+    parent.bounds = new Bounds(parent.bounds.first(), children.getFirst().first().previous());
+    parent.log.add(
+        () -> {
+          List<StateMachine> machines = parent.machine.split(children);
+          List<StateMachine> followers = parent.follower.split(children);
+          for (int i = 0; i < children.size(); i++) {
+            new Range(children.get(i), machines.get(i), followers.get(i));
+          }
+        });
+  }
+
+  /** Commits one entry of each range and delivers the mail; false if there was none. */
+  boolean step() {
+    service.flush();
+    boolean moved = !mail.isEmpty();
+    for (Range range : List.copyOf(ranges)) {
+      if (!range.frozen && !range.log.isEmpty()) {
+        range.log.remove().run();
+        moved = true;
+      }
+    }
+    List<Mail> due = List.copyOf(mail);
+    mail.clear();
+    due.stream().filter(delivers).forEach(this::deliver);
+    return moved;
+  }
+
+  void deliver(Mail letter) {
+    service.deliver(letter.to(), letter.letter());
+  }
+
+  void settle() {
+    for (int steps = 0; step(); steps++) {
+      assertThat(steps).as("steps without coming to rest").isLessThan(10_000);
+    }
+  }
+
+  void pass(long millis) {
+    for (long left = millis; left > 0; left -= 10) {
+      elapsedMs += Math.min(left, 10);
+      timers.runDue();
+      settle();
+    }
+  }
+
+  /** Moves the time of day without running a timer. */
+  void skipTo(long epochMs) {
+    skippedMs += epochMs - millis();
+    service.flush();
+  }
+
+  /** Followers match their leaders, and no budget was made or lost. */
+  void assertSound() {
+    Map<String, Long> imbalance = new HashMap<>();
+    for (Range range : ranges) {
+      assertThat(imageOf(range.follower)).containsExactlyElementsOf(imageOf(range.machine));
+      for (RangeMachine.Balance b : ((RangeMachine) range.machine).balances()) {
+        imbalance.merge(
+            b.ledger() + b.periodStartMs(),
+            b.free() + b.held() + b.used() + b.sent() - b.received() - b.minted(),
+            Long::sum);
+      }
+    }
+    assertThat(imbalance.values()).allMatch(difference -> difference == 0);
+  }
+
+  private static List<byte[]> imageOf(StateMachine machine) {
+    List<byte[]> pieces = new ArrayList<>();
+    machine.freeze().encode(pieces::add);
+    return pieces;
+  }
+
+  @Override
+  public long nanos() {
+    return elapsedMs * 1_000_000;
+  }
+
+  @Override
+  public long wallMillis() {
+    return millis();
+  }
+
+  @Override
+  public boolean isKnown() {
+    return true;
+  }
+
+  @Override
+  public long millis() {
+    return START_MS + skippedMs + elapsedMs;
+  }
+
+  @Override
+  public void put(Position position, long endedAtMs, byte[] payload, int payloadLength) {
+    stored.put(position, new Stored(endedAtMs, Arrays.copyOf(payload, payloadLength)));
+  }
+
+  @Override
+  public void find(Position position, Lookup lookup) {
+    Stored record = stored.get(position);
+    Runnable answer = record == null ? lookup::absent : () -> lookup.found(record);
+    if (slowDisk) {
+      diskReads.add(answer);
+    } else {
+      answer.run();
+    }
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+}
