@@ -1,0 +1,118 @@
+package io.tallyhall.cluster.clock;
+
+import io.tallyhall.platform.AgreedClock;
+import io.tallyhall.platform.Clock;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.stream.LongStream;
+import java.util.Map;
+import io.tallyhall.cluster.net.Millis;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+
+/**
+ * The time that most of a node's witnesses, itself included, agree on. It is kept as an offset from
+ * the monotonic clock, so it runs on while there is no majority, and this machine's own time of day
+ * is only one vote. A large change must be supported for longer than any sample lives, so that two
+ * nodes that were wrong one after the other never add up to a majority.
+ */
+public final class MajorityClock implements AgreedClock {
+  static final long AGREEMENT_MILLIS = 500;
+  static final long SAMPLE_LIFE_MILLIS = 3_000;
+  static final long JUMP_DELAY_MILLIS = 5_000;
+  private static final long MAX_ROUND_TRIP_MILLIS = 500;
+
+  /** This near the median, the machine's own clock is better than a noisy sample. */
+  private static final long OWN_CLOCK_MILLIS = 50;
+
+  private static final Logger LOG = LoggerFactory.getLogger(MajorityClock.class);
+
+  private record Sample(long offset, long takenMillis) {}
+
+  private final Clock clock;
+  private final Map<Long, Sample> samples = new HashMap<>();
+  private boolean known;
+  private long offset;
+  private boolean ownClockWrong;
+  private @Nullable Sample proposedJump;
+
+  public MajorityClock(Clock clock) {
+    this.clock = clock;
+  }
+
+  @Override
+  public boolean isKnown() {
+    return known;
+  }
+
+  @Override
+  public long millis() {
+    return offset + Millis.now(clock);
+  }
+
+  /** How far this machine's clock is ahead. */
+  public long errorMillis() {
+    return known ? clock.wallMillis() - millis() : 0;
+  }
+
+  /** Notes a node's own time of day, from the reply to a question sent at {@code askedMillis}. */
+  public void sample(long node, long wallMillis, long askedMillis) {
+    long now = Millis.now(clock);
+    if (now - askedMillis <= MAX_ROUND_TRIP_MILLIS) {
+      samples.put(node, new Sample(wallMillis - (askedMillis + now) / 2, now));
+    }
+  }
+
+  /**
+   * Counts the votes. Witnesses that are silent count against every time. With fewer than two there
+   * is nobody to outvote this node, and it believes itself.
+   */
+  public void tally(Collection<Long> witnesses) {
+    long now = Millis.now(clock);
+    samples.values().removeIf(sample -> now - sample.takenMillis() > SAMPLE_LIFE_MILLIS);
+    long own = clock.wallMillis() - now;
+    Collection<Long> others = witnesses.size() < 2 ? List.of() : witnesses;
+    long[] votes =
+        LongStream.concat(
+                LongStream.of(own),
+                others.stream().map(samples::get).filter(Objects::nonNull).mapToLong(Sample::offset))
+            .sorted()
+            .toArray();
+    int majority = (others.size() + 1) / 2 + 1;
+    for (int first = 0; first + majority <= votes.length; first++) {
+      int end = first;
+      while (end < votes.length && votes[end] - votes[first] <= AGREEMENT_MILLIS) {
+        end++;
+      }
+      if (end - first >= majority) {
+        long median = votes[(first + end - 1) / 2];
+        follow(Math.abs(own - median) <= OWN_CLOCK_MILLIS ? own : median, now);
+        return;
+      }
+    }
+    proposedJump = null;
+  }
+
+  private void follow(long agreed, long now) {
+    if (known && Math.abs(agreed - offset) > AGREEMENT_MILLIS) {
+      if (proposedJump == null || Math.abs(agreed - proposedJump.offset()) > AGREEMENT_MILLIS) {
+        proposedJump = new Sample(agreed, now);
+      }
+      if (now - proposedJump.takenMillis() < JUMP_DELAY_MILLIS) {
+        return;
+      }
+      LOG.warn("Most peers' clocks have moved by {} ms; following them", agreed - offset);
+    }
+    proposedJump = null;
+    known = true;
+    offset = agreed;
+    boolean wrong = Math.abs(errorMillis()) > AGREEMENT_MILLIS;
+    if (wrong && !ownClockWrong) {
+      LOG.warn("This machine's clock is off by {} ms; using its peers' time", errorMillis());
+    }
+    ownClockWrong = wrong;
+  }
+}

@@ -1,0 +1,185 @@
+package io.tallyhall.cluster.courier;
+
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.api.Answer;
+import java.util.ArrayDeque;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.cluster.net.Calls;
+import java.util.function.Consumer;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.directory.DirectoryClient;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
+import io.tallyhall.platform.Environment;
+import java.util.List;
+import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.net.Millis;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.api.Position;
+import java.util.Queue;
+import java.util.random.RandomGenerator;
+import io.tallyhall.cluster.routes.RangePage;
+import io.tallyhall.api.Route;
+import io.tallyhall.cluster.routes.RouteCache;
+
+/**
+ * Fills and refreshes the {@link RouteCache} on demand: from the directory, or if that does not
+ * answer, from the nodes most likely to know.
+ */
+public final class RouteFinder {
+  private static final Method<Bounds, RangePage> ASK_NODE =
+      new Method<>("routes", Bounds.class, RangePage.class);
+  private static final int MAX_WAITING = 4_096;
+  private static final int FETCHES_AT_ONCE = 4;
+  private static final long FRESH_MILLIS = 1_000;
+  private static final long ASK_TIMEOUT_MILLIS = 300;
+  private static final long BACKGROUND_GAP_MILLIS = 20;
+
+  private record Want(Position position, long sinceMillis, Runnable done) {}
+
+  private final Environment environment;
+  private final Calls calls;
+  private final AddressBook book;
+  private final RouteCache routes;
+  private final LocalReplicas replicas;
+  private final DirectoryClient directory;
+  private final Queue<Want> waiting = new ArrayDeque<>();
+  private int fetching;
+  private boolean directoryAnswers = true;
+  private long nextBackgroundMillis = Long.MIN_VALUE;
+  private Position sweep = Position.MIN;
+
+  public RouteFinder(
+      Environment environment,
+      Calls calls,
+      AddressBook book,
+      RouteCache routes,
+      LocalReplicas replicas,
+      DirectoryClient directory) {
+    this.environment = environment;
+    this.calls = calls;
+    this.book = book;
+    this.routes = routes;
+    this.replicas = replicas;
+    this.directory = directory;
+    calls.serve(ASK_NODE, bounds -> routes.page(routes.within(bounds, DirectoryProtocol.PAGE)));
+  }
+
+  /** The best route known now. If it is old or missing, a better one is fetched for next time. */
+  public @Nullable Route route(Position position) {
+    freshen(position);
+    Descriptor owner = routes.owner(position);
+    return owner == null ? null : routes.route(owner);
+  }
+
+  /** Answers {@link Request.FindRoutes}. */
+  public void findRoutes(Position position, Consumer<Answer> answer) {
+    refresh(
+        position,
+        FRESH_MILLIS,
+        () ->
+            answer.accept(
+                new Answer.Routes(
+                    routes.within(new Bounds(position, Position.MAX), DirectoryProtocol.PAGE).stream()
+                        .map(routes::route)
+                        .toList())));
+  }
+
+  /** Runs {@code done} once the position's route is no older than that, or cannot be had. */
+  public void refresh(Position position, long maxAgeMillis, Runnable done) {
+    long now = now();
+    if (routes.isConfirmedSince(position, now - maxAgeMillis) || waiting.size() >= MAX_WAITING) {
+      done.run();
+    } else {
+      waiting.add(new Want(position, now, done));
+      fetchNext();
+    }
+  }
+
+  /** Fetches the next page of all ranges, so that routes are at hand if the directory fails. */
+  public void sweep() {
+    directory.call(
+        DirectoryProtocol.FIND_RANGES,
+        new Bounds(sweep, Position.MAX),
+        page -> {
+          if (page != null && !page.ranges().isEmpty()) {
+            routes.learn(page);
+            sweep = page.ranges().getLast().bounds().last().next();
+          }
+        });
+  }
+
+  /** Starts a refresh that nobody waits for, if the route is old and none has just been started. */
+  void freshen(Position position) {
+    long now = now();
+    if (now >= nextBackgroundMillis && !routes.isConfirmedSince(position, now - FRESH_MILLIS)) {
+      nextBackgroundMillis = now + BACKGROUND_GAP_MILLIS;
+      refresh(position, FRESH_MILLIS, () -> {});
+    }
+  }
+
+  private void fetchNext() {
+    while (fetching < FETCHES_AT_ONCE && !waiting.isEmpty()) {
+      Want want = waiting.remove();
+      if (now() - want.sinceMillis() > FRESH_MILLIS
+          || routes.isConfirmedSince(want.position(), want.sinceMillis())) {
+        want.done().run();
+      } else {
+        fetching++;
+        fetch(want);
+      }
+    }
+  }
+
+  private void fetch(Want want) {
+    Bounds onward = new Bounds(want.position(), Position.MAX);
+    boolean waitForDirectory = directoryAnswers;
+    directory.call(
+        DirectoryProtocol.FIND_RANGES,
+        onward,
+        page -> {
+          directoryAnswers = page != null;
+          if (page != null) {
+            routes.learn(page);
+          }
+          if (waitForDirectory && page != null && routes.owner(want.position()) != null) {
+            finish(want);
+          } else if (waitForDirectory) {
+            askNode(want, onward);
+          }
+        });
+    if (!waitForDirectory) {
+      askNode(want, onward);
+    }
+  }
+
+  private void askNode(Want want, Bounds onward) {
+    RandomGenerator random = environment.random();
+    Descriptor relative = routes.nearest(want.position());
+    List<Long> companions = replicas.companions().stream().filter(book::isReachable).toList();
+    long node = relative == null ? Peers.NOBODY : relative.contact(book, random);
+    boolean promising = node != book.self().id() && book.isReachable(node) && random.nextBoolean();
+    calls.call(
+        promising || companions.isEmpty() ? node : companions.get(random.nextInt(companions.size())),
+        ASK_NODE,
+        onward,
+        ASK_TIMEOUT_MILLIS,
+        page -> {
+          if (page != null) {
+            routes.learn(page);
+          }
+          finish(want);
+        });
+  }
+
+  private void finish(Want want) {
+    fetching--;
+    want.done().run();
+    fetchNext();
+  }
+
+  private long now() {
+    return Millis.now(environment.clock());
+  }
+}

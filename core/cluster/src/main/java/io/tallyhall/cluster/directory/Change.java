@@ -1,0 +1,34 @@
+package io.tallyhall.cluster.directory;
+
+import io.tallyhall.cluster.routes.Descriptor;
+import java.util.List;
+import io.tallyhall.cluster.net.Member;
+import org.jspecify.annotations.Nullable;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** One entry in the directory's log. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "change")
+@JsonSubTypes({
+  @Type(value = Change.Register.class, name = "register"),
+  @Type(value = Change.Publish.class, name = "publish"),
+  @Type(value = Change.SetDraining.class, name = "drain"),
+  @Type(value = Change.Remove.class, name = "remove"),
+  @Type(value = Change.SetSetting.class, name = "set")
+})
+public sealed interface Change {
+  /** Adds or updates a member. Another identity with its name is thereby replaced. */
+  record Register(Member member) implements Change {}
+
+  /** Each descriptor counts only if it is newer than the one listed. */
+  record Publish(List<Descriptor> ranges) implements Change {}
+
+  record SetDraining(long node, boolean draining) implements Change {}
+
+  record Remove(long node) implements Change {}
+
+  /** A null value deletes the key. */
+  record SetSetting(String key, @Nullable String value) implements Change {}
+}

@@ -1,0 +1,106 @@
+package io.tallyhall.cluster.directory;
+
+import io.tallyhall.cluster.net.AddressBook;
+import java.util.function.BiConsumer;
+import io.tallyhall.cluster.net.Calls;
+import java.util.function.Consumer;
+import io.tallyhall.cluster.routes.Descriptor;
+import java.util.List;
+import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Method;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.platform.Peers;
+import java.util.random.RandomGenerator;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.cluster.routes.RouteCache;
+import java.util.stream.Stream;
+
+/**
+ * Gets a call to the directory from anywhere. Every node passes such calls on, so a node whose idea
+ * of the directory is out of date can ask through any companion, and in a large cluster most nodes
+ * ask through a relay, which bounds the directory's connections.
+ */
+public final class DirectoryClient {
+  private static final int MAX_HOPS = 2;
+  private static final long TIMEOUT_MILLIS = 600;
+
+  /** Who may answer. */
+  enum From {
+    ANY_REPLICA,
+    /** Or any replica that hears no leader. */
+    LEADER
+  }
+
+  private final Calls calls;
+  private final AddressBook book;
+  private final RouteCache routes;
+  private final LocalReplicas replicas;
+  private final RandomGenerator random;
+  private long relay = Peers.NOBODY;
+
+  public DirectoryClient(
+      Calls calls,
+      AddressBook book,
+      RouteCache routes,
+      LocalReplicas replicas,
+      RandomGenerator random) {
+    this.calls = calls;
+    this.book = book;
+    this.routes = routes;
+    this.replicas = replicas;
+    this.random = random;
+  }
+
+  /** Tries once; null means that no replica answered. */
+  public <Q, R> void call(Method<Q, R> method, Q question, Consumer<@Nullable R> done) {
+    long first = relay != Peers.NOBODY && book.isReachable(relay) ? relay : nextHop();
+    calls.call(hasReplica() ? book.self().id() : first, method, question, TIMEOUT_MILLIS, done);
+  }
+
+  public void useRelay(@Nullable Member member) {
+    relay = member == null || member.id() == book.self().id() ? Peers.NOBODY : member.id();
+    book.learn(Stream.ofNullable(member).toList());
+  }
+
+  /** Answers with the handler where that is allowed, and passes the call on everywhere else. */
+  <Q, R> void serve(Method<Q, R> method, From from, BiConsumer<Q, Consumer<@Nullable R>> handler) {
+    calls.serve(
+        method,
+        (caller, question, reply) -> {
+          long leader = leaderElsewhere();
+          boolean last = caller.hops() >= MAX_HOPS;
+          if (hasReplica() && (from == From.ANY_REPLICA || leader == Peers.NOBODY || last)) {
+            handler.accept(question, reply);
+          } else if (last) {
+            reply.accept(null);
+          } else {
+            long next = hasReplica() ? leader : nextHop();
+            calls.pass(next, caller.hops() + 1, method, question, TIMEOUT_MILLIS, reply);
+          }
+        });
+  }
+
+  private boolean hasReplica() {
+    ReplicaView view = replicas.view(ReplicaHost.DIRECTORY);
+    return view != null && view.bounds() != null && view.voters().contains(book.self().id());
+  }
+
+  private long leaderElsewhere() {
+    ReplicaView view = replicas.view(ReplicaHost.DIRECTORY);
+    return view == null || view.leader() == book.self().id() || !book.isReachable(view.leader())
+        ? Peers.NOBODY
+        : view.leader();
+  }
+
+  private long nextHop() {
+    Descriptor directory = routes.get(ReplicaHost.DIRECTORY);
+    long node = directory == null ? Peers.NOBODY : directory.contact(book, random);
+    boolean promising = book.isReachable(node) && node != book.self().id();
+    List<Long> companions = List.copyOf(replicas.companions());
+    return promising || companions.isEmpty() || random.nextBoolean()
+        ? node
+        : companions.get(random.nextInt(companions.size()));
+  }
+}

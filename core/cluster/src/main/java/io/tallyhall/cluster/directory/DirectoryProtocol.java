@@ -1,0 +1,97 @@
+package io.tallyhall.cluster.directory;
+
+import io.tallyhall.api.Bounds;
+import java.util.List;
+import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.load.Neighbourhood;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.cluster.load.RangeLoad;
+import io.tallyhall.cluster.routes.RangePage;
+import io.tallyhall.replication.ReplicaView;
+
+import io.tallyhall.cluster.admin.AdminReply;
+
+/** What can be asked of the directory, through {@link DirectoryClient}. */
+public final class DirectoryProtocol {
+  /** The most ranges or nodes in one reply, which bounds the time that it takes. */
+  public static final int PAGE = 128;
+
+  public static final Method<Report, Bulletin> REPORT =
+      new Method<>("directory.report", Report.class, Bulletin.class);
+  public static final Method<Proposal, Outcome> CHANGE =
+      new Method<>("directory.change", Proposal.class, Outcome.class);
+  public static final Method<Bounds, RangePage> FIND_RANGES =
+      new Method<>("directory.find-ranges", Bounds.class, RangePage.class);
+  public static final Method<Group, RangePage> FIND_GROUP =
+      new Method<>("directory.find-group", Group.class, RangePage.class);
+  public static final Method<Ids, RangePage> FIND_MEMBERS =
+      new Method<>("directory.find-members", Ids.class, RangePage.class);
+  public static final Method<Bounds, RangeListing> LIST_RANGES =
+      new Method<>("directory.list-ranges", Bounds.class, RangeListing.class);
+  public static final Method<NodesFrom, NodeListing> LIST_NODES =
+      new Method<>("directory.list-nodes", NodesFrom.class, NodeListing.class);
+  public static final Method<Method.Nothing, AdminReply.Health> HEALTH =
+      new Method<>("directory.health", Method.Nothing.class, AdminReply.Health.class);
+
+  private DirectoryProtocol() {}
+
+  /**
+   * A node's regular word to the directory, which also registers it.
+   *
+   * @param stuck its replicas that know no leader or may not vote
+   * @param silent companions that it does not hear
+   */
+  public record Report(
+      Member member, Load load, List<RangeLoad> led, List<Stuck> stuck, List<Long> silent) {}
+
+  /** A replica that cannot take full part, and the voters that its node does not hear. */
+  public record Stuck(long group, ReplicaView.Wait waitsFor, List<Long> unheard) {}
+
+  /** A node's place in the cluster. */
+  public enum Standing {
+    MEMBER,
+    DRAINING,
+    /** Not registered yet, because the directory has no leader. */
+    UNLISTED,
+    /** Another running node has its name. */
+    NAME_TAKEN,
+    REMOVED
+  }
+
+  /**
+   * The reply to a {@link Report}. Its size does not depend on the size of the cluster.
+   *
+   * @param inherited replicas that still name the identity that this node replaced
+   * @param page the directory's own descriptor, and those of the stuck replicas
+   * @param relay the node to send calls through, or null
+   */
+  public record Bulletin(
+      Standing standing,
+      int inherited,
+      Neighbourhood.Overview overview,
+      RangePage page,
+      int ranges,
+      @Nullable Member relay,
+      long settingsVersion,
+      long reportIntervalMillis) {}
+
+  public record Proposal(Change change) {}
+
+  /** {@code refusal} says why nothing was changed, or is null once the change is committed. */
+  public record Outcome(@Nullable String refusal, long settingsVersion) {}
+
+  public record Group(long group) {}
+
+  public record Ids(List<Long> ids) {}
+
+  public record RangeListing(RangePage page, List<RangeLoad> loads) {}
+
+  /** Asks for up to {@code max} nodes, from that name on. */
+  public record NodesFrom(String name, int max) {}
+
+  public record ListedNode(Member member, AdminReply.NodeInfo info) {}
+
+  public record NodeListing(List<ListedNode> nodes, @Nullable String leader) {}
+}

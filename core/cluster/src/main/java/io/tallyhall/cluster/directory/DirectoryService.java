@@ -1,0 +1,203 @@
+package io.tallyhall.cluster.directory;
+
+import io.tallyhall.cluster.net.AddressBook;
+import java.util.ArrayList;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import io.tallyhall.platform.Environment;
+import java.util.List;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Method;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.cluster.routes.Replicas;
+import io.tallyhall.cluster.routes.RouteCache;
+
+import io.tallyhall.cluster.directory.DirectoryClient.From;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Bulletin;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Outcome;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Standing;
+import io.tallyhall.cluster.directory.DirectoryState.Listed;
+
+/** Answers the directory's calls, on the nodes that have one of its replicas. */
+public final class DirectoryService {
+  private final ReplicaHost host;
+  private final AddressBook book;
+  private final RouteCache routes;
+  private final SettingsCopy settings;
+  private final Attendance attendance;
+  private final int replicasWanted;
+  private long leader = Peers.NOBODY;
+
+  public DirectoryService(
+      Environment environment,
+      ReplicaHost host,
+      AddressBook book,
+      RouteCache routes,
+      SettingsCopy settings,
+      DirectoryClient client,
+      int replicasWanted) {
+    this.host = host;
+    this.book = book;
+    this.routes = routes;
+    this.settings = settings;
+    this.replicasWanted = replicasWanted;
+    this.attendance = new Attendance(environment.clock(), environment.random());
+    client.serve(DirectoryProtocol.REPORT, From.LEADER, this::receive);
+    client.serve(
+        DirectoryProtocol.CHANGE, From.LEADER, (asked, reply) -> change(asked.change(), reply));
+    read(
+        client,
+        DirectoryProtocol.FIND_RANGES,
+        From.ANY_REPLICA,
+        (view, bounds) -> view.page(bounds));
+    read(
+        client,
+        DirectoryProtocol.FIND_GROUP,
+        From.LEADER,
+        (view, asked) -> view.page(List.of(asked.group())));
+    read(
+        client,
+        DirectoryProtocol.FIND_MEMBERS,
+        From.ANY_REPLICA,
+        (view, asked) -> view.members(asked.ids()));
+    read(client, DirectoryProtocol.LIST_RANGES, From.LEADER, Listings::ranges);
+    read(client, DirectoryProtocol.LIST_NODES, From.LEADER, Listings::nodes);
+    read(client, DirectoryProtocol.HEALTH, From.LEADER, (view, _) -> view.health(replicasWanted));
+  }
+
+  public void changed(ReplicaView view) {
+    if (view.group() == ReplicaHost.DIRECTORY && view.leader() != leader) {
+      leader = view.leader();
+      attendance.restart();
+    }
+  }
+
+  private <Q, R> void read(
+      DirectoryClient client, Method<Q, R> method, From from, BiFunction<Listings, Q, R> answer) {
+    client.serve(
+        method,
+        from,
+        (question, reply) -> {
+          DirectoryState state = state();
+          reply.accept(state == null ? null : answer.apply(listings(state), question));
+        });
+  }
+
+  private @Nullable DirectoryState state() {
+    return host.machine(ReplicaHost.DIRECTORY) instanceof DirectoryState state ? state : null;
+  }
+
+  private Listings listings(DirectoryState state) {
+    return new Listings(state, attendance, book, routes.get(ReplicaHost.DIRECTORY));
+  }
+
+  private void receive(Report report, Consumer<@Nullable Bulletin> reply) {
+    DirectoryState state = state();
+    if (state == null) {
+      reply.accept(null);
+      return;
+    }
+    Member member = report.member();
+    boolean registering =
+        !member.equals(state.member(member.id()))
+            && !state.wasRemoved(member.id())
+            && !isNameTaken(state, member)
+            && state.propose(new Change.Register(member), () -> reply.accept(bulletin(state, report)));
+    if (!registering) {
+      reply.accept(bulletin(state, report));
+    }
+  }
+
+  /** A name passes to a new identity that has its address, or once its holder is silent. */
+  private boolean isNameTaken(DirectoryState state, Member member) {
+    Listed holder = state.byName().get(member.name());
+    return holder != null
+        && holder.member().id() != member.id()
+        && !holder.member().peer().equals(member.peer())
+        && attendance.isUp(holder.member().id());
+  }
+
+  private Bulletin bulletin(DirectoryState state, Report report) {
+    long node = report.member().id();
+    Listed listed = state.listed(node);
+    if (listed != null) {
+      attendance.receive(report, state);
+    }
+    settings.adopt(state.settings());
+    List<Long> groups = new ArrayList<>(List.of(ReplicaHost.DIRECTORY));
+    report.stuck().forEach(stuck -> groups.add(stuck.group()));
+    return new Bulletin(
+        standing(state, report.member()),
+        listed == null ? 0 : state.replicasOn(listed.predecessor()),
+        attendance.overview(report.silent().stream().filter(state::isGone).toList()),
+        listings(state).page(groups),
+        state.ranges().size(),
+        attendance.relayFor(node),
+        state.settings().version(),
+        attendance.reportIntervalMillis());
+  }
+
+  private Standing standing(DirectoryState state, Member member) {
+    Listed listed = state.listed(member.id());
+    if (listed != null) {
+      return listed.draining() ? Standing.DRAINING : Standing.MEMBER;
+    }
+    if (state.wasRemoved(member.id())) {
+      return Standing.REMOVED;
+    }
+    return isNameTaken(state, member) ? Standing.NAME_TAKEN : Standing.UNLISTED;
+  }
+
+  private void change(Change change, Consumer<@Nullable Outcome> reply) {
+    DirectoryState state = state();
+    if (state == null || !state.isLeading()) {
+      reply.accept(null);
+      return;
+    }
+    String refusal = refusal(state, change);
+    Runnable answer =
+        () -> {
+          settings.adopt(state.settings());
+          reply.accept(new Outcome(refusal, state.settings().version()));
+        };
+    if (refusal != null) {
+      answer.run();
+    } else if (!state.propose(change, answer)) {
+      reply.accept(null);
+    }
+  }
+
+  private @Nullable String refusal(DirectoryState state, Change change) {
+    return switch (change) {
+      case Change.Register _, Change.Publish _ -> null;
+      case Change.SetDraining(long node, boolean draining) ->
+          draining ? refusalToDrain(state, node) : null;
+      case Change.Remove(long node) ->
+          attendance.isUp(node) && state.listed(node) != null && !listings(state).isDrained(node)
+              ? "the node is running and not drained; drain or stop it first"
+              : null;
+      case Change.SetSetting set ->
+          set.value() != null
+                  && state.settings().values().size() >= Settings.MAX_ENTRIES
+                  && !state.settings().values().containsKey(set.key())
+              ? "the cluster already has " + Settings.MAX_ENTRIES + " tokens, pins and settings"
+              : null;
+    };
+  }
+
+  private @Nullable String refusalToDrain(DirectoryState state, long node) {
+    long staying =
+        state.members().stream()
+            .filter(other -> other.member().id() != node && !other.draining())
+            .filter(other -> attendance.isUp(other.member().id()))
+            .count();
+    int needed = Replicas.wanted(state.members().size(), replicasWanted);
+    return staying >= needed
+        ? null
+        : "only %d nodes would be left for %d replicas; add a node first".formatted(staying, needed);
+  }
+}

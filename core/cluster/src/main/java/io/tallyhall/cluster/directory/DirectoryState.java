@@ -1,0 +1,225 @@
+package io.tallyhall.cluster.directory;
+
+import io.tallyhall.api.Bounds;
+import java.util.Collection;
+import io.tallyhall.cluster.routes.Descriptor;
+import java.util.HashMap;
+import java.util.Iterator;
+import io.tallyhall.cluster.net.Json;
+import java.util.LinkedHashMap;
+import java.util.List;
+import io.tallyhall.api.bytes.MalformedException;
+import java.util.Map;
+import io.tallyhall.cluster.net.Member;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.cluster.routes.RangeIndex;
+import io.tallyhall.replication.Replica;
+import io.tallyhall.replication.StateMachine;
+import java.util.TreeMap;
+
+/** What the directory's replicas agree on: members, range descriptors and settings. */
+public final class DirectoryState implements StateMachine {
+  /** {@code predecessor} is the identity that had its name before, or nobody. */
+  record Listed(Member member, boolean draining, long predecessor) {}
+
+  /** Identities that are no longer members. Only a replaced one may come back. */
+  private record Former(long id, boolean removed) {}
+
+  private record Piece(
+      int format,
+      List<Listed> members,
+      List<Former> former,
+      List<Descriptor> ranges,
+      @Nullable Settings settings) {}
+
+  private record Proposal(Runnable applied) {}
+
+  private static final int FORMAT = 1;
+  private static final int PIECE_ITEMS = 400;
+
+  private final Map<Long, Listed> members = new LinkedHashMap<>();
+  private final NavigableMap<String, Listed> byName = new TreeMap<>();
+  private final Map<Long, Former> former = new LinkedHashMap<>();
+  private final RangeIndex ranges = new RangeIndex();
+  private final Map<Long, Integer> replicaCounts = new HashMap<>();
+  private Settings settings = Settings.EMPTY;
+  private @Nullable Replica leading;
+
+  public static Factory factory() {
+    Json.prepare(Change.class, Piece.class);
+    Json.prepare(Change.class.getPermittedSubclasses());
+    return new Factory() {
+      @Override
+      public StateMachine empty(Bounds bounds) {
+        return new DirectoryState();
+      }
+
+      @Override
+      public StateMachine restore(Bounds bounds, Iterator<byte[]> pieces) {
+        DirectoryState state = new DirectoryState();
+        pieces.forEachRemaining(piece -> state.load(Json.read(piece, Piece.class)));
+        return state;
+      }
+    };
+  }
+
+  @Nullable Listed listed(long id) {
+    return members.get(id);
+  }
+
+  @Nullable Member member(long id) {
+    Listed listed = members.get(id);
+    return listed == null ? null : listed.member();
+  }
+
+  /** In the order in which they joined. */
+  Collection<Listed> members() {
+    return members.values();
+  }
+
+  NavigableMap<String, Listed> byName() {
+    return byName;
+  }
+
+  boolean isGone(long id) {
+    return former.containsKey(id);
+  }
+
+  boolean wasRemoved(long id) {
+    Former entry = former.get(id);
+    return entry != null && entry.removed();
+  }
+
+  RangeIndex ranges() {
+    return ranges;
+  }
+
+  int replicasOn(long node) {
+    return replicaCounts.getOrDefault(node, 0);
+  }
+
+  Settings settings() {
+    return settings;
+  }
+
+  boolean isLeading() {
+    return leading != null;
+  }
+
+  /** False if nothing was proposed. After a change of leader, {@code applied} may never run. */
+  boolean propose(Change change, Runnable applied) {
+    if (leading == null || !leading.canPropose()) {
+      return false;
+    }
+    leading.propose(Json.write(change), new Proposal(applied));
+    return true;
+  }
+
+  @Override
+  public void apply(byte[] command, @Nullable Object proposal) {
+    switch (Json.read(command, Change.class)) {
+      case Change.Register(Member member) -> register(member);
+      case Change.Publish(List<Descriptor> published) -> published.forEach(this::publish);
+      case Change.SetDraining(long node, boolean draining) -> {
+        Listed listed = members.get(node);
+        if (listed != null) {
+          list(new Listed(listed.member(), draining, listed.predecessor()));
+        }
+      }
+      case Change.Remove(long node) -> unlist(node, true);
+      case Change.SetSetting set -> settings = settings.with(set.key(), set.value());
+    }
+    if (proposal instanceof Proposal(Runnable applied)) {
+      applied.run();
+    }
+  }
+
+  @Override
+  public List<StateMachine> split(List<Bounds> children) {
+    throw new AssertionError("the directory is never split");
+  }
+
+  @Override
+  public Image freeze() {
+    List<Listed> frozenMembers = List.copyOf(members.values());
+    List<Descriptor> frozenRanges = List.copyOf(ranges.all());
+    Piece head = new Piece(FORMAT, List.of(), List.copyOf(former.values()), List.of(), settings);
+    return pieces -> {
+      pieces.accept(Json.write(head));
+      for (int at = 0; at < Math.max(frozenMembers.size(), frozenRanges.size()); at += PIECE_ITEMS) {
+        pieces.accept(
+            Json.write(
+                new Piece(FORMAT, part(frozenMembers, at), List.of(), part(frozenRanges, at), null)));
+      }
+    };
+  }
+
+  @Override
+  public void lead(Replica replica) {
+    leading = replica;
+  }
+
+  @Override
+  public void follow() {
+    leading = null;
+  }
+
+  private static <T> List<T> part(List<T> items, int from) {
+    return items.subList(Math.min(from, items.size()), Math.min(from + PIECE_ITEMS, items.size()));
+  }
+
+  private void load(Piece piece) {
+    if (piece.format() != FORMAT) {
+      throw new MalformedException("the directory has unknown format " + piece.format());
+    }
+    piece.members().forEach(this::list);
+    piece.former().forEach(entry -> former.put(entry.id(), entry));
+    piece.ranges().forEach(this::publish);
+    settings = Objects.requireNonNullElse(piece.settings(), settings);
+  }
+
+  private void register(Member member) {
+    if (wasRemoved(member.id())) {
+      return;
+    }
+    Listed before = members.get(member.id());
+    long predecessor = before == null ? Peers.NOBODY : before.predecessor();
+    Listed namesake = byName.get(member.name());
+    if (namesake != null && namesake.member().id() != member.id()) {
+      predecessor = namesake.member().id();
+      unlist(predecessor, false);
+    }
+    if (before != null) {
+      byName.remove(before.member().name());
+    }
+    former.remove(member.id());
+    list(new Listed(member, before != null && before.draining(), predecessor));
+  }
+
+  private void list(Listed listed) {
+    members.put(listed.member().id(), listed);
+    byName.put(listed.member().name(), listed);
+  }
+
+  private void unlist(long node, boolean removed) {
+    Listed listed = members.remove(node);
+    if (listed != null) {
+      byName.remove(listed.member().name());
+      former.put(node, new Former(node, removed));
+    }
+  }
+
+  private void publish(Descriptor range) {
+    Descriptor before = ranges.get(range.group());
+    if (range.isNewerThan(before)) {
+      if (before != null) {
+        before.nodes().forEach(node -> replicaCounts.merge(node, -1, Integer::sum));
+      }
+      range.nodes().forEach(node -> replicaCounts.merge(node, 1, Integer::sum));
+      ranges.put(range);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.tallyhall.cluster.directory;
+
+import java.util.ArrayList;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.cluster.net.Calls;
+import java.util.function.Consumer;
+import java.util.HexFormat;
+import java.util.List;
+import io.tallyhall.cluster.net.Method;
+import java.util.Objects;
+import io.tallyhall.api.Position;
+
+/**
+ * This node's copy of the cluster's settings. Every node says which version it has, and one that
+ * hears of a newer fetches it from the speaker, so changes spread without loading the directory.
+ */
+public final class SettingsCopy {
+  private static final Method<Method.Nothing, Settings> FETCH =
+      new Method<>("settings", Method.Nothing.class, Settings.class);
+  private static final String PIN = "pin/";
+  private static final long TIMEOUT_MILLIS = 1_000;
+
+  private final Calls calls;
+  private final List<Consumer<Settings>> listeners = new ArrayList<>();
+  private Settings current;
+  private long newestHeard;
+  private boolean fetching;
+
+  public SettingsCopy(Calls calls, Settings saved) {
+    this.calls = calls;
+    this.current = saved;
+    calls.serve(FETCH, _ -> current);
+  }
+
+  /** The key whose presence stops automatic splits of the position's workspace. */
+  public static String pinKey(Position position) {
+    return PIN + HexFormat.of().toHexDigits(position.workspace());
+  }
+
+  public Settings current() {
+    return current;
+  }
+
+  public boolean isUpToDate() {
+    return current.version() >= newestHeard;
+  }
+
+  public boolean isPinned(Bounds bounds) {
+    return bounds.first().workspace() == bounds.last().workspace()
+        && current.values().containsKey(pinKey(bounds.first()));
+  }
+
+  /** The listener runs after every change. */
+  public void watch(Consumer<Settings> listener) {
+    listeners.add(listener);
+  }
+
+  /** Notes that this version exists, and that {@code node} probably has it. */
+  public void hear(long version, long node) {
+    newestHeard = Math.max(newestHeard, version);
+    if (version > current.version() && !fetching) {
+      fetching = true;
+      calls.call(
+          node,
+          FETCH,
+          Method.NOTHING,
+          TIMEOUT_MILLIS,
+          fetched -> {
+            fetching = false;
+            adopt(Objects.requireNonNullElse(fetched, current));
+          });
+    }
+  }
+
+  void adopt(Settings offered) {
+    if (offered.version() > current.version()) {
+      current = offered;
+      listeners.forEach(listener -> listener.accept(offered));
+    }
+  }
+}

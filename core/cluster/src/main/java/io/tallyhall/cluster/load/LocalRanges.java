@@ -1,0 +1,20 @@
+package io.tallyhall.cluster.load;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.replication.LedRange;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.tallyhall.api.Position;
+
+/** What the cluster needs to know of the ranges' contents on this node. */
+public interface LocalRanges {
+  /** Null unless this node serves the range. */
+  @Nullable LedRange led(long group);
+
+  long bytesWithin(Bounds bounds);
+
+  /** A position that about halves those bytes. */
+  Optional<Position> midpoint(Bounds bounds);
+
+  boolean hasRoom();
+}

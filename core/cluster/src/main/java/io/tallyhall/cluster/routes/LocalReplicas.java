@@ -1,0 +1,68 @@
+package io.tallyhall.cluster.routes;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tallyhall.replication.ReplicaView;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** This node's replicas as last reported, and its companions: the nodes it shares a group with. */
+public final class LocalReplicas {
+  private final long self;
+  private final Map<Long, ReplicaView> views = new LinkedHashMap<>();
+  private @Nullable Set<Long> companions;
+
+  public LocalReplicas(long self) {
+    this.self = self;
+  }
+
+  public void changed(ReplicaView view) {
+    views.put(view.group(), view);
+    companions = null;
+  }
+
+  public void dropped(long group) {
+    views.remove(group);
+    companions = null;
+  }
+
+  public @Nullable ReplicaView view(long group) {
+    return views.get(group);
+  }
+
+  public boolean leads(long group) {
+    ReplicaView view = views.get(group);
+    return view != null && view.serving();
+  }
+
+  /** With the directory's, if it is here. */
+  public List<ReplicaView> all() {
+    return List.copyOf(views.values());
+  }
+
+  /** The groups that this node serves, the directory included. */
+  public List<Descriptor> led() {
+    return views.values().stream()
+        .filter(ReplicaView::serving)
+        .map(Descriptor::of)
+        .filter(Objects::nonNull)
+        .toList();
+  }
+
+  public Set<Long> companions() {
+    if (companions == null) {
+      Set<Long> nodes = new TreeSet<>();
+      for (ReplicaView view : views.values()) {
+        nodes.addAll(view.voters());
+        nodes.addAll(view.learners());
+      }
+      nodes.remove(self);
+      companions = Collections.unmodifiableSet(nodes);
+    }
+    return companions;
+  }
+}

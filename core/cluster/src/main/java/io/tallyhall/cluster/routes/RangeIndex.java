@@ -1,0 +1,72 @@
+package io.tallyhall.cluster.routes;
+
+import java.util.ArrayList;
+import io.tallyhall.api.Bounds;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.api.Position;
+import io.tallyhall.replication.ReplicaHost;
+import java.util.TreeMap;
+
+/** The newest descriptor seen of each range, in key order. There may be gaps and overlaps. */
+public final class RangeIndex {
+  private final NavigableMap<Position, Descriptor> byFirst = new TreeMap<>();
+  private final Map<Long, Descriptor> byGroup = new LinkedHashMap<>();
+
+  public int size() {
+    return byFirst.size();
+  }
+
+  public @Nullable Descriptor get(long group) {
+    return byGroup.get(group);
+  }
+
+  /** The directory's descriptor is kept too, but owns no position. */
+  public void put(Descriptor range) {
+    byGroup.put(range.group(), range);
+    if (range.group() != ReplicaHost.DIRECTORY) {
+      byFirst.put(range.bounds().first(), range);
+    }
+  }
+
+  public void remove(long group) {
+    Descriptor range = byGroup.remove(group);
+    if (range != null && group != ReplicaHost.DIRECTORY) {
+      byFirst.remove(range.bounds().first());
+    }
+  }
+
+  /** The last range that starts at or before the position: its owner, or else a relative. */
+  public @Nullable Descriptor nearest(Position position) {
+    Map.Entry<Position, Descriptor> entry = byFirst.floorEntry(position);
+    return entry == null ? null : entry.getValue();
+  }
+
+  public @Nullable Descriptor owner(Position position) {
+    Descriptor range = nearest(position);
+    return range != null && range.bounds().contains(position) ? range : null;
+  }
+
+  /** Up to {@code max} ranges that overlap the bounds. */
+  public List<Descriptor> within(Bounds bounds, int max) {
+    Descriptor owner = owner(bounds.first());
+    Position from = owner == null ? bounds.first() : owner.bounds().first();
+    List<Descriptor> ranges = new ArrayList<>();
+    Iterator<Descriptor> rest = byFirst.subMap(from, true, bounds.last(), true).values().iterator();
+    while (ranges.size() < max && rest.hasNext()) {
+      ranges.add(rest.next());
+    }
+    return ranges;
+  }
+
+  /** With the directory's, in the order first seen. */
+  public Collection<Descriptor> all() {
+    return Collections.unmodifiableCollection(byGroup.values());
+  }
+}

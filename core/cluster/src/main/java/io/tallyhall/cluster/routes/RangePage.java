@@ -1,0 +1,21 @@
+package io.tallyhall.cluster.routes;
+
+import java.util.function.Function;
+import java.util.List;
+import io.tallyhall.cluster.net.Member;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+
+/** Some descriptors, with the members that they name. */
+public record RangePage(List<Descriptor> ranges, List<Member> members) {
+  public static RangePage of(List<Descriptor> ranges, Function<Long, @Nullable Member> members) {
+    return new RangePage(
+        ranges,
+        ranges.stream()
+            .flatMap(range -> range.nodes().stream())
+            .distinct()
+            .map(members)
+            .filter(Objects::nonNull)
+            .toList());
+  }
+}

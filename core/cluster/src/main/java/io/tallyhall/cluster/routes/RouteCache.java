@@ -1,0 +1,141 @@
+package io.tallyhall.cluster.routes;
+
+import static java.util.Objects.requireNonNull;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.platform.Clock;
+import java.util.LinkedHashMap;
+import java.util.List;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Millis;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.api.Position;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.api.Route;
+import java.util.stream.Stream;
+
+/**
+ * Where ranges are, as far as this node knows: from its own replicas, from the directory and from
+ * other nodes' corrections. A dropped replica's last descriptor stays as a forwarding address.
+ * Beyond {@link #CAPACITY}, the hints confirmed longest ago are forgotten.
+ */
+public final class RouteCache {
+  static final int CAPACITY = 4_096;
+
+  private static final class Hint {
+    long confirmedMillis;
+    @Nullable Route route;
+    long routeBookChanges;
+  }
+
+  private final Clock clock;
+  private final AddressBook book;
+  private final LocalReplicas replicas;
+  private final RangeIndex index = new RangeIndex();
+  private final LinkedHashMap<Long, Hint> hints = new LinkedHashMap<>();
+
+  public RouteCache(Clock clock, AddressBook book, LocalReplicas replicas) {
+    this.clock = clock;
+    this.book = book;
+    this.replicas = replicas;
+  }
+
+  /** A replica here has the last word on its own term's leader, even if that is nobody. */
+  public void observe(ReplicaView view) {
+    Descriptor range = Descriptor.of(view);
+    if (range != null) {
+      Descriptor known = index.get(range.group());
+      boolean behind =
+          known != null && (known.generation() > range.generation() || known.term() > range.term());
+      confirm(range, !behind || range.isNewerThan(known));
+    }
+  }
+
+  public void learn(RangePage page) {
+    book.learn(page.members());
+    for (Descriptor range : page.ranges()) {
+      confirm(range, range.isNewerThan(index.get(range.group())));
+    }
+  }
+
+  public @Nullable Descriptor get(long group) {
+    return index.get(group);
+  }
+
+  public @Nullable Descriptor owner(Position position) {
+    return index.owner(position);
+  }
+
+  public @Nullable Descriptor nearest(Position position) {
+    return index.nearest(position);
+  }
+
+  public List<Descriptor> within(Bounds bounds, int max) {
+    return index.within(bounds, max);
+  }
+
+  public RangePage page(List<Descriptor> ranges) {
+    return RangePage.of(ranges, book::member);
+  }
+
+  /** A page with that group, or an empty one. */
+  public RangePage pageOf(long group) {
+    return page(Stream.ofNullable(index.get(group)).toList());
+  }
+
+  /** Whether the owner is a replica here that has a leader, or was confirmed at or after then. */
+  public boolean isConfirmedSince(Position position, long sinceMillis) {
+    Descriptor range = index.owner(position);
+    if (range == null) {
+      return false;
+    }
+    ReplicaView local = replicas.view(range.group());
+    return (local != null && local.bounds() != null && local.leader() != Peers.NOBODY)
+        || requireNonNull(hints.get(range.group())).confirmedMillis >= sinceMillis;
+  }
+
+  /** A descriptor from this cache, with addresses for clients. */
+  public Route route(Descriptor range) {
+    Hint hint = requireNonNull(hints.get(range.group()));
+    if (hint.route != null && hint.routeBookChanges == book.changes()) {
+      return hint.route;
+    }
+    Member leader = book.member(range.leader());
+    List<String> voters = book.members(range.voters()).stream().map(Member::binary).toList();
+    Route route =
+        new Route(
+            range.group(),
+            range.bounds(),
+            range.generation(),
+            range.term(),
+            leader == null ? null : leader.binary(),
+            voters);
+    hint.route = voters.size() == range.voters().size() ? route : null;
+    hint.routeBookChanges = book.changes();
+    return route;
+  }
+
+  private void confirm(Descriptor range, boolean replace) {
+    Hint hint = Objects.requireNonNullElseGet(hints.remove(range.group()), Hint::new);
+    hints.put(range.group(), hint);
+    hint.confirmedMillis = Millis.now(clock);
+    if (replace) {
+      index.put(range);
+      hint.route = null;
+    }
+    if (hints.size() > CAPACITY) {
+      hints.keySet().stream()
+          .filter(group -> group != ReplicaHost.DIRECTORY && replicas.view(group) == null)
+          .findFirst()
+          .ifPresent(this::forget);
+    }
+  }
+
+  private void forget(long group) {
+    hints.remove(group);
+    index.remove(group);
+  }
+}
