@@ -1,14 +1,26 @@
 package io.tallyhall.node;
 
-import io.tallyhall.api.Answer;
-import io.tallyhall.api.Position;
-import io.tallyhall.api.Request;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.api.Answer;
+import io.tallyhall.cluster.Cluster;
+import java.util.function.Consumer;
+import io.tallyhall.cluster.directory.DirectoryState;
 import io.tallyhall.platform.Environment;
 import java.io.IOException;
+import java.util.List;
+import io.tallyhall.cluster.load.Load;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.api.Position;
+import io.tallyhall.storage.records.RecordStore;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaListener;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.api.Request;
 import java.util.SortedMap;
-import java.util.function.Consumer;
+import io.tallyhall.cluster.wiring.Wiring;
+
+import io.tallyhall.range.RangeService;
 
 /**
  * One node, without I/O. Every method belongs to the decision thread, whose driver loops: hand over
@@ -16,46 +28,141 @@ import java.util.function.Consumer;
  * A callback may run before the call that it was given to returns.
  */
 public final class Node {
-  private Node() {}
+  private final Environment environment;
+  private final Cluster cluster;
+  private final Wiring wiring;
+  private final RecordStore records;
+  private final RangeService ranges;
+  private final ReplicaHost host;
+
+  private Node(NodeSettings settings, Environment environment, Tuning tuning) throws IOException {
+    this.environment = environment;
+    cluster = new Cluster(settings.forCluster(tuning.placement()), environment);
+    wiring = cluster.wiring();
+    records = RecordStore.open(environment, tuning.storage(), wiring.clock(), settings.retentionMs());
+    ranges =
+        new RangeService(
+            environment,
+            wiring.clock(),
+            records,
+            wiring.courier(),
+            wiring.finder()::route,
+            settings.retentionMs());
+    host =
+        ReplicaHost.open(
+            environment,
+            wiring.links(),
+            records,
+            tuning.wrapRanges().apply(ranges.machines()),
+            DirectoryState.factory(),
+            tuning.replication());
+    host.listen(
+        new ReplicaListener() {
+          @Override
+          public void changed(ReplicaView replica) {
+            cluster.changed(replica);
+            tuning.observer().changed(replica);
+          }
+
+          @Override
+          public void dropped(ReplicaView last) {
+            cluster.dropped(last);
+            tuning.observer().dropped(last);
+          }
+        });
+    wiring.courier().deliverTo(ranges::deliver);
+    cluster.start(host, new StoredRanges(ranges, records));
+  }
 
   /** Reads the data folder, blocking; founding or joining follows in later turns. */
   public static Node open(NodeSettings settings, Environment environment) throws IOException {
-    return new Node();
+    return open(settings, environment, Tuning.DEFAULTS);
+  }
+
+  public static Node open(NodeSettings settings, Environment environment, Tuning tuning)
+      throws IOException {
+    return new Node(settings, environment, tuning);
+  }
+
+  /** The identity that goes with the data folder. */
+  public long id() {
+    return wiring.self();
   }
 
   /** Takes a frame from another node's {@link Network#send}. A malformed one is dropped. */
-  public void receive(byte[] frame) {}
+  public void receive(byte[] frame) {
+    wiring.links().receive(frame);
+  }
 
   /** The connection to that peer address was reset or refused, so its process is probably gone. */
-  public void connectionLost(String peerAddress) {}
+  public void connectionLost(String peerAddress) {
+    for (long peer : wiring.book().idsAt(peerAddress)) {
+      wiring.book().suspect(peer);
+      host.peerLost(peer);
+    }
+  }
 
   /**
    * Serves the request if this node leads {@code position}, and otherwise answers {@code moving}
    * with no delay and the best route known. Any node answers {@link Request.FindRoutes}.
    */
   public void attempt(
-      Request request, Position position, long deadlineNanos, Consumer<Answer> answer) {}
+      Request request, Position position, long deadlineNanos, Consumer<Answer> answer) {
+    if (request instanceof Request.FindRoutes) {
+      wiring.finder().findRoutes(position, answer);
+    } else {
+      ranges.attempt(request, position, deadlineNanos, answer);
+    }
+  }
 
   /** Replies exactly once, within a few minutes at most. */
-  public void admin(AdminRequest request, Consumer<AdminReply> reply) {}
+  public void admin(AdminRequest request, Consumer<AdminReply> reply) {
+    cluster.admin(request, reply);
+  }
 
-  /** Gives the cluster's settings now if they are known, and after every change; unmodifiable. */
-  public void watchSettings(Consumer<SortedMap<String, String>> listener) {}
+  /** Gives the cluster's settings as soon as they are known, and after every change. */
+  public void watchSettings(Consumer<SortedMap<String, String>> listener) {
+    cluster.watchSettings(listener);
+  }
 
   /** A member that knows the time, and whose replicas have caught up with their leaders. */
   public boolean isReady() {
-    return false;
+    return cluster.isReady();
   }
 
   public NodeStats stats() {
-    return new NodeStats(0, 0, 0, 0, 0, 0, false, 0);
+    List<ReplicaView> views = wiring.replicas().all();
+    Load load = cluster.load();
+    return new NodeStats(
+        load.replicas(),
+        load.leaders(),
+        (int) views.stream().filter(view -> view.leader() == Peers.NOBODY).count(),
+        (int) views.stream().filter(Node::isRecovering).count(),
+        wiring.replicas().companions().size(),
+        load.led(),
+        wiring.clock().isKnown(),
+        wiring.clock().errorMillis());
   }
 
   /** Before a graceful stop: gives away all leadership, then runs {@code done}, within 5 s. */
-  public void handOver(Runnable done) {}
+  public void handOver(Runnable done) {
+    cluster.handOver(done);
+  }
 
   /** Does all that is due, and returns the {@link Clock#nanos} by which it must run again. */
   public long turn() {
-    return Long.MAX_VALUE;
+    environment.timers().runDue();
+    wiring.links().deliverToSelf();
+    wiring.courier().flush();
+    ranges.flush();
+    host.flush();
+    wiring.courier().flush();
+    wiring.links().flush();
+    boolean more = host.hasWork() || wiring.courier().hasWork() || wiring.links().hasMailForSelf();
+    return more ? environment.clock().nanos() : environment.timers().nextDueNanos();
+  }
+
+  private static boolean isRecovering(ReplicaView view) {
+    return view.waitsFor() != ReplicaView.Wait.NOTHING && view.waitsFor() != ReplicaView.Wait.LEADER;
   }
 }

@@ -1,4 +1,8 @@
 package io.tallyhall.node;
+import io.tallyhall.cluster.ClusterSettings;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.membership.Founding;
+import io.tallyhall.cluster.placement.PlacementSettings;
 
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
@@ -42,7 +46,11 @@ public record NodeSettings(
     check(founders == 1 || !seeds.isEmpty(), "seeds are needed unless founders is 1");
   }
 
-  private static void check(boolean condition, String message) {
+  ClusterSettings forCluster(PlacementSettings placement) {
+ return new ClusterSettings(new Member(0, 0, name, http, binary, peer, zone, host), new Founding(seeds, founders, replicas, placement.rangesPerFounder()), testing, placement);
+}
+
+private static void check(boolean condition, String message) {
     if (!condition) {
       throw new InvalidRequestException(message);
     }

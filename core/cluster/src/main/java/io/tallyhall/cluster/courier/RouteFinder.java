@@ -34,6 +34,7 @@ public final class RouteFinder {
   private static final int FETCHES_AT_ONCE = 4;
   private static final long FRESH_MILLIS = 1_000;
   private static final long ASK_TIMEOUT_MILLIS = 300;
+  private static final long CLIENT_PATIENCE_MILLIS = 30;
   private static final long BACKGROUND_GAP_MILLIS = 20;
 
   private record Want(Position position, long sinceMillis, Runnable done) {}
@@ -73,17 +74,21 @@ public final class RouteFinder {
     return owner == null ? null : routes.route(owner);
   }
 
-  /** Answers {@link Request.FindRoutes}. */
+  /** Answers {@link Request.FindRoutes} promptly, with old routes if fresh ones are slow to come. */
   public void findRoutes(Position position, Consumer<Answer> answer) {
-    refresh(
-        position,
-        FRESH_MILLIS,
-        () ->
-            answer.accept(
-                new Answer.Routes(
-                    routes.within(new Bounds(position, Position.MAX), DirectoryProtocol.PAGE).stream()
-                        .map(routes::route)
-                        .toList())));
+    Queue<Consumer<Answer>> unanswered = new ArrayDeque<>(List.of(answer));
+    Runnable answerOnce =
+        () -> {
+          if (!unanswered.isEmpty()) {
+            List<Descriptor> ranges =
+                routes.within(new Bounds(position, Position.MAX), DirectoryProtocol.PAGE);
+            unanswered.remove().accept(new Answer.Routes(ranges.stream().map(routes::route).toList()));
+          }
+        };
+    refresh(position, FRESH_MILLIS, answerOnce);
+    if (!unanswered.isEmpty()) {
+      environment.timers().after(CLIENT_PATIENCE_MILLIS, answerOnce);
+    }
   }
 
   /** Runs {@code done} once the position's route is no older than that, or cannot be had. */

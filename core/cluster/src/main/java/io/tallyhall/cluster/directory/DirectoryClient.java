@@ -6,6 +6,8 @@ import io.tallyhall.cluster.net.Calls;
 import java.util.function.Consumer;
 import io.tallyhall.cluster.routes.Descriptor;
 import java.util.List;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.cluster.net.Millis;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Method;
@@ -24,12 +26,13 @@ import java.util.stream.Stream;
  */
 public final class DirectoryClient {
   private static final int MAX_HOPS = 2;
+  private static final long RETRY_MILLIS = 100;
   private static final long TIMEOUT_MILLIS = 600;
 
   /** Who may answer. */
   enum From {
     ANY_REPLICA,
-    /** Or any replica that hears no leader. */
+    /** Or, while there is none, a replica that stands in for it. */
     LEADER
   }
 
@@ -37,7 +40,7 @@ public final class DirectoryClient {
   private final AddressBook book;
   private final RouteCache routes;
   private final LocalReplicas replicas;
-  private final RandomGenerator random;
+  private final Environment environment;
   private long relay = Peers.NOBODY;
 
   public DirectoryClient(
@@ -45,18 +48,39 @@ public final class DirectoryClient {
       AddressBook book,
       RouteCache routes,
       LocalReplicas replicas,
-      RandomGenerator random) {
+      Environment environment) {
     this.calls = calls;
     this.book = book;
     this.routes = routes;
     this.replicas = replicas;
-    this.random = random;
+    this.environment = environment;
   }
 
   /** Tries once; null means that no replica answered. */
   public <Q, R> void call(Method<Q, R> method, Q question, Consumer<@Nullable R> done) {
-    long first = relay != Peers.NOBODY && book.isReachable(relay) ? relay : nextHop();
-    calls.call(hasReplica() ? book.self().id() : first, method, question, TIMEOUT_MILLIS, done);
+    calls.call(hasReplica() ? book.self().id() : firstHop(), method, question, TIMEOUT_MILLIS, done);
+  }
+
+  /** The node through which this one hears from the directory. */
+  public long firstHop() {
+    return book.isReachable(relay) && !hasReplica() ? relay : nextHop();
+  }
+
+  /** Tries again until a replica answers or the patience runs out. */
+  public <Q, R> void insist(
+      Method<Q, R> method, Q question, long patienceMillis, Consumer<@Nullable R> done) {
+    long deadline = Millis.now(environment.clock()) + patienceMillis;
+    call(
+        method,
+        question,
+        reply -> {
+          long left = deadline - Millis.now(environment.clock()) - RETRY_MILLIS;
+          if (reply != null || left <= 0) {
+            done.accept(reply);
+          } else {
+            environment.timers().after(RETRY_MILLIS, () -> insist(method, question, left, done));
+          }
+        });
   }
 
   public void useRelay(@Nullable Member member) {
@@ -69,9 +93,9 @@ public final class DirectoryClient {
     calls.serve(
         method,
         (caller, question, reply) -> {
-          long leader = leaderElsewhere();
+          long leader = spokesman();
           boolean last = caller.hops() >= MAX_HOPS;
-          if (hasReplica() && (from == From.ANY_REPLICA || leader == Peers.NOBODY || last)) {
+          if (hasReplica() && (from == From.ANY_REPLICA || leader == book.self().id() || last)) {
             handler.accept(question, reply);
           } else if (last) {
             reply.accept(null);
@@ -87,14 +111,17 @@ public final class DirectoryClient {
     return view != null && view.bounds() != null && view.voters().contains(book.self().id());
   }
 
-  private long leaderElsewhere() {
+  /** The leader, or without one the first voter that answers, so that reports meet in one place. */
+  private long spokesman() {
     ReplicaView view = replicas.view(ReplicaHost.DIRECTORY);
-    return view == null || view.leader() == book.self().id() || !book.isReachable(view.leader())
-        ? Peers.NOBODY
-        : view.leader();
+    if (view == null || book.isReachable(view.leader())) {
+      return view == null ? Peers.NOBODY : view.leader();
+    }
+    return view.voters().stream().filter(book::isReachable).findFirst().orElse(book.self().id());
   }
 
   private long nextHop() {
+    RandomGenerator random = environment.random();
     Descriptor directory = routes.get(ReplicaHost.DIRECTORY);
     long node = directory == null ? Peers.NOBODY : directory.contact(book, random);
     boolean promising = book.isReachable(node) && node != book.self().id();

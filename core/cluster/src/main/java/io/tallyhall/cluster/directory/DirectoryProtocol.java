@@ -91,7 +91,11 @@ public final class DirectoryProtocol {
   /** Asks for up to {@code max} nodes, from that name on. */
   public record NodesFrom(String name, int max) {}
 
-  public record ListedNode(Member member, AdminReply.NodeInfo info) {}
+  public record ListedNode(Member member, AdminReply.NodeInfo info) {
+ public static ListedNode of(Member member, String state, Load load) {
+  return new ListedNode(member, new AdminReply.NodeInfo(member.name(), state, member.http(), member.binary(), member.peer(), member.zone(), member.host(), load.replicas(), load.leaders(), Math.rint(load.led()), Math.rint(load.applied())));
+ }
+}
 
   public record NodeListing(List<ListedNode> nodes, @Nullable String leader) {}
 }

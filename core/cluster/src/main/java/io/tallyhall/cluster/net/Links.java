@@ -21,7 +21,7 @@ import java.util.EnumMap;
  * frame also introduces its sender, which is how addresses spread and follow changes.
  */
 public final class Links implements Peers {
-  public static final long NO_CLUSTER = 0;
+  private static final long NO_CLUSTER = 0;
 
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
   private static final long GREETING_MILLIS = 1_000;
@@ -58,10 +58,10 @@ public final class Links implements Peers {
   private long cluster;
   private long dropped;
 
-  public Links(Network network, AddressBook book, long cluster) {
+  public Links(Network network, AddressBook book) {
     this.network = network;
     this.book = book;
-    this.cluster = cluster;
+    
     this.greeting = Json.write(book.self());
   }
 
@@ -70,9 +70,7 @@ public final class Links implements Peers {
     return book.self().id();
   }
 
-  public long cluster() {
-    return cluster;
-  }
+  
 
   public void enter(long admittedTo) {
     cluster = admittedTo;

@@ -1,0 +1,104 @@
+package io.tallyhall.cluster;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import java.util.function.Consumer;
+import io.tallyhall.cluster.membership.Entrance;
+import io.tallyhall.platform.Environment;
+import java.io.IOException;
+import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.LocalRanges;
+import io.tallyhall.cluster.membership.NodeFile;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaListener;
+import io.tallyhall.replication.ReplicaView;
+import java.util.SortedMap;
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.wiring.Wiring;
+
+/**
+ * One node's part in the cluster. It is opened before the replica host, which needs its {@link
+ * #wiring}, and then started with it. Decision thread only.
+ */
+public final class Cluster implements ReplicaListener {
+  private final ClusterSettings settings;
+  private final NodeFile file;
+  private final Wiring node;
+  private final Entrance entrance;
+  private @Nullable Membership membership;
+
+  /** Blocks to read or make the node's identity. */
+  public Cluster(ClusterSettings settings, Environment environment) throws IOException {
+    this.settings = settings;
+    this.file = NodeFile.open(environment, settings.profile());
+    this.node = Wiring.connect(environment, file.content().self(), file.content().settings());
+    this.entrance = new Entrance(environment, settings.founding(), node.links(), node.calls(), file);
+  }
+
+  public Wiring wiring() {
+    return node;
+  }
+
+  /** Founds, joins or resumes. The host must report to this listener. */
+  public void start(ReplicaHost host, LocalRanges ranges) {
+    entrance.start(
+        admission -> {
+          membership = new Membership(node, host, ranges, file, settings, admission);
+          membership.start();
+        },
+        () -> membership == null ? null : membership.welcome());
+  }
+
+  @Override
+  public void changed(ReplicaView replica) {
+    node.replicas().changed(replica);
+    node.routes().observe(replica);
+    if (membership != null) {
+      membership.changed(replica);
+    }
+  }
+
+  @Override
+  public void dropped(ReplicaView last) {
+    node.replicas().dropped(last.group());
+    node.routes().observe(last);
+    if (membership != null) {
+      membership.dropped(last.group());
+    }
+  }
+
+  public void admin(AdminRequest request, Consumer<AdminReply> reply) {
+    if (membership == null) {
+      reply.accept(new AdminReply.Failed(Status.BUSY, "this node has not joined a cluster yet"));
+    } else {
+      membership.admin(request, reply);
+    }
+  }
+
+  /** Gives the settings as soon as they are known, and after every change. */
+  public void watchSettings(Consumer<SortedMap<String, String>> listener) {
+    if (membership != null && membership.knowsSettings()) {
+      node.settings().watch(changed -> listener.accept(changed.values()));
+      listener.accept(node.settings().current().values());
+    } else {
+      node.after(20, () -> watchSettings(listener));
+    }
+  }
+
+  public boolean isReady() {
+    return membership != null && membership.isReady();
+  }
+
+  public Load load() {
+    return membership == null ? Load.NONE : membership.load();
+  }
+
+  public void handOver(Runnable done) {
+    if (membership == null) {
+      done.run();
+    } else {
+      membership.handOver(done);
+    }
+  }
+}

@@ -1,0 +1,221 @@
+package io.tallyhall.cluster;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.membership.Admission;
+import java.util.Collection;
+import java.util.function.Consumer;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.directory.DirectoryService;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.cluster.gossip.Introductions;
+import java.util.List;
+import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.LoadMeter;
+import io.tallyhall.cluster.load.LocalRanges;
+import io.tallyhall.cluster.load.Neighbourhood;
+import io.tallyhall.cluster.membership.NodeFile;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.cluster.operator.Operator;
+import io.tallyhall.cluster.placement.Placement;
+import io.tallyhall.cluster.gossip.Publisher;
+import io.tallyhall.cluster.gossip.Pulses;
+import io.tallyhall.cluster.routes.RangePage;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.cluster.gossip.Reporter;
+import java.util.stream.Stream;
+import io.tallyhall.cluster.wiring.Wiring;
+
+import io.tallyhall.cluster.directory.DirectoryProtocol.Bulletin;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Standing;
+
+/** All that runs on a node once it has been admitted to a cluster. */
+final class Membership {
+  private static final long TICK_MILLIS = 250;
+  private static final long PULSE_MILLIS = 1_000;
+  private static final long STARTING_TICK_MILLIS = 50;
+
+  /** A node that is still not ready after this long is in no hurry. */
+  private static final long STARTING_MILLIS = 5_000;
+
+  private final Wiring node;
+  private final ReplicaHost host;
+  private final NodeFile file;
+  private final LoadMeter meter;
+  private final DirectoryService directory;
+  private final Pulses pulses;
+  private final Introductions introductions;
+  private final Publisher publisher;
+  private final Reporter reporter;
+  private final Placement placement;
+  private final Operator operator;
+  private final Admission admission;
+  private boolean founded;
+  private boolean started;
+  private boolean stopping;
+
+  Membership(
+      Wiring node,
+      ReplicaHost host,
+      LocalRanges ranges,
+      NodeFile file,
+      ClusterSettings settings,
+      Admission admission) {
+    this.node = node;
+    this.host = host;
+    this.file = file;
+    this.admission = admission;
+    this.founded = admission.foundingRanges() == 0;
+    Environment environment = node.environment();
+    int replicas = admission.replicas();
+    Neighbourhood neighbourhood = new Neighbourhood(environment.clock(), node.book());
+    meter = new LoadMeter(environment.clock(), node.replicas(), ranges);
+    directory =
+        new DirectoryService(
+            environment, host, node.book(), node.routes(), node.settings(), node.directory(), replicas);
+    pulses = new Pulses(node, meter, neighbourhood);
+    introductions = new Introductions(node, settings.founding().seeds());
+    publisher = new Publisher(node);
+    reporter = new Reporter(node, host, meter, neighbourhood);
+    placement = new Placement(node, host, ranges, meter, neighbourhood, settings.placement(), replicas);
+    operator = new Operator(node, host, meter, neighbourhood, placement.mover(), settings.testing());
+  }
+
+  void start() {
+    node.links().enter(admission.cluster());
+    node.routes().learn(admission.contacts());
+    for (Descriptor group : admission.founded()) {
+      host.found(group.group(), group.bounds(), group.voters(), file.isNewIdentity());
+    }
+    host.views().forEach(node.replicas()::changed);
+    meter.openWhile(this::takesLoad);
+    node.settings().watch(_ -> pulses.sendAll());
+    node.environment().timers().every(TICK_MILLIS, this::tick);
+    node.environment().timers().every(PULSE_MILLIS, this::pulse);
+    long until = node.nowMillis() + STARTING_MILLIS;
+    node.after(0, () -> hurryStart(until));
+  }
+
+  void changed(ReplicaView view) {
+    meter.changed(view);
+    directory.changed(view);
+    introductions.changed(view);
+    publisher.changed(view);
+    placement.changed(view);
+  }
+
+  void dropped(long group) {
+    meter.dropped(group);
+  }
+
+  void admin(AdminRequest request, Consumer<AdminReply> reply) {
+    operator.handle(request, reply);
+  }
+
+  Load load() {
+    return meter.actual();
+  }
+
+  boolean isReady() {
+    return started && !stopping && reporter.standing() != Standing.REMOVED;
+  }
+
+  boolean knowsSettings() {
+    return file.content().settled() || (reporter.bulletin() != null && node.settings().isUpToDate());
+  }
+
+  void handOver(Runnable done) {
+    stopping = true;
+    pulses.sendAll();
+    placement.handOver(done);
+  }
+
+  /** The admission for a later node; null until the founding is complete. */
+  @Nullable Admission welcome() {
+    return founded
+        ? new Admission(admission.cluster(), admission.replicas(), List.of(), contacts(List.of(node.self())), 0)
+        : null;
+  }
+
+  private void hurryStart(long untilMillis) {
+    if (!node.clock().isKnown()) {
+      pulses.sendAll();
+    }
+    reporter.tick();
+    checkStarted();
+    if (!started && node.nowMillis() < untilMillis) {
+      node.after(STARTING_TICK_MILLIS, () -> hurryStart(untilMillis));
+    }
+  }
+
+  private void tick() {
+    meter.measure();
+    reporter.tick();
+    checkStarted();
+    if (placement.tick(reporter.standing() == Standing.DRAINING, stopping)) {
+      reporter.hurry();
+    }
+  }
+
+  private void pulse() {
+    pulses.sendAll();
+    introductions.tick();
+    save();
+  }
+
+  private void save() {
+    file.save(
+        new Admission(
+            admission.cluster(),
+            admission.replicas(),
+            admission.founded(),
+            contacts(node.replicas().companions()),
+            founded ? 0 : admission.foundingRanges()),
+        started || file.content().settled(),
+        node.settings().current(),
+        () -> {});
+  }
+
+  private RangePage contacts(Collection<Long> others) {
+    RangePage page = node.routes().pageOf(ReplicaHost.DIRECTORY);
+    return new RangePage(
+        page.ranges(),
+        Stream.concat(page.members().stream(), node.book().members(others).stream()).distinct().toList());
+  }
+
+  private boolean takesLoad() {
+    Standing standing = reporter.standing();
+    return (started || (node.clock().isKnown() && host.isCaughtUp()))
+        && !stopping
+        && (standing == Standing.MEMBER || (standing == Standing.UNLISTED && file.content().settled()));
+  }
+
+  /**
+   * A node that has been ready before does not need the directory. A new one waits until it is
+   * listed, and until the replicas of the identity that it replaces have been rebuilt.
+   */
+  private void checkStarted() {
+    Bulletin bulletin = reporter.bulletin();
+    founded |= bulletin != null && bulletin.ranges() >= admission.foundingRanges();
+    if (started) {
+      return;
+    }
+    boolean listed =
+        bulletin != null
+            && (bulletin.standing() == Standing.MEMBER || bulletin.standing() == Standing.DRAINING)
+            && bulletin.inherited() == 0
+            && founded
+            && publisher.isIdle()
+            && node.settings().isUpToDate();
+    started =
+        (listed || file.content().settled())
+            && node.clock().isKnown()
+            && host.isCaughtUp()
+            && node.replicas().all().stream()
+                .allMatch(view -> view.waitsFor() == ReplicaView.Wait.NOTHING || !view.voters().contains(node.self()));
+    if (started) {
+      save();
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package io.tallyhall.cluster.directory;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import java.util.ArrayList;
+import io.tallyhall.cluster.routes.Descriptor;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.LongFunction;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import java.util.Set;
+
+import io.tallyhall.cluster.directory.DirectoryProtocol.Stuck;
+
+/** Works out which ranges cannot decide, and what each waits for, from what their nodes say. */
+public final class Diagnosis {
+  private static final int MAX_WAITS = 100;
+
+  private record StuckOn(long node, Stuck stuck) {}
+
+  private final LongFunction<String> names;
+  private final Set<Long> up = new HashSet<>();
+  private final Map<Long, List<StuckOn>> stuckByGroup = new HashMap<>();
+
+  public Diagnosis(LongFunction<String> names) {
+    this.names = names;
+  }
+
+  /** Notes a running node. All others count as down. */
+  public void up(long node, List<Stuck> stuck) {
+    up.add(node);
+    for (Stuck each : stuck) {
+      stuckByGroup.computeIfAbsent(each.group(), _ -> new ArrayList<>()).add(new StuckOn(node, each));
+    }
+  }
+
+  public AdminReply.Health health(
+      int nodes, List<Descriptor> groups, int wantedReplicas, @Nullable String directoryLeader) {
+    int ranges = 0;
+    int underReplicated = 0;
+    int moving = 0;
+    List<AdminReply.Wait> waits = new ArrayList<>();
+    for (Descriptor group : groups) {
+      int live = 0;
+      for (long voter : group.voters()) {
+        live += up.contains(voter) ? 1 : 0;
+      }
+      List<StuckOn> stuck = new ArrayList<>(stuckByGroup.getOrDefault(group.group(), List.of()));
+      stuck.removeIf(each -> !group.voters().contains(each.node()));
+      ranges += group.group() == ReplicaHost.DIRECTORY ? 0 : 1;
+      underReplicated += live < Math.max(wantedReplicas, group.voters().size()) ? 1 : 0;
+      moving += group.learners().isEmpty() ? 0 : 1;
+      if (2 * (live - stuck.size()) <= group.voters().size() && waits.size() < MAX_WAITS) {
+        waits.add(explain(group, stuck));
+      }
+    }
+    return new AdminReply.Health(
+        nodes, up.size(), ranges, underReplicated, moving, directoryLeader, waits);
+  }
+
+  private AdminReply.Wait explain(Descriptor group, List<StuckOn> stuck) {
+    List<Long> down = group.voters().stream().filter(voter -> !up.contains(voter)).toList();
+    if (2 * down.size() >= group.voters().size()) {
+      return waitOf(group, down, "a majority of its replicas: start %s", "");
+    }
+    for (StuckOn each : stuck) {
+      String restarted = names.apply(each.node());
+      if (each.stuck().waitsFor() == ReplicaView.Wait.PEERS) {
+        return waitOf(
+            group,
+            each.stuck().unheard(),
+            "%1$s, unheard since %2$s restarted: start %1$s, or vouch for %2$s",
+            restarted);
+      }
+      if (each.stuck().waitsFor() == ReplicaView.Wait.BEST_LOG && !down.isEmpty()) {
+        return waitOf(
+            group,
+            down,
+            "a newer log than %2$s restarted with: start %1$s, or vouch for %2$s",
+            restarted);
+      }
+    }
+    List<Long> waiting = stuck.stream().map(StuckOn::node).toList();
+    return waitOf(group, waiting, "an election or a copy of its data, on %s", "");
+  }
+
+  private AdminReply.Wait waitOf(Descriptor group, List<Long> nodes, String text, String other) {
+    List<String> named = nodes.stream().map(names::apply).toList();
+    return new AdminReply.Wait(
+        group.group(), text.formatted(String.join(", ", named), other), named);
+  }
+}

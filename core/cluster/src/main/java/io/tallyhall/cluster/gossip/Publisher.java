@@ -1,0 +1,60 @@
+package io.tallyhall.cluster.gossip;
+
+import io.tallyhall.cluster.directory.Change;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.cluster.wiring.Wiring;
+
+/** Tells the directory of every change to a group that this node leads, until it acknowledges. */
+public final class Publisher {
+  private static final long GATHER_MILLIS = 2;
+  private static final long FIRST_RETRY_MILLIS = 100;
+  private static final long LAST_RETRY_MILLIS = 3_000;
+
+  private final Wiring node;
+  private final Map<Long, Descriptor> unpublished = new LinkedHashMap<>();
+  private boolean publishing;
+
+  public Publisher(Wiring node) {
+    this.node = node;
+  }
+
+  public void changed(ReplicaView view) {
+    Descriptor range = Descriptor.of(view);
+    if (range != null && view.serving()) {
+      unpublished.put(range.group(), range);
+      if (!publishing) {
+        publishing = true;
+        node.after(GATHER_MILLIS, () -> publish(FIRST_RETRY_MILLIS));
+      }
+    }
+  }
+
+  public boolean isIdle() {
+    return unpublished.isEmpty();
+  }
+
+  private void publish(long retryMillis) {
+    List<Descriptor> batch = unpublished.values().stream().limit(DirectoryProtocol.PAGE).toList();
+    node.directory()
+        .call(
+            DirectoryProtocol.CHANGE,
+            new DirectoryProtocol.Proposal(new Change.Publish(batch)),
+            outcome -> {
+              if (outcome == null) {
+                long next = Math.min(retryMillis * 3 / 2, LAST_RETRY_MILLIS);
+                node.after(retryMillis, () -> publish(next));
+                return;
+              }
+              batch.forEach(range -> unpublished.remove(range.group(), range));
+              publishing = !unpublished.isEmpty();
+              if (publishing) {
+                node.after(GATHER_MILLIS, () -> publish(FIRST_RETRY_MILLIS));
+              }
+            });
+  }
+}

@@ -1,0 +1,134 @@
+package io.tallyhall.cluster.gossip;
+
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
+import java.util.List;
+import io.tallyhall.cluster.load.LoadMeter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.load.Neighbourhood;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.cluster.wiring.Wiring;
+
+import io.tallyhall.cluster.directory.DirectoryProtocol.Bulletin;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Standing;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Stuck;
+
+/** Reports to the directory at the pace that it asks for, and acts on each bulletin. */
+public final class Reporter {
+  /** Asks a node to report now, and is answered with its stuck replicas. */
+  public static final Method<Method.Nothing, Report> NUDGE =
+      new Method<>("nudge", Method.Nothing.class, Report.class);
+
+  private static final Logger LOG = LoggerFactory.getLogger(Reporter.class);
+  private static final long SILENT_MILLIS = 1_500;
+  private static final long FIRST_RETRY_MILLIS = 200;
+  private static final long LAST_RETRY_MILLIS = 4_000;
+  private static final long HURRIED_MILLIS = 1_000;
+
+  /** Up to this many ranges, every node keeps all their routes. */
+  private static final int SWEPT_RANGES = 1_024;
+
+  private static final int REPORTS_PER_SWEEP = 5;
+
+  private final Wiring node;
+  private final ReplicaHost host;
+  private final LoadMeter meter;
+  private final Neighbourhood neighbourhood;
+  private @Nullable Bulletin latest;
+  private long sentMillis;
+  private long pauseMillis;
+  private long retryMillis = FIRST_RETRY_MILLIS;
+  private boolean reporting;
+  private long reports;
+
+  public Reporter(Wiring node, ReplicaHost host, LoadMeter meter, Neighbourhood neighbourhood) {
+    this.node = node;
+    this.host = host;
+    this.meter = meter;
+    this.neighbourhood = neighbourhood;
+    this.sentMillis = node.nowMillis();
+    node.calls()
+        .serve(
+            NUDGE,
+            _ -> {
+              pauseMillis = 0;
+              return report();
+            });
+  }
+
+  /** Null until the directory has answered. */
+  public @Nullable Bulletin bulletin() {
+    return latest;
+  }
+
+  public Standing standing() {
+    return latest == null ? Standing.UNLISTED : latest.standing();
+  }
+
+  /** A node with replicas to place needs fresh candidates sooner than a large cluster's pace. */
+  public void hurry() {
+    pauseMillis = Math.min(pauseMillis, HURRIED_MILLIS);
+  }
+
+  public void tick() {
+    if (!reporting && node.nowMillis() - sentMillis >= pauseMillis) {
+      reporting = true;
+      sentMillis = node.nowMillis();
+      node.directory().call(DirectoryProtocol.REPORT, report(), this::receive);
+    }
+  }
+
+  private Report report() {
+    List<Stuck> stuck =
+        node.replicas().all().stream()
+            .filter(view -> view.waitsFor() != ReplicaView.Wait.NOTHING)
+            .map(view -> new Stuck(view.group(), view.waitsFor(), view.unheard()))
+            .toList();
+    List<Long> silent =
+        node.replicas().companions().stream()
+            .filter(id -> !node.book().isReachable(id) || node.book().silenceMillis(id) > SILENT_MILLIS)
+            .toList();
+    return new Report(node.book().self(), meter.actual(), meter.ledRanges(), stuck, silent);
+  }
+
+  private void receive(@Nullable Bulletin bulletin) {
+    reporting = false;
+    if (bulletin != null) {
+      act(bulletin);
+    }
+    if (bulletin == null || bulletin.standing() == Standing.UNLISTED) {
+      pauseMillis = retryMillis;
+      retryMillis = Math.min(retryMillis * 3 / 2, LAST_RETRY_MILLIS);
+    } else {
+      retryMillis = FIRST_RETRY_MILLIS;
+      long interval = bulletin.reportIntervalMillis();
+      pauseMillis = interval - node.environment().random().nextLong(interval / 5);
+    }
+  }
+
+  private void act(Bulletin bulletin) {
+    if (bulletin.standing() != standing() && bulletin.standing() == Standing.REMOVED) {
+      LOG.error("This node was removed from the cluster; empty its data folder to rejoin");
+    } else if (bulletin.standing() != standing() && bulletin.standing() == Standing.NAME_TAKEN) {
+      LOG.warn("Another running node is named {}; waiting for it to stop", node.nameOf(node.self()));
+    }
+    latest = bulletin;
+    node.routes().learn(bulletin.page());
+    node.directory().useRelay(bulletin.relay());
+    neighbourhood.hear(bulletin.overview());
+    node.settings().hear(bulletin.settingsVersion(), node.directory().firstHop());
+    for (Descriptor range : bulletin.page().ranges()) {
+      if (node.replicas().view(range.group()) != null && !range.nodes().contains(node.self())) {
+        host.dropIfOlder(range.group(), range.generation());
+      }
+    }
+    if (bulletin.ranges() <= SWEPT_RANGES && reports++ % REPORTS_PER_SWEEP == 1) {
+      node.finder().sweep();
+    }
+  }
+}

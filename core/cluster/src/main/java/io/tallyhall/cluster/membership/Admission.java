@@ -1,0 +1,15 @@
+package io.tallyhall.cluster.membership;
+
+import io.tallyhall.cluster.routes.Descriptor;
+import java.util.List;
+import io.tallyhall.cluster.routes.RangePage;
+
+/**
+ * What lets a node into a cluster.
+ *
+ * @param founded the groups that it helps to found; empty for a node that joins later
+ * @param contacts the directory's descriptor, and the members that the node must be able to reach
+ * @param foundingRanges how many ranges the directory lists once the founding is complete
+ */
+public record Admission(
+    long cluster, int replicas, List<Descriptor> founded, RangePage contacts, int foundingRanges) {}

@@ -1,0 +1,119 @@
+package io.tallyhall.cluster.membership;
+
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import io.tallyhall.api.Bounds;
+import java.util.Collection;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import io.tallyhall.cluster.routes.Descriptor;
+import java.util.function.Function;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import java.util.List;
+import java.util.Map;
+import io.tallyhall.cluster.net.Member;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.api.Position;
+import java.util.random.RandomGenerator;
+import io.tallyhall.cluster.routes.RangePage;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.cluster.routes.Replicas;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * A new cluster: its founders in a ring, and the ranges that follow from that. Each founder leads
+ * a few equal stretches of workspaces, followed by its nearest neighbours on other hosts and zones,
+ * so it has a handful of companions however large the ring is.
+ *
+ * @param firstGroup the ranges are numbered up from here
+ */
+record Charter(long cluster, int replicas, int rangesPerFounder, long firstGroup, List<Member> ring) {
+  /** How far along the ring a leader looks for followers. */
+  private static final int REACH = 12;
+
+  static Charter draw(Collection<Member> founders, Founding founding, RandomGenerator random) {
+    List<Member> sorted = founders.stream().sorted(Comparator.comparing(Member::name)).toList();
+    return new Charter(
+        random.nextLong(1, Long.MAX_VALUE),
+        founding.replicas(),
+        founding.rangesPerFounder(),
+        random.nextLong(1, 1L << 52),
+        interleave(interleave(sorted, Member::host), Member::zone));
+  }
+
+  /** Null unless the node is a founder. */
+  @Nullable Admission admissionOf(long node) {
+    int at = IntStream.range(0, ring.size()).filter(i -> ring.get(i).id() == node).findAny().orElse(-1);
+    if (at < 0) {
+      return null;
+    }
+    Descriptor directory = group(ReplicaHost.DIRECTORY, Bounds.ALL, voters(0, 1));
+    SortedSet<Integer> near = new TreeSet<>();
+    for (int step = -REACH; step <= REACH; step++) {
+      near.add(Math.floorMod(at + step, ring.size()));
+    }
+    List<Descriptor> founded = new ArrayList<>(List.of(directory));
+    for (int round = 0; round < rangesPerFounder; round++) {
+      for (int leader : near) {
+        founded.add(range(round, leader));
+      }
+    }
+    founded.removeIf(group -> !group.voters().contains(node));
+    Set<Long> named = new HashSet<>(directory.voters());
+    founded.forEach(group -> named.addAll(group.voters()));
+    List<Member> members = ring.stream().filter(member -> named.contains(member.id())).toList();
+    return new Admission(
+        cluster, replicas, founded, new RangePage(List.of(directory), members), ranges());
+  }
+
+  private int ranges() {
+    return ring.size() * rangesPerFounder;
+  }
+
+  private Descriptor range(int round, int leader) {
+    int index = round * ring.size() + leader;
+    Position last = index + 1 == ranges() ? Position.MAX : start(index + 1).previous();
+    return group(
+        firstGroup + index, new Bounds(start(index), last), voters(leader, round % 2 == 0 ? 1 : -1));
+  }
+
+  private Position start(int index) {
+    return new Position(Long.divideUnsigned(-1, ranges()) * index, 0, 0);
+  }
+
+  private List<Long> voters(int leader, int direction) {
+    List<Member> chosen = new ArrayList<>(List.of(ring.get(leader)));
+    while (chosen.size() < Replicas.wanted(ring.size(), replicas)) {
+      chosen.add(
+          IntStream.rangeClosed(1, REACH)
+              .mapToObj(step -> ring.get(Math.floorMod(leader + direction * step, ring.size())))
+              .filter(member -> !chosen.contains(member))
+              .min(Comparator.comparingInt(member -> Replicas.overlap(member, chosen)))
+              .orElseThrow());
+    }
+    return chosen.stream().map(Member::id).toList();
+  }
+
+  private static Descriptor group(long id, Bounds bounds, List<Long> voters) {
+    return new Descriptor(id, bounds, 1, 0, Peers.NOBODY, voters, List.of());
+  }
+
+  /** Spaces the members with the same label evenly, keeping their order. */
+  private static List<Member> interleave(List<Member> members, Function<Member, String> label) {
+    Map<String, Long> totals =
+        members.stream().collect(Collectors.groupingBy(label, Collectors.counting()));
+    Map<String, Integer> seen = new HashMap<>();
+    Map<Long, Double> places = new HashMap<>();
+    for (Member member : members) {
+      int rank = seen.merge(label.apply(member), 1, Integer::sum);
+      places.put(member.id(), (rank - 0.5) / totals.getOrDefault(label.apply(member), 1L));
+    }
+    Comparator<Member> byPlace = Comparator.comparing(member -> requireNonNull(places.get(member.id())));
+    return members.stream().sorted(byPlace.thenComparing(label)).toList();
+  }
+}

@@ -1,0 +1,124 @@
+package io.tallyhall.cluster.membership;
+
+import static java.util.Objects.requireNonNull;
+import io.tallyhall.storage.DamagedException;
+import io.tallyhall.platform.Environment;
+import java.util.HashSet;
+import java.io.IOException;
+import io.tallyhall.cluster.net.Json;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Millis;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.storage.PieceFile;
+import java.util.Set;
+import io.tallyhall.platform.Workers;
+
+/**
+ * Founds a cluster, on the first seed. It waits until enough empty nodes have applied and every
+ * seed has said that it is empty too, and tells nobody before the charter is durable.
+ */
+final class Convener {
+  private static final Logger LOG = LoggerFactory.getLogger(Convener.class);
+  private static final String FILE = "charter";
+  private static final long APPLICATION_LIFE_MILLIS = 10_000;
+  private static final long CLUSTER_MEMORY_MILLIS = 60_000;
+
+  /** A lone seed has no other to ask, so it first listens for an old cluster's heartbeats. */
+  private static final long LONE_SEED_WAIT_MILLIS = 1_500;
+
+  private record Applicant(Member member, long appliedMillis) {}
+
+  private final Environment environment;
+  private final Founding founding;
+  private final LinkedHashMap<String, Applicant> applicants = new LinkedHashMap<>();
+  private final Set<String> emptySeeds = new HashSet<>();
+  private long notBeforeMillis;
+  private boolean writing;
+  private @Nullable Charter charter;
+
+  Convener(Environment environment, Founding founding) throws IOException {
+    this.environment = environment;
+    this.founding = founding;
+    this.notBeforeMillis = now() + (founding.seeds().size() == 1 ? LONE_SEED_WAIT_MILLIS : 0);
+    try {
+      for (byte[] piece : PieceFile.read(environment.disk(), FILE).orElse(List.of())) {
+        charter = Json.read(piece, Charter.class);
+      }
+    } catch (DamagedException e) {
+      LOG.warn("The charter is damaged; founders that were not yet told must join like any node");
+    }
+  }
+
+  @Nullable Admission admissionOf(long node) {
+    return charter == null ? null : charter.admissionOf(node);
+  }
+
+  boolean hasFounded() {
+    return charter != null || writing;
+  }
+
+  int applicants() {
+    return applicants.size();
+  }
+
+  void seedAnswered(String seed, boolean empty) {
+    if (empty) {
+      emptySeeds.add(seed);
+    } else {
+      emptySeeds.remove(seed);
+    }
+  }
+
+  void clusterSeen() {
+    notBeforeMillis = now() + CLUSTER_MEMORY_MILLIS;
+  }
+
+  void apply(Member applicant, Member self) {
+    long now = now();
+    applicants.remove(applicant.name());
+    applicants.put(applicant.name(), new Applicant(applicant, now));
+    while (now - requireNonNull(applicants.firstEntry()).getValue().appliedMillis() > APPLICATION_LIFE_MILLIS) {
+      applicants.pollFirstEntry();
+    }
+    Applicant own = applicants.get(self.name());
+    if (founding.founders() > 0
+        && applicants.size() >= founding.founders()
+        && own != null
+        && own.member().equals(self)
+        && emptySeeds.containsAll(founding.seeds())
+        && now >= notBeforeMillis) {
+      found();
+    }
+  }
+
+  private void found() {
+    List<Member> founders = applicants.values().stream().map(Applicant::member).toList();
+    Charter drawn = Charter.draw(founders, founding, environment.random());
+    writing = true;
+    environment
+        .workers()
+        .submit(
+            Workers.Lane.FLUSH,
+            () -> {
+              PieceFile.write(environment.disk(), FILE, Json.write(drawn));
+              return drawn;
+            },
+            written -> {
+              charter = written;
+              applicants.clear();
+              LOG.info("Founded a cluster of {} nodes", founders.size());
+            },
+            failure -> {
+              writing = false;
+              LOG.warn("Could not save the charter: {}", failure.toString());
+            });
+  }
+
+  private long now() {
+    return Millis.now(environment.clock());
+  }
+}

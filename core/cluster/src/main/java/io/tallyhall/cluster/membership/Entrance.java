@@ -1,0 +1,150 @@
+package io.tallyhall.cluster.membership;
+
+import io.tallyhall.cluster.net.Calls;
+import java.util.function.Consumer;
+import io.tallyhall.platform.Environment;
+import java.util.HashSet;
+import java.io.IOException;
+import io.tallyhall.cluster.net.Links;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.net.Millis;
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import io.tallyhall.cluster.directory.Settings;
+import java.util.function.Supplier;
+
+/**
+ * How a node gets into a cluster, and later lets others in. An empty node applies to every seed,
+ * and to any cluster member that writes to its address, until one admits it.
+ *
+ * <p>Members admit nobody until every founding range has elected a leader. Before that, the
+ * applicant may be a founder that a range cannot start without, and only the charter says so.
+ */
+public final class Entrance {
+  private record Application(Member applicant, boolean toConvener) {}
+
+  /** {@code empty} is true from a node that belongs to no cluster. */
+  private record Reception(boolean empty, @Nullable Admission admission) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(Entrance.class);
+  private static final Method<Application, Reception> APPLY =
+      new Method<>("apply", Application.class, Reception.class);
+  private static final long FIRST_PAUSE_MILLIS = 50;
+  private static final long LONGEST_PAUSE_MILLIS = 2_000;
+  private static final long TIMEOUT_MILLIS = 5_000;
+  private static final long COMPLAINT_MILLIS = 10_000;
+
+  private final Environment environment;
+  private final Founding founding;
+  private final Calls calls;
+  private final NodeFile file;
+  private final Convener convener;
+  private final Member self;
+  private final long startedMillis;
+  private final Set<String> answered = new HashSet<>();
+  private Consumer<Admission> admitted = _ -> {};
+  private Supplier<@Nullable Admission> welcome = () -> null;
+  private @Nullable String sighted;
+
+  /** Blocks to read the charter. */
+  public Entrance(
+      Environment environment, Founding founding, Links links, Calls calls, NodeFile file)
+      throws IOException {
+    this.environment = environment;
+    this.founding = founding;
+    this.calls = calls;
+    this.file = file;
+    this.convener = new Convener(environment, founding);
+    this.self = file.content().self();
+    this.startedMillis = Millis.now(environment.clock());
+    calls.serveGuests(APPLY, (_, application, reply) -> reply.accept(receive(application)));
+    links.listenToSightings(
+        member -> {
+          sighted = member.peer();
+          convener.clusterSeen();
+        });
+  }
+
+  /**
+   * Gives the admission once it is durable, which may be at once.
+   *
+   * @param welcomeOthers the admission for a later node, or null while the founding is incomplete
+   */
+  public void start(Consumer<Admission> onAdmitted, Supplier<@Nullable Admission> welcomeOthers) {
+    admitted = onAdmitted;
+    welcome = welcomeOthers;
+    Admission saved = file.content().admission();
+    if (saved != null) {
+      admitted.accept(saved);
+    } else {
+      apply();
+      environment.timers().after(COMPLAINT_MILLIS, this::complain);
+    }
+  }
+
+  private boolean isMember() {
+    return file.content().admission() != null;
+  }
+
+  private void apply() {
+    if (isMember()) {
+      return;
+    }
+    List<String> seeds = founding.seeds().isEmpty() ? List.of(self.peer()) : founding.seeds();
+    for (String seed : seeds) {
+      applyTo(seed, founding.founders() > 0 && seed.equals(seeds.getFirst()));
+    }
+    if (sighted != null) {
+      applyTo(sighted, false);
+    }
+    long waited = Millis.now(environment.clock()) - startedMillis;
+    long pause = FIRST_PAUSE_MILLIS + waited / 20 + founding.founders();
+    environment.timers().after(Math.min(pause, LONGEST_PAUSE_MILLIS), this::apply);
+  }
+
+  private void applyTo(String address, boolean toConvener) {
+    calls.callAddress(
+        address,
+        APPLY,
+        new Application(self, toConvener),
+        TIMEOUT_MILLIS,
+        reception -> {
+          if (reception == null || isMember()) {
+            return;
+          }
+          answered.add(address);
+          convener.seedAnswered(address, reception.empty());
+          Admission admission = reception.admission();
+          if (admission != null) {
+            file.save(admission, false, Settings.EMPTY, () -> admitted.accept(admission));
+          }
+        });
+  }
+
+  private Reception receive(Application application) {
+    if (!isMember() && !convener.hasFounded()) {
+      if (application.toConvener()) {
+        convener.apply(application.applicant(), self);
+      }
+      return new Reception(true, null);
+    }
+    Admission asFounder = convener.admissionOf(application.applicant().id());
+    return new Reception(false, asFounder != null ? asFounder : welcome.get());
+  }
+
+  private void complain() {
+    if (!isMember()) {
+      LOG.warn(
+          "Not in a cluster yet. Silent seeds: {}. {} of {} founders have applied here",
+          founding.seeds().stream().filter(seed -> !answered.contains(seed)).toList(),
+          convener.applicants(),
+          founding.founders());
+      answered.clear();
+      environment.timers().after(COMPLAINT_MILLIS, this::complain);
+    }
+  }
+}

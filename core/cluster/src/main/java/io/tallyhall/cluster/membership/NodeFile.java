@@ -1,0 +1,124 @@
+package io.tallyhall.cluster.membership;
+
+import io.tallyhall.storage.DamagedException;
+import io.tallyhall.platform.Disk;
+import io.tallyhall.platform.Environment;
+import java.io.IOException;
+import io.tallyhall.cluster.net.Json;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.tallyhall.cluster.net.Member;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.storage.PieceFile;
+import io.tallyhall.cluster.directory.Settings;
+import io.tallyhall.platform.Workers;
+
+/**
+ * Who this node is, and whom it must reach after a restart. It is written twice over, because
+ * without it the rest of the folder is useless.
+ */
+public final class NodeFile {
+  private static final Logger LOG = LoggerFactory.getLogger(NodeFile.class);
+  private static final int FORMAT = 1;
+  private static final List<String> COPIES = List.of("node-1", "node-2");
+
+  /**
+   * The file's content.
+   *
+   * @param admission null until the node is admitted; its contacts are kept up to date
+   * @param settled whether the node has ever been ready
+   */
+  public record Content(
+      int format, Member self, @Nullable Admission admission, boolean settled, Settings settings) {}
+
+  private final Environment environment;
+  private final boolean newIdentity;
+  private Content content;
+  private boolean writing;
+
+  private NodeFile(Environment environment, Content content, boolean newIdentity) {
+    this.environment = environment;
+    this.content = content;
+    this.newIdentity = newIdentity;
+  }
+
+  /** Blocks. An empty folder gets a new identity. */
+  public static NodeFile open(Environment environment, Member profile) throws IOException {
+    Content found = null;
+    int intact = 0;
+    DamagedException damage = null;
+    for (String copy : COPIES) {
+      try {
+        for (byte[] piece : PieceFile.read(environment.disk(), copy).orElse(List.of())) {
+          found = found == null ? Json.read(piece, Content.class) : found;
+          intact++;
+        }
+      } catch (DamagedException e) {
+        damage = e;
+      }
+    }
+    if (found == null) {
+      if (damage != null || environment.disk().list().stream().anyMatch(n -> n.startsWith("log-"))) {
+        throw new DamagedException(
+            "the files node-1 and node-2 are damaged or missing, so this node's identity is lost;"
+                + " empty the data folder to rejoin as a new node");
+      }
+      Member self = profile.as(environment.random().nextLong(1, Long.MAX_VALUE), 1);
+      Content fresh = new Content(FORMAT, self, null, false, Settings.EMPTY);
+      write(environment.disk(), fresh);
+      return new NodeFile(environment, fresh, true);
+    }
+    if (found.format() != FORMAT) {
+      throw new IOException("the data folder has format " + found.format() + ", not " + FORMAT);
+    }
+    Member before = found.self();
+    boolean same = profile.as(before.id(), before.revision()).equals(before);
+    Member self = same ? before : profile.as(before.id(), before.revision() + 1);
+    Content now = new Content(FORMAT, self, found.admission(), found.settled(), found.settings());
+    if (!same || intact < COPIES.size()) {
+      write(environment.disk(), now);
+    }
+    return new NodeFile(environment, now, false);
+  }
+
+  /** What is durable. */
+  public Content content() {
+    return content;
+  }
+
+  /** True if the identity was made by this process, so it cannot have voted or acknowledged. */
+  public boolean isNewIdentity() {
+    return newIdentity;
+  }
+
+  /** Does nothing if the content is unchanged or a write is under way, so call it again. */
+  public void save(Admission admission, boolean settled, Settings settings, Runnable done) {
+    Content next = new Content(FORMAT, content.self(), admission, settled, settings);
+    if (writing || next.equals(content)) {
+      return;
+    }
+    writing = true;
+    environment
+        .workers()
+        .submit(
+            Workers.Lane.FLUSH,
+            () -> write(environment.disk(), next),
+            written -> {
+              writing = false;
+              content = written;
+              done.run();
+            },
+            failure -> {
+              writing = false;
+              LOG.warn("Could not save the node's contacts: {}", failure.toString());
+            });
+  }
+
+  private static Content write(Disk disk, Content content) throws IOException {
+    for (String copy : COPIES) {
+      PieceFile.write(disk, copy, Json.write(content));
+    }
+    return content;
+  }
+}

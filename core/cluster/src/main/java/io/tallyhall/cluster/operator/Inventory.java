@@ -1,0 +1,219 @@
+package io.tallyhall.cluster.operator;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import java.util.ArrayList;
+import io.tallyhall.api.Bounds;
+import java.util.function.Consumer;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.directory.Diagnosis;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.LoadMeter;
+import java.util.Map;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.load.Neighbourhood;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.api.Position;
+import io.tallyhall.cluster.load.RangeLoad;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.cluster.gossip.Reporter;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import io.tallyhall.cluster.wiring.Wiring;
+
+import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
+import io.tallyhall.cluster.directory.DirectoryProtocol.NodeListing;
+import io.tallyhall.cluster.directory.DirectoryProtocol.NodesFrom;
+
+/**
+ * Lists ranges, nodes and troubles. The directory's word is joined with this node's own knowledge,
+ * which is all there is when the directory does not answer.
+ */
+final class Inventory {
+  private static final long PATIENCE_MILLIS = 1_000;
+  private static final long ASK_TIMEOUT_MILLIS = 500;
+
+  private final Wiring node;
+  private final LoadMeter meter;
+  private final Neighbourhood neighbourhood;
+
+  Inventory(Wiring node, LoadMeter meter, Neighbourhood neighbourhood) {
+    this.node = node;
+    this.meter = meter;
+    this.neighbourhood = neighbourhood;
+  }
+
+  void ranges(Bounds bounds, Consumer<AdminReply.Ranges> done) {
+    rangesFrom(bounds, new ArrayList<>(), done);
+  }
+
+  void nodes(Consumer<NodeListing> done) {
+    nodesFrom("", new TreeMap<>(), done);
+  }
+
+  /** Gives null if no such node is known. */
+  void member(String name, Consumer<@Nullable Member> done) {
+    node.directory()
+        .insist(
+            DirectoryProtocol.LIST_NODES,
+            new NodesFrom(name, 1),
+            PATIENCE_MILLIS,
+            listing -> {
+              List<Member> known = new ArrayList<>();
+              if (listing != null) {
+                listing.nodes().forEach(listed -> known.add(listed.member()));
+                node.book().learn(known);
+              }
+              if (listing == null || listing.leader() == null) {
+                known.addAll(nearby());
+              }
+              done.accept(known.stream().filter(m -> m.name().equals(name)).findFirst().orElse(null));
+            });
+  }
+
+  void health(Consumer<AdminReply.Health> done) {
+    node.directory()
+        .insist(
+            DirectoryProtocol.HEALTH,
+            Method.NOTHING,
+            PATIENCE_MILLIS,
+            health -> {
+              if (health != null && health.directoryLeader() != null) {
+                done.accept(health);
+              } else {
+                healthNearby(health, done);
+              }
+            });
+  }
+
+  AdminReply.RangeInfo describe(Descriptor range, @Nullable RangeLoad load) {
+    
+    return new AdminReply.RangeInfo(
+        range.group(),
+        range.leader() == Peers.NOBODY ? null : node.nameOf(range.leader()),
+        range.voters().stream().map(node::nameOf).toList(),
+        range.learners().stream().map(node::nameOf).toList(),
+        range.bounds().first().toString(),
+        range.bounds().last().toString(),
+        range.generation(),
+        load == null || node.replicas().leads(range.group()) ? Math.rint(meter.rate(range.group())) : load.rate(),
+        load == null ? 0 : load.bytes(),
+        node.settings().isPinned(range.bounds()));
+  }
+
+  private void rangesFrom(
+      Bounds rest, List<AdminReply.RangeInfo> found, Consumer<AdminReply.Ranges> done) {
+    node.directory()
+        .insist(
+            DirectoryProtocol.LIST_RANGES,
+            rest,
+            PATIENCE_MILLIS,
+            listing -> {
+              Map<Long, RangeLoad> loads = new HashMap<>();
+              Position next = null;
+              if (listing != null) {
+                List<Descriptor> page = listing.page().ranges();
+                node.routes().learn(listing.page());
+                listing.loads().forEach(load -> loads.put(load.group(), load));
+                next = page.size() < DirectoryProtocol.PAGE ? null : page.getLast().bounds().first();
+              }
+              Bounds covered = next == null ? rest : new Bounds(rest.first(), next.previous());
+              for (Descriptor range : node.routes().within(covered, Integer.MAX_VALUE)) {
+                found.add(describe(range, loads.get(range.group())));
+              }
+              if (next == null) {
+                done.accept(new AdminReply.Ranges(found));
+              } else {
+                rangesFrom(new Bounds(next, rest.last()), found, done);
+              }
+            });
+  }
+
+  private void nodesFrom(String name, Map<String, ListedNode> found, Consumer<NodeListing> done) {
+    node.directory()
+        .insist(
+            DirectoryProtocol.LIST_NODES,
+            new NodesFrom(name, DirectoryProtocol.PAGE),
+            PATIENCE_MILLIS,
+            listing -> {
+              List<ListedNode> page = listing == null ? List.of() : listing.nodes();
+              page.forEach(listed -> found.put(listed.member().name(), listed));
+              if (page.size() == DirectoryProtocol.PAGE) {
+                nodesFrom(page.getLast().member().name(), found, done);
+                return;
+              }
+              String leader = listing == null ? null : listing.leader();
+              if (leader == null) {
+                nearby().forEach(member -> found.put(member.name(), describe(member)));
+              }
+              done.accept(new NodeListing(List.copyOf(found.values()), leader));
+            });
+  }
+
+  private ListedNode describe(Member member) {
+    Neighbourhood.Neighbour neighbour = neighbourhood.all().get(member.id());
+    Load load = neighbour == null ? Load.NONE : neighbour.load();
+    String state = node.book().isReachable(member.id()) ? "up" : "down";
+    return ListedNode.of(member, state, member.id() == node.self() ? meter.actual() : load);
+  }
+
+  private List<Member> nearby() {
+    List<Member> members = new ArrayList<>(node.book().members(node.replicas().companions()));
+    members.add(node.book().self());
+    return members;
+  }
+
+  /** Without a directory leader reports may be missing, so this node asks its companions itself. */
+  private void healthNearby(AdminReply.@Nullable Health listed, Consumer<AdminReply.Health> done) {
+    Diagnosis diagnosis = new Diagnosis(node::nameOf);
+    Descriptor directory = node.routes().get(ReplicaHost.DIRECTORY);
+    Map<Long, Descriptor> groups = new TreeMap<>();
+    Stream.concat(Stream.ofNullable(directory), node.replicas().all().stream().map(Descriptor::of))
+        .filter(Objects::nonNull)
+        .forEach(group -> groups.put(group.group(), group));
+    Set<Long> asked = new TreeSet<>(List.of(node.self()));
+    groups.values().forEach(group -> asked.addAll(group.voters()));
+    Set<Long> waiting = new HashSet<>(asked);
+    for (long id : asked) {
+      node.calls()
+          .call(
+              id,
+              Reporter.NUDGE,
+              Method.NOTHING,
+              ASK_TIMEOUT_MILLIS,
+              report -> {
+                if (report != null) {
+                  diagnosis.up(id, report.stuck());
+                }
+                if (waiting.remove(id) && waiting.isEmpty()) {
+                  done.accept(join(diagnosis.health(asked.size(), List.copyOf(groups.values()), 1, null), listed));
+                }
+              });
+    }
+  }
+
+  private static AdminReply.Health join(AdminReply.Health near, AdminReply.@Nullable Health listed) {
+    if (listed == null || listed.nodes() <= near.nodes()) {
+      return near;
+    }
+    Map<Long, AdminReply.Wait> waits = new TreeMap<>();
+    listed.unavailable().forEach(wait -> waits.put(wait.range(), wait));
+    near.unavailable().forEach(wait -> waits.put(wait.range(), wait));
+    return new AdminReply.Health(
+        listed.nodes(),
+        listed.nodesUp(),
+        listed.ranges(),
+        listed.underReplicated(),
+        listed.moving(),
+        null,
+        List.copyOf(waits.values()));
+  }
+}

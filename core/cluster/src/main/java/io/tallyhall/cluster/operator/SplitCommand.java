@@ -1,0 +1,106 @@
+package io.tallyhall.cluster.operator;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.api.Bounds;
+import java.util.function.Consumer;
+import io.tallyhall.cluster.placement.Cuts;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
+import java.util.List;
+import io.tallyhall.api.Position;
+import io.tallyhall.cluster.placement.Splitter;
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.wiring.Wiring;
+
+/** An operator's split: orders each range that holds a wanted cut, until every cut is a boundary. */
+final class SplitCommand {
+  private static final long PATIENCE_MILLIS = 30_000;
+  private static final long CALL_TIMEOUT_MILLIS = 500;
+  private static final long PAUSE_MILLIS = 10;
+  private static final int PUBLICATION_TRIES = 20;
+
+  private final Wiring node;
+  private final Inventory inventory;
+  private final AdminRequest.Split request;
+  private final Consumer<AdminReply> reply;
+  private final Bounds workspace;
+  private final long startedMillis;
+
+  SplitCommand(Wiring node, Inventory inventory, AdminRequest.Split request, Consumer<AdminReply> reply) {
+    this.node = node;
+    this.inventory = inventory;
+    this.request = request;
+    this.reply = reply;
+    this.workspace = Bounds.ofWorkspace(Position.home(request.workspace()));
+    this.startedMillis = node.nowMillis();
+  }
+
+  void run() {
+    inventory.ranges(
+        workspace,
+        before -> {
+          int ways = before.ranges().size() >= request.ways() ? 1 : request.ways();
+          cut(Cuts.spread(workspace.first(), ways));
+        });
+  }
+
+  private void cut(List<Position> points) {
+    List<Position> missing = points.stream().filter(point -> !isBoundary(point)).toList();
+    long age = node.nowMillis() - startedMillis;
+    if (missing.isEmpty()) {
+      awaitPublication(PUBLICATION_TRIES);
+      return;
+    }
+    if (age > PATIENCE_MILLIS) {
+      reply.accept(
+          new AdminReply.Failed(
+              Status.UNKNOWN, "the split has not finished, because a range has no leader; see status"));
+      return;
+    }
+    Runnable again = () -> node.after(Math.max(PAUSE_MILLIS, age / 20), () -> cut(missing));
+    Descriptor range = node.routes().owner(missing.getFirst());
+    if (range == null) {
+      node.finder().refresh(missing.getFirst(), 0, again);
+      return;
+    }
+    node.calls()
+        .call(
+            range.contact(node.book(), node.environment().random()),
+            Splitter.SPLIT,
+            new Splitter.Order(range.group(), range.bounds(), missing, workspace.first(), request.stallMs()),
+            CALL_TIMEOUT_MILLIS,
+            page -> {
+              if (page != null) {
+                node.routes().learn(page);
+              }
+              node.finder().route(missing.getFirst());
+              again.run();
+            });
+  }
+
+  private boolean isBoundary(Position point) {
+    Descriptor owner = node.routes().owner(point);
+    return owner != null && owner.bounds().first().equals(point);
+  }
+
+  /** So that a listing from any other node shows the split, if the directory is up. */
+  private void awaitPublication(int tries) {
+    int known = node.routes().within(workspace, DirectoryProtocol.PAGE).size();
+    node.directory()
+        .call(
+            DirectoryProtocol.LIST_RANGES,
+            workspace,
+            listing -> {
+              boolean behind =
+                  listing != null
+                      && (listing.page().ranges().size() < known
+                          || !workspace.covers(listing.page().ranges().getFirst().bounds()));
+              if (behind && tries > 0) {
+                node.after(PAUSE_MILLIS, () -> awaitPublication(tries - 1));
+              } else {
+                inventory.ranges(workspace, reply::accept);
+              }
+            });
+  }
+}

@@ -1,0 +1,161 @@
+package io.tallyhall.cluster.placement;
+
+import java.util.HashSet;
+import java.util.List;
+import io.tallyhall.cluster.load.Load;
+import java.util.Optional;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import java.util.Set;
+import io.tallyhall.cluster.wiring.Wiring;
+
+import io.tallyhall.cluster.load.Neighbourhood.Neighbour;
+
+/**
+ * Sheds this node's load to lighter neighbours, cheapest way first: hand a follower the leadership;
+ * move a led replica with its leadership; move a followed replica. The first two always make the
+ * led loads more even, and the third makes the applied loads more even without touching the led
+ * ones, so under steady load balancing comes to an end.
+ */
+final class Balancer {
+  /** Of the mean load: the gap between two nodes that is left alone. */
+  private static final double TOLERANCE = 0.12;
+
+  /** Copying costs far more than a handover, so it waits for a wider gap. */
+  private static final double COPY_FACTOR = 1.5;
+
+  /** Standard deviations of a Poisson count. */
+  private static final double NOISE = 3;
+
+  /** Tolerances shrink this slowly when load falls, so a lull does not undo a good layout. */
+  private static final double PEAK_HALF_LIFE_MILLIS = 10_000;
+
+  private static final long PATIENCE_MILLIS = 500;
+  private static final long STEP_GAP_MILLIS = 20;
+  private static final long HANDOVER_MILLIS = 500;
+  private static final int MOVES_AT_ONCE = 3;
+  private static final long EVEN = Long.MAX_VALUE;
+
+  private record Plan(long taker, Offers.Offer offer, double gain) {}
+
+  private final Wiring node;
+  private final Tools tools;
+  private final Set<Long> handedOver = new HashSet<>();
+  private double peakMeanLed;
+  private long tickedMillis;
+  private long unevenSinceMillis = EVEN;
+  private boolean active;
+
+  Balancer(Wiring node, Tools tools) {
+    this.node = node;
+    this.tools = tools;
+    this.tickedMillis = node.nowMillis();
+  }
+
+  /** Returns whether this node carries far more than its share. */
+  boolean tick(boolean enabled) {
+    long now = node.nowMillis();
+    Load own = tools.meter().expected();
+    double decay = StrictMath.pow(0.5, (now - tickedMillis) / PEAK_HALF_LIFE_MILLIS);
+    peakMeanLed = Math.max(peakMeanLed * decay, tools.neighbourhood().meanLed(own));
+    tickedMillis = now;
+    active = enabled;
+    if (choose().isPresent()) {
+      unevenSinceMillis = Math.min(unevenSinceMillis, now);
+      step();
+    } else if (tools.underWay() == 0) {
+      unevenSinceMillis = EVEN;
+    }
+    return own.led() > 2 * tools.neighbourhood().overview().meanLed() + threshold(1);
+  }
+
+  private void step() {
+    if (unevenSinceMillis <= node.nowMillis() - PATIENCE_MILLIS && tools.offers().count() == 0) {
+      choose().ifPresent(this::carryOut);
+    }
+  }
+
+  private Optional<Plan> choose() {
+    if (!active || !tools.meter().isSteady()) {
+      return Optional.empty();
+    }
+    Load own = tools.meter().expected();
+    List<Neighbour> takers = tools.offers().takers();
+    List<ReplicaView> movable = node.replicas().all().stream().filter(this::isMovable).toList();
+    Optional<Plan> handover = best(movable, takers, own, true, false);
+    if (handover.isPresent() || tools.mover().count() >= MOVES_AT_ONCE) {
+      return handover;
+    }
+    return best(movable, takers, own, true, true).or(() -> best(movable, takers, own, false, true));
+  }
+
+  private boolean isMovable(ReplicaView view) {
+    return view.group() != ReplicaHost.DIRECTORY
+        && view.waitsFor() == ReplicaView.Wait.NOTHING
+        && tools.meter().isSteady(view.group())
+        && !handedOver.contains(view.group())
+        && !tools.isBusy(view.group());
+  }
+
+  private Optional<Plan> best(
+      List<ReplicaView> movable, List<Neighbour> takers, Load own, boolean lead, boolean replica) {
+    Plan best = null;
+    for (ReplicaView view : movable) {
+      if (view.serving() != lead || (replica && !tools.isSound(view))) {
+        continue;
+      }
+      double threshold = lead ? threshold(1) * (replica ? COPY_FACTOR : 1) : threshold(view.voters().size());
+      double rate = tools.meter().rate(view.group());
+      Offers.Offer offer = new Offers.Offer(view.group(), rate, lead, replica, false, own, threshold);
+      for (Neighbour taker : takers) {
+        double gain = offer.gain(taker.load());
+        if (gain > (best == null ? 0 : best.gain()) && suits(view, offer, taker)) {
+          best = new Plan(taker.member().id(), offer, gain);
+        }
+      }
+    }
+    return Optional.ofNullable(best);
+  }
+
+  private boolean suits(ReplicaView view, Offers.Offer offer, Neighbour taker) {
+    long id = taker.member().id();
+    if (!offer.replica()) {
+      return view.voters().contains(id) && tools.host().hasCaughtUp(view.group(), id);
+    }
+    // A node that follows much and leads little has just restarted, and will get leadership back.
+    double share = Math.max(tools.neighbourhood().overview().meanApplied(), offer.giver().applied() / 2);
+    return !view.voters().contains(id)
+        && (!offer.lead() || taker.load().applied() <= share * (1 + TOLERANCE) + Load.IDLE_WEIGHT)
+        && (!offer.lead() || taker.load().appliedWeight() < offer.giver().appliedWeight() + offer.threshold())
+        && tools.overlap(taker.member(), view, node.self())
+            <= tools.overlap(node.book().self(), view, node.self());
+  }
+
+  /** For a load that counts each request this many times. */
+  private double threshold(int copies) {
+    double mean = copies * peakMeanLed;
+    return TOLERANCE * mean + NOISE * Math.sqrt(mean) + (copies + 0.2) * Load.IDLE_WEIGHT;
+  }
+
+  private void carryOut(Plan plan) {
+    Offers.Offer offer = plan.offer();
+    Runnable next = () -> node.after(STEP_GAP_MILLIS, this::step);
+    if (offer.replica()) {
+      tools.moveAway(plan.taker(), offer, next);
+      return;
+    }
+    tools
+        .offers()
+        .make(
+            plan.taker(),
+            offer,
+            () -> {
+              if (tools.host().transferLeadership(offer.group(), plan.taker())) {
+                tools.meter().expect(offer.group(), offer.rate(), false, true, HANDOVER_MILLIS);
+                handedOver.add(offer.group());
+                node.after(HANDOVER_MILLIS, () -> handedOver.remove(offer.group()));
+                next.run();
+              }
+            });
+  }
+}

@@ -1,0 +1,36 @@
+package io.tallyhall.cluster.placement;
+
+import java.util.HashMap;
+import java.util.Map;
+import io.tallyhall.cluster.load.Neighbourhood;
+import java.util.Set;
+import io.tallyhall.cluster.wiring.Wiring;
+
+/** Which companions are dead: silent for a long time, or silent and no longer members. */
+final class Liveness {
+  private static final long GONE_SILENCE_MILLIS = 500;
+
+  private final Wiring node;
+  private final Neighbourhood neighbourhood;
+  private final long deadAfterMillis;
+  private final Map<Long, Long> watchedSinceMillis = new HashMap<>();
+
+  Liveness(Wiring node, Neighbourhood neighbourhood, long deadAfterMillis) {
+    this.node = node;
+    this.neighbourhood = neighbourhood;
+    this.deadAfterMillis = deadAfterMillis;
+  }
+
+  void tick() {
+    Set<Long> companions = node.replicas().companions();
+    watchedSinceMillis.keySet().retainAll(companions);
+    companions.forEach(id -> watchedSinceMillis.putIfAbsent(id, node.nowMillis()));
+  }
+
+  boolean isDead(long id) {
+    long now = node.nowMillis();
+    long silence = Math.min(node.book().silenceMillis(id), now - watchedSinceMillis.getOrDefault(id, now));
+    return silence > deadAfterMillis
+        || (silence > GONE_SILENCE_MILLIS && neighbourhood.overview().gone().contains(id));
+  }
+}

@@ -1,0 +1,34 @@
+package io.tallyhall.cluster.placement;
+import java.util.List;
+import io.tallyhall.cluster.net.Member;
+
+import io.tallyhall.cluster.routes.RangePage;
+
+/**
+ * A change to one group's voters. Nobody remembers it but the node that wants it, which repeats it
+ * to each leader in turn; the next step always follows from the group's membership alone.
+ *
+ * @param id the same in every repetition
+ * @param from the voter to remove, or nobody
+ * @param to the node to make a voter, or nobody
+ * @param lead whether {@code to} should end up leading
+ */
+public record Move(long id, long group, long from, long to, boolean lead, long stallMillis) {
+  /** How far a move has come. */
+  public enum State {
+    UNDER_WAY,
+    /** Another move has the group. */
+    BLOCKED,
+    DONE,
+    NO_REPLICA_TO_MOVE,
+    ALREADY_A_REPLICA,
+    /** Given up, because its destination fell silent or it ran out of time. */
+    ABANDONED
+  }
+
+  /** A move, with the address of its destination. */
+ record Order(Move move, List<Member> destination) {}
+
+/** A node's answer to a move, with what it knows of the group. */
+  record Progress(State state, RangePage page) {}
+}

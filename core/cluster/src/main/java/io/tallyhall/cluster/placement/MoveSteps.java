@@ -1,0 +1,145 @@
+package io.tallyhall.cluster.placement;
+
+import static java.util.Objects.requireNonNull;
+import java.util.HashMap;
+import io.tallyhall.replication.LedRange;
+import io.tallyhall.cluster.load.LocalRanges;
+import java.util.Map;
+import io.tallyhall.cluster.net.Method;
+import java.util.Optional;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.cluster.wiring.Wiring;
+
+/**
+ * The leader's side of a {@link Move}: add a learner, wait for its copy, promote it, hand over
+ * leadership, remove the old voter. Each repetition of the move takes at most one step.
+ */
+final class MoveSteps {
+  static final Method<Move.Order, Move.Progress> STEP = new Method<>("move", Move.Order.class, Move.Progress.class);
+
+  /** A move that is not repeated for this long has lost the node that wanted it. */
+  static final long CLAIM_MILLIS = 1_500;
+
+  private static final class Claim {
+    final long move;
+    long renewedMillis;
+    long stalledUntilMillis = Long.MIN_VALUE;
+
+    Claim(long move) {
+      this.move = move;
+    }
+  }
+
+  private final Wiring node;
+  private final ReplicaHost host;
+  private final LocalRanges ranges;
+  private final Liveness liveness;
+  private final Handover handover;
+  private final int configuredReplicas;
+  private final Map<Long, Claim> claims = new HashMap<>();
+
+  MoveSteps(
+      Wiring node,
+      ReplicaHost host,
+      LocalRanges ranges,
+      Liveness liveness,
+      Handover handover,
+      int configuredReplicas) {
+    this.node = node;
+    this.host = host;
+    this.ranges = ranges;
+    this.liveness = liveness;
+    this.handover = handover;
+    this.configuredReplicas = configuredReplicas;
+    node.calls().serve(STEP, order -> { node.book().learn(order.destination()); return new Move.Progress(advance(order.move()), node.routes().pageOf(order.move().group())); });
+  }
+
+  boolean isClaimed(long group) {
+    claims.values().removeIf(claim -> node.nowMillis() - claim.renewedMillis > CLAIM_MILLIS);
+    return claims.containsKey(group);
+  }
+
+  private Move.State advance(Move move) {
+    ReplicaView view = host.view(move.group());
+    if (view == null || !view.serving()) {
+      return Move.State.UNDER_WAY;
+    }
+    if (!isClaimed(move.group())) {
+      claims.put(move.group(), new Claim(move.id()));
+    }
+    Claim claim = requireNonNull(claims.get(move.group()));
+    if (claim.move != move.id()) {
+      return Move.State.BLOCKED;
+    }
+    claim.renewedMillis = node.nowMillis();
+    Move.State state =
+        move.to() == Peers.NOBODY || view.voters().contains(move.to())
+            ? finish(move, view)
+            : bringIn(move, view, claim);
+    if (state != Move.State.UNDER_WAY) {
+      claims.remove(move.group());
+    }
+    return state;
+  }
+
+  private Move.State bringIn(Move move, ReplicaView view, Claim claim) {
+    long group = move.group();
+    if (!view.learners().contains(move.to())) {
+      if (move.from() != Peers.NOBODY && !view.voters().contains(move.from())) {
+        return Move.State.NO_REPLICA_TO_MOVE;
+      }
+      if (move.from() == Peers.NOBODY ? view.voters().size() >= configuredReplicas : hasSpareVoter(view)) {
+        return Move.State.BLOCKED;
+      }
+      if (view.learners().isEmpty()) {
+        host.addLearner(group, move.to());
+      } else {
+        host.remove(group, view.learners().getFirst());
+      }
+    } else if (host.hasCaughtUp(group, move.to()) && hasStalled(move, claim)) {
+      // A new voter counts only once it has heard from every other, so the silent ones go first.
+      Optional<Long> silent =
+          view.voters().stream()
+              .filter(id -> liveness.isDead(id) || (id == move.from() && !node.book().isReachable(id)))
+              .findFirst();
+      if (silent.isPresent()) {
+        host.remove(group, silent.get());
+      } else {
+        host.promote(group, move.to());
+      }
+    }
+    return Move.State.UNDER_WAY;
+  }
+
+  private Move.State finish(Move move, ReplicaView view) {
+    boolean leaving = view.voters().contains(move.from());
+    if (leaving && !hasSpareVoter(view)) {
+      return Move.State.ALREADY_A_REPLICA;
+    }
+    if (leaving && move.from() != node.self()) {
+      host.remove(move.group(), move.from());
+    } else if (move.lead() && move.to() != node.self()) {
+      host.transferLeadership(move.group(), move.to());
+    } else if (leaving) {
+      handover.toAnyFollower(view);
+    } else {
+      return Move.State.DONE;
+    }
+    return Move.State.UNDER_WAY;
+  }
+
+  private static boolean hasSpareVoter(ReplicaView view) {
+    return view.voters().size() % 2 == 0;
+  }
+
+  private boolean hasStalled(Move move, Claim claim) {
+    LedRange led = ranges.led(move.group());
+    if (move.stallMillis() > 0 && claim.stalledUntilMillis == Long.MIN_VALUE && led != null) {
+      led.stall(move.stallMillis());
+      claim.stalledUntilMillis = node.nowMillis() + move.stallMillis();
+    }
+    return node.nowMillis() >= claim.stalledUntilMillis;
+  }
+}

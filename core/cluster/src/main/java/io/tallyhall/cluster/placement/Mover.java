@@ -1,0 +1,107 @@
+package io.tallyhall.cluster.placement;
+
+import java.util.function.Consumer;
+import io.tallyhall.cluster.routes.Descriptor;
+import java.util.LinkedHashMap;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.cluster.wiring.Wiring;
+
+/** The wanting side of a {@link Move}: repeats it to whoever leads the group, until it ends. */
+public final class Mover {
+  private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
+  private static final long QUICK_PAUSE_MILLIS = 15;
+  private static final long SLOW_PAUSE_MILLIS = 200;
+  private static final long CALL_TIMEOUT_MILLIS = 500;
+  private static final long DESTINATION_PATIENCE_MILLIS = 5_000;
+  private static final long LONGEST_MOVE_MILLIS = 15 * 60_000;
+
+  private record Job(Move move, boolean waitsItsTurn, long startedMillis, Consumer<Move.State> done) {}
+
+  private final Wiring node;
+  private final Map<Long, Job> jobs = new LinkedHashMap<>();
+
+  Mover(Wiring node) {
+    this.node = node;
+  }
+
+  /** An operator's move, which waits for any other move of the group. */
+  public void order(long group, long from, long to, long stallMillis, Consumer<Move.State> done) {
+    run(new Move(node.environment().random().nextLong(), group, from, to, false, stallMillis), true, done);
+  }
+
+  /** Placement's own move, which gives way to any other. */
+  void start(long group, long from, long to, boolean lead, Consumer<Move.State> done) {
+    run(new Move(node.environment().random().nextLong(), group, from, to, lead, 0), false, done);
+  }
+
+  boolean isMoving(long group) {
+    return jobs.values().stream().anyMatch(job -> job.move().group() == group);
+  }
+
+  int count() {
+    return jobs.size();
+  }
+
+  private void run(Move move, boolean waitsItsTurn, Consumer<Move.State> done) {
+    Job job = new Job(move, waitsItsTurn, node.nowMillis(), done);
+    jobs.put(move.id(), job);
+    repeat(job);
+  }
+
+  private void repeat(Job job) {
+    Move move = job.move();
+    Descriptor range = node.routes().get(move.group());
+    long age = node.nowMillis() - job.startedMillis();
+    boolean deserted = false;
+    if (move.to() != Peers.NOBODY) {
+      node.calls().probe(move.to(), CALL_TIMEOUT_MILLIS);
+      deserted = Math.min(age, node.book().silenceMillis(move.to())) > DESTINATION_PATIENCE_MILLIS;
+    }
+    if (range == null || deserted || age > LONGEST_MOVE_MILLIS) {
+      end(job, Move.State.ABANDONED);
+      return;
+    }
+    node.calls()
+        .call(
+            range.contact(node.book(), node.environment().random()),
+            MoveSteps.STEP,
+            new Move.Order(move, node.book().members(List.of(move.to()))),
+            CALL_TIMEOUT_MILLIS,
+            progress -> {
+              Move.State state = progress == null ? Move.State.UNDER_WAY : progress.state();
+              if (progress != null) {
+                node.routes().learn(progress.page());
+              }
+              if (state == Move.State.UNDER_WAY || (state == Move.State.BLOCKED && job.waitsItsTurn())) {
+                refreshIfStale(range, age);
+                node.after(Math.clamp(age / 20, QUICK_PAUSE_MILLIS, SLOW_PAUSE_MILLIS), () -> repeat(job));
+              } else {
+                end(job, state);
+              }
+            });
+  }
+
+  private void refreshIfStale(Descriptor range, long ageMillis) {
+    if (ageMillis > CALL_TIMEOUT_MILLIS && range.group() != ReplicaHost.DIRECTORY) {
+      node.finder().route(range.bounds().first());
+    }
+  }
+
+  private void end(Job job, Move.State state) {
+    Move move = job.move();
+    jobs.remove(move.id());
+    LOG.debug(
+        "Move of range {} from {} to {}: {} after {} ms",
+        move.group(),
+        node.nameOf(move.from()),
+        node.nameOf(move.to()),
+        state,
+        node.nowMillis() - job.startedMillis());
+    job.done().accept(state);
+  }
+}

@@ -1,0 +1,123 @@
+package io.tallyhall.cluster.placement;
+
+import java.util.HashSet;
+import java.util.List;
+import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.LoadMeter;
+import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.load.Neighbourhood;
+import java.util.Set;
+import io.tallyhall.cluster.wiring.Wiring;
+
+/**
+ * Asks a node before giving it anything. Many nodes may pick the same light neighbour from stale
+ * figures; only that neighbour knows what it has already agreed to.
+ */
+final class Offers {
+  /**
+   * A range's leadership, replica or both.
+   *
+   * @param threshold the gap in load below which the move is not worth making
+   * @param needed true for a repair or a drain, which load does not decide
+   */
+  record Offer(
+      long group,
+      double rate,
+      boolean lead,
+      boolean replica,
+      boolean needed,
+      Load giver,
+      double threshold) {
+
+    /** How much more even the two nodes would be; not positive if the move is not worth it. */
+    double gain(Load taker) {
+      double weight = rate + Load.IDLE_WEIGHT;
+      double gap =
+          lead ? giver.ledWeight() - taker.ledWeight() : giver.appliedWeight() - taker.appliedWeight();
+      boolean worthwhile =
+          gap > threshold && weight < MOST_OF_GAP * gap && weight >= threshold * LEAST_OF_THRESHOLD;
+      return worthwhile ? weight * (gap - weight) : 0;
+    }
+  }
+
+  private record Verdict(boolean accepted, Load load) {}
+
+  /** A range as heavy as the gap would only swap the two nodes' places, for ever. */
+  private static final double MOST_OF_GAP = 0.8;
+
+  private static final double LEAST_OF_THRESHOLD = 0.1;
+  private static final Method<Offer, Verdict> OFFER = new Method<>("offer", Offer.class, Verdict.class);
+  private static final int ARRIVALS_AT_ONCE = 3;
+  private static final int MOST_COMPANIONS = 48;
+  private static final long LEADERSHIP_PROMISE_MILLIS = 1_000;
+  private static final long REPLICA_PROMISE_MILLIS = 3_000;
+  private static final long TIMEOUT_MILLIS = 300;
+  private static final long SNUB_MILLIS = 200;
+
+  private final Wiring node;
+  private final LoadMeter meter;
+  private final Neighbourhood neighbourhood;
+  private final Set<Long> refusers = new HashSet<>();
+  private final Set<Long> offered = new HashSet<>();
+
+  Offers(Wiring node, LoadMeter meter, Neighbourhood neighbourhood) {
+    this.node = node;
+    this.meter = meter;
+    this.neighbourhood = neighbourhood;
+    node.calls()
+        .serve(
+            OFFER,
+            (caller, offer, reply) -> reply.accept(new Verdict(accept(caller.id(), offer), meter.expected())));
+  }
+
+  /** The neighbours that take load and have not just refused some. */
+  List<Neighbourhood.Neighbour> takers() {
+    return neighbourhood.all().values().stream()
+        .filter(taker -> taker.load().open() && !refusers.contains(taker.member().id()))
+        .toList();
+  }
+
+  boolean isOffered(long group) {
+    return offered.contains(group);
+  }
+
+  int count() {
+    return offered.size();
+  }
+
+  void make(long taker, Offer offer, Runnable accepted) {
+    offered.add(offer.group());
+    node.calls()
+        .call(
+            taker,
+            OFFER,
+            offer,
+            TIMEOUT_MILLIS,
+            verdict -> {
+              offered.remove(offer.group());
+              if (verdict != null) {
+                neighbourhood.hear(taker, verdict.load());
+              }
+              if (verdict != null && verdict.accepted()) {
+                accepted.run();
+              } else if (refusers.add(taker)) {
+                node.after(SNUB_MILLIS, () -> refusers.remove(taker));
+              }
+            });
+  }
+
+  private boolean accept(long giver, Offer offer) {
+    Load load = meter.expected();
+    if (!load.open() || (offer.replica() && meter.arriving() >= ARRIVALS_AT_ONCE)) {
+      return false;
+    }
+    Set<Long> companions = node.replicas().companions();
+    boolean crowded = companions.size() >= MOST_COMPANIONS && !companions.contains(giver);
+    if (!offer.needed() && (crowded || offer.gain(load) <= 0)) {
+      return false;
+    }
+    long promise = offer.replica() ? REPLICA_PROMISE_MILLIS : LEADERSHIP_PROMISE_MILLIS;
+    meter.expect(offer.group(), offer.rate(), offer.lead(), true, promise);
+    return true;
+  }
+}

@@ -1,0 +1,142 @@
+package io.tallyhall.cluster.placement;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import io.tallyhall.cluster.load.Load;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.util.Optional;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.cluster.routes.Replicas;
+import java.util.function.ToLongFunction;
+import io.tallyhall.cluster.wiring.Wiring;
+
+import io.tallyhall.cluster.load.Neighbourhood.Neighbour;
+
+/**
+ * The moves that are needed whatever the load. A leader replaces dead voters, adds missing ones and
+ * clears up after abandoned moves. Any node moves its own replicas away when it drains, or when
+ * they share a host or zone with another that they need not.
+ */
+final class Repairer {
+  private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);
+  private static final int MOVES_AT_ONCE = 4;
+
+  private final Wiring node;
+  private final Tools tools;
+  private final int configuredReplicas;
+
+  /** When each led group was first seen untidy with no move claiming it. */
+  private final Map<Long, Long> untidySinceMillis = new HashMap<>();
+
+  Repairer(Wiring node, Tools tools, int configuredReplicas) {
+    this.node = node;
+    this.tools = tools;
+    this.configuredReplicas = configuredReplicas;
+  }
+
+  /** Returns whether a replica still lacks a place. */
+  boolean tick(boolean draining) {
+    untidySinceMillis.keySet().removeIf(group -> !node.replicas().leads(group));
+    boolean wanting = false;
+    for (ReplicaView view : node.replicas().all()) {
+      if (tools.isBusy(view.group()) || view.leader() == Peers.NOBODY) {
+        untidySinceMillis.remove(view.group());
+      } else if (tools.underWay() < MOVES_AT_ONCE) {
+        wanting |= view.serving() && mend(view);
+        if (!tools.isBusy(view.group()) && tools.isSound(view)) {
+          wanting |= leave(view, draining);
+        }
+      }
+    }
+    return wanting;
+  }
+
+  private boolean mend(ReplicaView view) {
+    int voters = view.voters().size();
+    int wanted = Replicas.wanted(tools.neighbourhood().overview().members(), configuredReplicas);
+    Optional<Long> dead = view.voters().stream().filter(tools.liveness()::isDead).findFirst();
+    boolean untidy = voters % 2 == 0 || !view.learners().isEmpty();
+    if (!untidy) {
+      untidySinceMillis.remove(view.group());
+    } else if (!isAbandoned(view.group())) {
+      return false;
+    }
+    if (voters % 2 == 0 && (voters > wanted || dead.isPresent())) {
+      tools.mover().start(view.group(), dead.orElseGet(() -> leastUseful(view)), Peers.NOBODY, false, _ -> {});
+    } else if (dead.isPresent() || voters < wanted) {
+      return replace(view, dead.orElse(Peers.NOBODY));
+    } else if (untidy) {
+      tools.host().remove(view.group(), view.learners().getFirst());
+    }
+    return false;
+  }
+
+  private boolean isAbandoned(long group) {
+    long now = node.nowMillis();
+    return now - untidySinceMillis.computeIfAbsent(group, _ -> now) >= MoveSteps.CLAIM_MILLIS;
+  }
+
+  private boolean replace(ReplicaView view, long dead) {
+    Optional<Neighbour> best = bestPlace(view, dead);
+    if (best.isEmpty() && !view.learners().isEmpty()) {
+      tools.host().remove(view.group(), view.learners().getFirst());
+    }
+    best.ifPresent(
+        taker -> {
+          Runnable start =
+              () -> {
+                LOG.info("Copying range {} to {}, which lacks a replica", view.group(), taker.member().name());
+                tools.mover().start(view.group(), dead, taker.member().id(), false, _ -> {});
+              };
+          tools.offers().make(taker.member().id(), needed(view, false), start);
+        });
+    return best.isEmpty();
+  }
+
+  private boolean leave(ReplicaView view, boolean draining) {
+    int overlap = tools.overlap(node.book().self(), view, node.self());
+    if (!draining && overlap == 0) {
+      return false;
+    }
+    Optional<Neighbour> best =
+        bestPlace(view, node.self())
+            .filter(taker -> draining || tools.overlap(taker.member(), view, node.self()) < overlap);
+    best.ifPresent(taker -> tools.moveAway(taker.member().id(), needed(view, view.serving()), () -> {}));
+    return draining && best.isEmpty();
+  }
+
+  private Offers.Offer needed(ReplicaView view, boolean lead) {
+    double rate = tools.meter().rate(view.group());
+    return new Offers.Offer(view.group(), rate, lead, true, true, Load.NONE, 0);
+  }
+
+  /** The least overlap with the voters that stay; then a copy already begun; then the lightest. */
+  private Optional<Neighbour> bestPlace(ReplicaView view, long leaving) {
+    return tools.offers().takers().stream()
+        .filter(taker -> !view.voters().contains(taker.member().id()))
+        .min(
+            Comparator.<Neighbour>comparingInt(taker -> tools.overlap(taker.member(), view, leaving))
+                .thenComparing(taker -> !view.learners().contains(taker.member().id()))
+                .thenComparingDouble(taker -> taker.load().appliedWeight()));
+  }
+
+  /** One that takes no load, or else overlaps most; never this leader, if there is a choice. */
+  private long leastUseful(ReplicaView view) {
+    Map<Long, Neighbour> neighbours = tools.neighbourhood().all();
+    ToLongFunction<Long> uselessness =
+        id -> {
+          Neighbour voter = neighbours.get(id);
+          if (voter == null) {
+            return Long.MAX_VALUE;
+          }
+          return voter.load().open() ? tools.overlap(voter.member(), view, id) : Integer.MAX_VALUE;
+        };
+    return view.voters().stream()
+        .filter(id -> id != node.self())
+        .max(Comparator.comparingLong(uselessness))
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,129 @@
+package io.tallyhall.cluster.placement;
+
+import java.util.ArrayList;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.cluster.routes.Descriptor;
+import java.util.HashMap;
+import io.tallyhall.replication.LedRange;
+import java.util.List;
+import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.LocalRanges;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import io.tallyhall.api.Position;
+import io.tallyhall.cluster.wiring.Wiring;
+
+/**
+ * Decides when a led range is split unasked. A range may carry about a third of a mean node's load,
+ * which is fine enough to balance with and no finer, since ranges never merge. A hot workspace gets
+ * ranges of its own.
+ */
+final class SplitPolicy {
+  private static final Logger LOG = LoggerFactory.getLogger(SplitPolicy.class);
+  private static final double SHARE_OF_MEAN = 0.35;
+
+  /** Pieces are cut to this part of the limit, so that noise does not split them again. */
+  private static final double HEADROOM = 0.8;
+
+  private static final long PATIENCE_MILLIS = 750;
+  private static final long SIZE_CHECK_MILLIS = 2_000;
+
+  /** Every usage read asks every slice, so only a rate that threatens a node justifies more. */
+  private static final int USUAL_MOST_WAYS = 64;
+
+  private static final int USUAL_MOST_LED = 64;
+  private static final double THREATENING_RATE = 20_000;
+
+  private final Wiring node;
+  private final Tools tools;
+  private final LocalRanges ranges;
+  private final PlacementSettings settings;
+  private final Map<Long, Long> hotSinceMillis = new HashMap<>();
+  private long nextSizeCheckMillis;
+
+  SplitPolicy(Wiring node, Tools tools, LocalRanges ranges, PlacementSettings settings) {
+    this.node = node;
+    this.tools = tools;
+    this.ranges = ranges;
+    this.settings = settings;
+    this.nextSizeCheckMillis = node.nowMillis();
+  }
+
+  void tick() {
+    long now = node.nowMillis();
+    boolean checkSize = now >= nextSizeCheckMillis;
+    nextSizeCheckMillis += checkSize ? SIZE_CHECK_MILLIS : 0;
+    double limit = rateLimit(tools.meter().actual());
+    hotSinceMillis.keySet().removeIf(group -> !node.replicas().leads(group));
+    for (Descriptor range : node.replicas().led()) {
+      LedRange led = ranges.led(range.group());
+      if (led == null || tools.splitter().isSplitting(range.group()) || node.settings().isPinned(range.bounds())) {
+        continue;
+      }
+      if (Math.min(led.requestsPerSecond(), tools.meter().rate(range.group())) <= limit) {
+        hotSinceMillis.remove(range.group());
+      } else if (now - hotSinceMillis.computeIfAbsent(range.group(), _ -> now) >= PATIENCE_MILLIS) {
+        split(range, byLoad(range.bounds(), led, limit), "load");
+      }
+      if (checkSize && ranges.bytesWithin(range.bounds()) > settings.maxRangeBytes()) {
+        split(range, bySize(range.bounds()), "size");
+      }
+    }
+  }
+
+  private double rateLimit(Load own) {
+    if (tools.neighbourhood().all().isEmpty()) {
+      return Double.MAX_VALUE;
+    }
+    double fair = Math.max(settings.minSplitRate(), SHARE_OF_MEAN * tools.neighbourhood().meanLed(own));
+    return own.leaders() < USUAL_MOST_LED ? fair : Math.max(fair, THREATENING_RATE);
+  }
+
+  private void split(Descriptor range, List<Position> points, String cause) {
+    if (tools.splitter().split(range, points)) {
+      hotSinceMillis.remove(range.group());
+      LOG.debug("Splitting range {} for its {}, at {} points", range.group(), cause, points.size());
+    }
+  }
+
+  private static List<Position> byLoad(Bounds bounds, LedRange led, double limit) {
+    if (Cuts.isSlice(bounds)) {
+      return Cuts.evenly(bounds, ways(led.requestsPerSecond(), limit, Cuts.width(bounds)));
+    }
+    List<Position> points = new ArrayList<>();
+    for (LedRange.HotWorkspace hot : led.hotWorkspaces()) {
+      if (hot.requestsPerSecond() > limit / 2 && bounds.contains(hot.home())) {
+        points.addAll(Cuts.spread(hot.home(), ways(hot.requestsPerSecond(), limit, 1)));
+      }
+    }
+    return points.isEmpty() ? led.loadMidpoint().stream().toList() : points;
+  }
+
+  /** A power of two, so that later cuts and an operator's fall on the same points. */
+  private static int ways(double rate, double limit, double width) {
+    int ways = 1;
+    while (rate / ways > HEADROOM * limit
+        && ways < USUAL_MOST_WAYS
+        && (2 * ways <= width * USUAL_MOST_WAYS || rate / ways > THREATENING_RATE)) {
+      ways *= 2;
+    }
+    return ways;
+  }
+
+  private List<Position> bySize(Bounds bounds) {
+    if (Cuts.isSlice(bounds)) {
+      return Cuts.evenly(bounds, 2);
+    }
+    return ranges
+        .midpoint(bounds)
+        .map(Position::firstOfWorkspace)
+        .map(
+            home ->
+                home.equals(bounds.first())
+                        || ranges.bytesWithin(Bounds.ofWorkspace(home)) > settings.maxRangeBytes() / 4
+                    ? Cuts.spread(home, 1)
+                    : List.of(home))
+        .orElse(List.of());
+  }
+}

@@ -1,0 +1,70 @@
+package io.tallyhall.cluster.wiring;
+
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Calls;
+import io.tallyhall.cluster.directory.DirectoryClient;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.cluster.courier.LetterCarrier;
+import io.tallyhall.cluster.net.Links;
+import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.cluster.clock.MajorityClock;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Millis;
+import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.cluster.courier.RouteFinder;
+import io.tallyhall.cluster.directory.Settings;
+import io.tallyhall.cluster.directory.SettingsCopy;
+
+/** A node's means of reaching and knowing the rest of the cluster. None needs the replica host. */
+public record Wiring(
+    Environment environment,
+    AddressBook book,
+    Links links,
+    Calls calls,
+    MajorityClock clock,
+    LocalReplicas replicas,
+    RouteCache routes,
+    DirectoryClient directory,
+    RouteFinder finder,
+    LetterCarrier courier,
+    SettingsCopy settings) {
+
+  public static Wiring connect(Environment environment, Member self, Settings saved) {
+    AddressBook book = new AddressBook(environment.clock(), self);
+    Links links = new Links(environment.network(), book);
+    Calls calls = new Calls(environment, links, book);
+    LocalReplicas replicas = new LocalReplicas(self.id());
+    RouteCache routes = new RouteCache(environment.clock(), book, replicas);
+    DirectoryClient directory = new DirectoryClient(calls, book, routes, replicas, environment);
+    RouteFinder finder = new RouteFinder(environment, calls, book, routes, replicas, directory);
+    return new Wiring(
+        environment,
+        book,
+        links,
+        calls,
+        new MajorityClock(environment.clock()),
+        replicas,
+        routes,
+        directory,
+        finder,
+        new LetterCarrier(environment, links, calls, book, routes, finder),
+        new SettingsCopy(calls, saved));
+  }
+
+  public long self() {
+    return book.self().id();
+  }
+
+  public String nameOf(long node) {
+    return Member.nameOf(book.member(node), node);
+  }
+
+  /** On the monotonic clock. */
+  public long nowMillis() {
+    return Millis.now(environment.clock());
+  }
+
+  public void after(long delayMillis, Runnable action) {
+    environment.timers().after(delayMillis, action);
+  }
+}

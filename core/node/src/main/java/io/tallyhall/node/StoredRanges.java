@@ -1,0 +1,34 @@
+package io.tallyhall.node;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.replication.LedRange;
+import io.tallyhall.cluster.load.LocalRanges;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.tallyhall.api.Position;
+import io.tallyhall.storage.records.RecordStore;
+
+import io.tallyhall.range.RangeService;
+
+/** Shows the cluster logic the ranges' load and size. */
+record StoredRanges(RangeService ranges, RecordStore records) implements LocalRanges {
+  @Override
+  public @Nullable LedRange led(long group) {
+    return ranges.led(group);
+  }
+
+  @Override
+  public long bytesWithin(Bounds bounds) {
+    return records.bytesWithin(bounds);
+  }
+
+  @Override
+  public Optional<Position> midpoint(Bounds bounds) {
+    return records.midpoint(bounds);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return records.hasRoom();
+  }
+}
