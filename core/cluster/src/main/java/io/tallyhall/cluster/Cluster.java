@@ -1,21 +1,21 @@
 package io.tallyhall.cluster;
 
+import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
-import java.util.function.Consumer;
-import io.tallyhall.cluster.membership.Entrance;
-import io.tallyhall.platform.Environment;
-import java.io.IOException;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
+import io.tallyhall.cluster.membership.Entrance;
 import io.tallyhall.cluster.membership.NodeFile;
-import org.jspecify.annotations.Nullable;
+import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.platform.Environment;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaListener;
 import io.tallyhall.replication.ReplicaView;
+import java.io.IOException;
 import java.util.SortedMap;
-import io.tallyhall.api.Status;
-import io.tallyhall.cluster.wiring.Wiring;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part in the cluster. It is opened before the replica host, which needs its {@link
@@ -33,7 +33,8 @@ public final class Cluster implements ReplicaListener {
     this.settings = settings;
     this.file = NodeFile.open(environment, settings.profile());
     this.node = Wiring.connect(environment, file.content().self(), file.content().settings());
-    this.entrance = new Entrance(environment, settings.founding(), node.links(), node.calls(), file);
+    this.entrance =
+        new Entrance(environment, settings.founding(), node.links(), node.calls(), file);
   }
 
   public Wiring wiring() {

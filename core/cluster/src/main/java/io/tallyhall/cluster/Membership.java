@@ -2,33 +2,32 @@ package io.tallyhall.cluster;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.cluster.membership.Admission;
-import java.util.Collection;
-import java.util.function.Consumer;
-import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Bulletin;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Standing;
 import io.tallyhall.cluster.directory.DirectoryService;
-import io.tallyhall.platform.Environment;
 import io.tallyhall.cluster.gossip.Introductions;
-import java.util.List;
+import io.tallyhall.cluster.gossip.Publisher;
+import io.tallyhall.cluster.gossip.Pulses;
+import io.tallyhall.cluster.gossip.Reporter;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LoadMeter;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.Neighbourhood;
+import io.tallyhall.cluster.membership.Admission;
 import io.tallyhall.cluster.membership.NodeFile;
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.cluster.operator.Operator;
 import io.tallyhall.cluster.placement.Placement;
-import io.tallyhall.cluster.gossip.Publisher;
-import io.tallyhall.cluster.gossip.Pulses;
+import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.routes.RangePage;
+import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.platform.Environment;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.cluster.gossip.Reporter;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
-import io.tallyhall.cluster.wiring.Wiring;
-
-import io.tallyhall.cluster.directory.DirectoryProtocol.Bulletin;
-import io.tallyhall.cluster.directory.DirectoryProtocol.Standing;
+import org.jspecify.annotations.Nullable;
 
 /** All that runs on a node once it has been admitted to a cluster. */
 final class Membership {
@@ -73,13 +72,21 @@ final class Membership {
     meter = new LoadMeter(environment.clock(), node.replicas(), ranges);
     directory =
         new DirectoryService(
-            environment, host, node.book(), node.routes(), node.settings(), node.directory(), replicas);
+            environment,
+            host,
+            node.book(),
+            node.routes(),
+            node.settings(),
+            node.directory(),
+            replicas);
     pulses = new Pulses(node, meter, neighbourhood);
     introductions = new Introductions(node, settings.founding().seeds());
     publisher = new Publisher(node);
     reporter = new Reporter(node, host, meter, neighbourhood);
-    placement = new Placement(node, host, ranges, meter, neighbourhood, settings.placement(), replicas);
-    operator = new Operator(node, host, meter, neighbourhood, placement.mover(), settings.testing());
+    placement =
+        new Placement(node, host, ranges, meter, neighbourhood, settings.placement(), replicas);
+    operator =
+        new Operator(node, host, meter, neighbourhood, placement.mover(), settings.testing());
   }
 
   void start() {
@@ -122,7 +129,8 @@ final class Membership {
   }
 
   boolean knowsSettings() {
-    return file.content().settled() || (reporter.bulletin() != null && node.settings().isUpToDate());
+    return file.content().settled()
+        || (reporter.bulletin() != null && node.settings().isUpToDate());
   }
 
   void handOver(Runnable done) {
@@ -134,7 +142,8 @@ final class Membership {
   /** The admission for a later node; null until the founding is complete. */
   @Nullable Admission welcome() {
     return founded
-        ? new Admission(admission.cluster(), admission.replicas(), List.of(), contacts(List.of(node.self())), 0)
+        ? new Admission(
+            admission.cluster(), admission.replicas(), List.of(), contacts(List.of(node.self())), 0)
         : null;
   }
 
@@ -181,14 +190,17 @@ final class Membership {
     RangePage page = node.routes().pageOf(ReplicaHost.DIRECTORY);
     return new RangePage(
         page.ranges(),
-        Stream.concat(page.members().stream(), node.book().members(others).stream()).distinct().toList());
+        Stream.concat(page.members().stream(), node.book().members(others).stream())
+            .distinct()
+            .toList());
   }
 
   private boolean takesLoad() {
     Standing standing = reporter.standing();
     return (started || (node.clock().isKnown() && host.isCaughtUp()))
         && !stopping
-        && (standing == Standing.MEMBER || (standing == Standing.UNLISTED && file.content().settled()));
+        && (standing == Standing.MEMBER
+            || (standing == Standing.UNLISTED && file.content().settled()));
   }
 
   /**
@@ -213,7 +225,10 @@ final class Membership {
             && node.clock().isKnown()
             && host.isCaughtUp()
             && node.replicas().all().stream()
-                .allMatch(view -> view.waitsFor() == ReplicaView.Wait.NOTHING || !view.voters().contains(node.self()));
+                .allMatch(
+                    view ->
+                        view.waitsFor() == ReplicaView.Wait.NOTHING
+                            || !view.voters().contains(node.self()));
     if (started) {
       save();
     }

@@ -1,26 +1,25 @@
 package io.tallyhall.node;
 
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.cluster.Cluster;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.api.Answer;
-import io.tallyhall.cluster.Cluster;
-import java.util.function.Consumer;
 import io.tallyhall.cluster.directory.DirectoryState;
-import io.tallyhall.platform.Environment;
-import java.io.IOException;
-import java.util.List;
 import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.api.Position;
-import io.tallyhall.storage.records.RecordStore;
+import io.tallyhall.range.RangeService;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaListener;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.api.Request;
+import io.tallyhall.storage.records.RecordStore;
+import java.io.IOException;
+import java.util.List;
 import java.util.SortedMap;
-import io.tallyhall.cluster.wiring.Wiring;
-
-import io.tallyhall.range.RangeService;
+import java.util.function.Consumer;
 
 /**
  * One node, without I/O. Every method belongs to the decision thread, whose driver loops: hand over
@@ -39,7 +38,8 @@ public final class Node {
     this.environment = environment;
     cluster = new Cluster(settings.forCluster(tuning.placement()), environment);
     wiring = cluster.wiring();
-    records = RecordStore.open(environment, tuning.storage(), wiring.clock(), settings.retentionMs());
+    records =
+        RecordStore.open(environment, tuning.storage(), wiring.clock(), settings.retentionMs());
     ranges =
         new RangeService(
             environment,
@@ -52,8 +52,7 @@ public final class Node {
         ReplicaHost.open(
             environment,
             wiring.links(),
-            records,
-            tuning.wrapRanges().apply(ranges.machines()),
+            records, tuning.storage(), tuning.wrapRanges().apply(ranges.machines()),
             DirectoryState.factory(),
             tuning.replication());
     host.listen(
@@ -162,7 +161,11 @@ public final class Node {
     return more ? environment.clock().nanos() : environment.timers().nextDueNanos();
   }
 
-  private static boolean isRecovering(ReplicaView view) {
-    return view.waitsFor() != ReplicaView.Wait.NOTHING && view.waitsFor() != ReplicaView.Wait.LEADER;
+  /** Closes the files, once the workers have stopped. */
+public void close() throws IOException { host.close(); records.close(); }
+
+private static boolean isRecovering(ReplicaView view) {
+    return view.waitsFor() != ReplicaView.Wait.NOTHING
+        && view.waitsFor() != ReplicaView.Wait.LEADER;
   }
 }

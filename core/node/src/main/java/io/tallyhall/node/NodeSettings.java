@@ -1,11 +1,11 @@
 package io.tallyhall.node;
-import io.tallyhall.cluster.ClusterSettings;
-import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.membership.Founding;
-import io.tallyhall.cluster.placement.PlacementSettings;
 
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
+import io.tallyhall.cluster.ClusterSettings;
+import io.tallyhall.cluster.membership.Founding;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.placement.PlacementSettings;
 import java.util.List;
 
 /**
@@ -47,10 +47,14 @@ public record NodeSettings(
   }
 
   ClusterSettings forCluster(PlacementSettings placement) {
- return new ClusterSettings(new Member(0, 0, name, http, binary, peer, zone, host), new Founding(seeds, founders, replicas, placement.rangesPerFounder()), testing, placement);
-}
+    return new ClusterSettings(
+        new Member(0, 0, name, http, binary, peer, zone, host),
+        new Founding(seeds, founders, replicas, placement.rangesPerFounder()),
+        testing,
+        placement);
+  }
 
-private static void check(boolean condition, String message) {
+  private static void check(boolean condition, String message) {
     if (!condition) {
       throw new InvalidRequestException(message);
     }

@@ -1,14 +1,13 @@
 package io.tallyhall.node;
 
 import io.tallyhall.api.Bounds;
-import io.tallyhall.replication.LedRange;
-import io.tallyhall.cluster.load.LocalRanges;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.tallyhall.api.Position;
-import io.tallyhall.storage.records.RecordStore;
-
+import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.range.RangeService;
+import io.tallyhall.replication.LedRange;
+import io.tallyhall.storage.records.RecordStore;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Shows the cluster logic the ranges' load and size. */
 record StoredRanges(RangeService ranges, RecordStore records) implements LocalRanges {

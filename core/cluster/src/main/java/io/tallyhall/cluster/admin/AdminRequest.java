@@ -30,8 +30,15 @@ public sealed interface AdminRequest {
     }
   }
 
-  /** Moves one replica; answered by {@link AdminReply.Ranges} with that range, once it is done. */
-  record Move(long range, String from, String to, long stallMs) implements AdminRequest {
+  /**
+ * Moves one replica, with its leadership if it leads; answered by {@link AdminReply.Ranges} with that range, once it is done.
+ *
+ * @param leaderOnly true to move no data, and make {@code to}, which has a replica, the leader
+ */
+  record Move(long range, String from, String to, long stallMs, boolean leaderOnly) implements AdminRequest {
+  public Move(long range, String from, String to, long stallMs) { this(range, from, to, stallMs, false); }
+
+
     public Move {
       Rules.checkText("from", given("from", from));
       Rules.checkText("to", given("to", to));

@@ -1,17 +1,17 @@
 package io.tallyhall.cluster.clock;
 
+import io.tallyhall.cluster.net.Millis;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Clock;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.stream.LongStream;
-import java.util.Map;
-import io.tallyhall.cluster.net.Millis;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 
 /**
  * The time that most of a node's witnesses, itself included, agree on. It is kept as an offset from
@@ -78,7 +78,10 @@ public final class MajorityClock implements AgreedClock {
     long[] votes =
         LongStream.concat(
                 LongStream.of(own),
-                others.stream().map(samples::get).filter(Objects::nonNull).mapToLong(Sample::offset))
+                others.stream()
+                    .map(samples::get)
+                    .filter(Objects::nonNull)
+                    .mapToLong(Sample::offset))
             .sorted()
             .toArray();
     int majority = (others.size() + 1) / 2 + 1;

@@ -1,20 +1,20 @@
 package io.tallyhall.cluster.courier;
 
-import io.tallyhall.cluster.net.AddressBook;
-import java.util.ArrayDeque;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Calls;
-import io.tallyhall.replication.Courier;
-import io.tallyhall.cluster.routes.Descriptor;
-import io.tallyhall.platform.Environment;
-import java.util.HashSet;
 import io.tallyhall.cluster.net.Method;
-import io.tallyhall.platform.Peers;
-import io.tallyhall.api.Position;
-import java.util.Queue;
+import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.Courier;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.Queue;
 import java.util.Set;
 
 /**

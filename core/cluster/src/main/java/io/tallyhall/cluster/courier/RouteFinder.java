@@ -1,27 +1,27 @@
 package io.tallyhall.cluster.courier;
 
-import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.api.Answer;
-import java.util.ArrayDeque;
 import io.tallyhall.api.Bounds;
-import io.tallyhall.cluster.net.Calls;
-import java.util.function.Consumer;
-import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Route;
 import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
-import io.tallyhall.platform.Environment;
-import java.util.List;
-import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Calls;
 import io.tallyhall.cluster.net.Method;
 import io.tallyhall.cluster.net.Millis;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.platform.Peers;
-import io.tallyhall.api.Position;
-import java.util.Queue;
-import java.util.random.RandomGenerator;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangePage;
-import io.tallyhall.api.Route;
 import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Peers;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills and refreshes the {@link RouteCache} on demand: from the directory, or if that does not
@@ -74,7 +74,9 @@ public final class RouteFinder {
     return owner == null ? null : routes.route(owner);
   }
 
-  /** Answers {@link Request.FindRoutes} promptly, with old routes if fresh ones are slow to come. */
+  /**
+   * Answers {@link Request.FindRoutes} promptly, with old routes if fresh ones are slow to come.
+   */
   public void findRoutes(Position position, Consumer<Answer> answer) {
     Queue<Consumer<Answer>> unanswered = new ArrayDeque<>(List.of(answer));
     Runnable answerOnce =
@@ -82,7 +84,9 @@ public final class RouteFinder {
           if (!unanswered.isEmpty()) {
             List<Descriptor> ranges =
                 routes.within(new Bounds(position, Position.MAX), DirectoryProtocol.PAGE);
-            unanswered.remove().accept(new Answer.Routes(ranges.stream().map(routes::route).toList()));
+            unanswered
+                .remove()
+                .accept(new Answer.Routes(ranges.stream().map(routes::route).toList()));
           }
         };
     refresh(position, FRESH_MILLIS, answerOnce);
@@ -166,7 +170,9 @@ public final class RouteFinder {
     long node = relative == null ? Peers.NOBODY : relative.contact(book, random);
     boolean promising = node != book.self().id() && book.isReachable(node) && random.nextBoolean();
     calls.call(
-        promising || companions.isEmpty() ? node : companions.get(random.nextInt(companions.size())),
+        promising || companions.isEmpty()
+            ? node
+            : companions.get(random.nextInt(companions.size())),
         ASK_NODE,
         onward,
         ASK_TIMEOUT_MILLIS,

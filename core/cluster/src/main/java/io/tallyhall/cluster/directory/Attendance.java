@@ -1,23 +1,22 @@
 package io.tallyhall.cluster.directory;
 
-import java.util.ArrayList;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
+import io.tallyhall.cluster.directory.DirectoryState.Listed;
+import io.tallyhall.cluster.load.Neighbourhood;
+import io.tallyhall.cluster.load.Neighbourhood.Neighbour;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Millis;
 import io.tallyhall.platform.Clock;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.Millis;
-import io.tallyhall.cluster.load.Neighbourhood;
-import org.jspecify.annotations.Nullable;
-import java.util.random.RandomGenerator;
 import java.util.Set;
-
-import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
-import io.tallyhall.cluster.directory.DirectoryState.Listed;
-import io.tallyhall.cluster.load.Neighbourhood.Neighbour;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The latest report from each node. This is not replicated: a new directory leader starts with

@@ -1,13 +1,12 @@
 package io.tallyhall.cluster.directory;
 
-import io.tallyhall.cluster.routes.Descriptor;
-import java.util.List;
-import io.tallyhall.cluster.net.Member;
-import org.jspecify.annotations.Nullable;
-
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.routes.Descriptor;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One entry in the directory's log. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "change")

@@ -1,19 +1,18 @@
 package io.tallyhall.cluster.directory;
 
 import io.tallyhall.cluster.admin.AdminReply;
-import java.util.ArrayList;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Stuck;
 import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.function.LongFunction;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.replication.ReplicaHost;
-import io.tallyhall.replication.ReplicaView;
 import java.util.Set;
-
-import io.tallyhall.cluster.directory.DirectoryProtocol.Stuck;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Works out which ranges cannot decide, and what each waits for, from what their nodes say. */
 public final class Diagnosis {
@@ -33,7 +32,9 @@ public final class Diagnosis {
   public void up(long node, List<Stuck> stuck) {
     up.add(node);
     for (Stuck each : stuck) {
-      stuckByGroup.computeIfAbsent(each.group(), _ -> new ArrayList<>()).add(new StuckOn(node, each));
+      stuckByGroup
+          .computeIfAbsent(each.group(), _ -> new ArrayList<>())
+          .add(new StuckOn(node, each));
     }
   }
 

@@ -1,23 +1,23 @@
 package io.tallyhall.cluster.directory;
 
 import io.tallyhall.cluster.net.AddressBook;
-import java.util.function.BiConsumer;
 import io.tallyhall.cluster.net.Calls;
-import java.util.function.Consumer;
-import io.tallyhall.cluster.routes.Descriptor;
-import java.util.List;
-import io.tallyhall.platform.Environment;
-import io.tallyhall.cluster.net.Millis;
-import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Method;
-import org.jspecify.annotations.Nullable;
+import io.tallyhall.cluster.net.Millis;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
-import java.util.random.RandomGenerator;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.cluster.routes.RouteCache;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a call to the directory from anywhere. Every node passes such calls on, so a node whose idea
@@ -58,7 +58,8 @@ public final class DirectoryClient {
 
   /** Tries once; null means that no replica answered. */
   public <Q, R> void call(Method<Q, R> method, Q question, Consumer<@Nullable R> done) {
-    calls.call(hasReplica() ? book.self().id() : firstHop(), method, question, TIMEOUT_MILLIS, done);
+    calls.call(
+        hasReplica() ? book.self().id() : firstHop(), method, question, TIMEOUT_MILLIS, done);
   }
 
   /** The node through which this one hears from the directory. */

@@ -1,17 +1,16 @@
 package io.tallyhall.cluster.directory;
 
 import io.tallyhall.api.Bounds;
-import java.util.List;
+import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.Neighbourhood;
+import io.tallyhall.cluster.load.RangeLoad;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Method;
-import io.tallyhall.cluster.load.Neighbourhood;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.cluster.load.RangeLoad;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.replication.ReplicaView;
-
-import io.tallyhall.cluster.admin.AdminReply;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What can be asked of the directory, through {@link DirectoryClient}. */
 public final class DirectoryProtocol {
@@ -92,10 +91,23 @@ public final class DirectoryProtocol {
   public record NodesFrom(String name, int max) {}
 
   public record ListedNode(Member member, AdminReply.NodeInfo info) {
- public static ListedNode of(Member member, String state, Load load) {
-  return new ListedNode(member, new AdminReply.NodeInfo(member.name(), state, member.http(), member.binary(), member.peer(), member.zone(), member.host(), load.replicas(), load.leaders(), Math.rint(load.led()), Math.rint(load.applied())));
- }
-}
+    public static ListedNode of(Member member, String state, Load load) {
+      return new ListedNode(
+          member,
+          new AdminReply.NodeInfo(
+              member.name(),
+              state,
+              member.http(),
+              member.binary(),
+              member.peer(),
+              member.zone(),
+              member.host(),
+              load.replicas(),
+              load.leaders(),
+              Math.rint(load.led()),
+              Math.rint(load.applied())));
+    }
+  }
 
   public record NodeListing(List<ListedNode> nodes, @Nullable String leader) {}
 }

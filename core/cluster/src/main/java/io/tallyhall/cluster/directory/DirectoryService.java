@@ -1,26 +1,25 @@
 package io.tallyhall.cluster.directory;
 
-import io.tallyhall.cluster.net.AddressBook;
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import java.util.function.Consumer;
-import io.tallyhall.platform.Environment;
-import java.util.List;
-import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.Method;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.platform.Peers;
-import io.tallyhall.replication.ReplicaHost;
-import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.cluster.routes.Replicas;
-import io.tallyhall.cluster.routes.RouteCache;
-
 import io.tallyhall.cluster.directory.DirectoryClient.From;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Bulletin;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Outcome;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Standing;
 import io.tallyhall.cluster.directory.DirectoryState.Listed;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.routes.Replicas;
+import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the directory's calls, on the nodes that have one of its replicas. */
 public final class DirectoryService {
@@ -106,7 +105,8 @@ public final class DirectoryService {
         !member.equals(state.member(member.id()))
             && !state.wasRemoved(member.id())
             && !isNameTaken(state, member)
-            && state.propose(new Change.Register(member), () -> reply.accept(bulletin(state, report)));
+            && state.propose(
+                new Change.Register(member), () -> reply.accept(bulletin(state, report)));
     if (!registering) {
       reply.accept(bulletin(state, report));
     }
@@ -198,6 +198,7 @@ public final class DirectoryService {
     int needed = Replicas.wanted(state.members().size(), replicasWanted);
     return staying >= needed
         ? null
-        : "only %d nodes would be left for %d replicas; add a node first".formatted(staying, needed);
+        : "only %d nodes would be left for %d replicas; add a node first"
+            .formatted(staying, needed);
   }
 }

@@ -1,24 +1,24 @@
 package io.tallyhall.cluster.directory;
 
 import io.tallyhall.api.Bounds;
-import java.util.Collection;
-import io.tallyhall.cluster.routes.Descriptor;
-import java.util.HashMap;
-import java.util.Iterator;
-import io.tallyhall.cluster.net.Json;
-import java.util.LinkedHashMap;
-import java.util.List;
 import io.tallyhall.api.bytes.MalformedException;
-import java.util.Map;
+import io.tallyhall.cluster.net.Json;
 import io.tallyhall.cluster.net.Member;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.tallyhall.platform.Peers;
+import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.routes.RangeIndex;
+import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateMachine;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** What the directory's replicas agree on: members, range descriptors and settings. */
 public final class DirectoryState implements StateMachine {
@@ -149,10 +149,13 @@ public final class DirectoryState implements StateMachine {
     Piece head = new Piece(FORMAT, List.of(), List.copyOf(former.values()), List.of(), settings);
     return pieces -> {
       pieces.accept(Json.write(head));
-      for (int at = 0; at < Math.max(frozenMembers.size(), frozenRanges.size()); at += PIECE_ITEMS) {
+      for (int at = 0;
+          at < Math.max(frozenMembers.size(), frozenRanges.size());
+          at += PIECE_ITEMS) {
         pieces.accept(
             Json.write(
-                new Piece(FORMAT, part(frozenMembers, at), List.of(), part(frozenRanges, at), null)));
+                new Piece(
+                    FORMAT, part(frozenMembers, at), List.of(), part(frozenRanges, at), null)));
       }
     };
   }

@@ -1,35 +1,28 @@
 package io.tallyhall.cluster.directory;
 
-import io.tallyhall.cluster.net.AddressBook;
-import java.util.ArrayList;
 import io.tallyhall.api.Bounds;
-import io.tallyhall.cluster.routes.Descriptor;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.List;
-import java.util.stream.Stream;
-import io.tallyhall.cluster.load.Load;
-import java.util.Map;
-import io.tallyhall.cluster.net.Member;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.tallyhall.platform.Peers;
-import io.tallyhall.cluster.load.RangeLoad;
-import io.tallyhall.cluster.routes.RangePage;
-import io.tallyhall.replication.ReplicaHost;
-import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.cluster.routes.Replicas;
-import java.util.Set;
-
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
 import io.tallyhall.cluster.directory.DirectoryProtocol.NodeListing;
 import io.tallyhall.cluster.directory.DirectoryProtocol.NodesFrom;
 import io.tallyhall.cluster.directory.DirectoryProtocol.RangeListing;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
-import io.tallyhall.cluster.directory.DirectoryProtocol.Stuck;
 import io.tallyhall.cluster.directory.DirectoryState.Listed;
+import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.RangeLoad;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.routes.RangePage;
+import io.tallyhall.cluster.routes.Replicas;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.ReplicaHost;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads of one directory replica, joining what is agreed with what was lately reported. */
 record Listings(
@@ -63,7 +56,7 @@ record Listings(
     List<ListedNode> nodes = new ArrayList<>();
     Iterator<Listed> rest = state.byName().tailMap(from.name()).values().iterator();
     while (rest.hasNext() && nodes.size() < Math.min(from.max(), DirectoryProtocol.PAGE)) {
-nodes.add(describe(rest.next()));
+      nodes.add(describe(rest.next()));
     }
     return new NodeListing(nodes, leaderName());
   }
@@ -96,8 +89,8 @@ nodes.add(describe(rest.next()));
     Report report = attendance.report(member.id());
     Load load = report == null ? Load.NONE : report.load();
     String running = !listed.draining() ? "up" : isDrained(member.id()) ? "drained" : "draining";
-return ListedNode.of(member, attendance.isUp(member.id()) ? running : "down", load);
-}
+    return ListedNode.of(member, attendance.isUp(member.id()) ? running : "down", load);
+  }
 
   private @Nullable RangeLoad load(Descriptor range) {
     return range.voters().stream()
@@ -119,6 +112,8 @@ return ListedNode.of(member, attendance.isUp(member.id()) ? running : "down", lo
   }
 
   private @Nullable String leaderName() {
-    return directory == null || directory.leader() == Peers.NOBODY ? null : name(directory.leader());
+    return directory == null || directory.leader() == Peers.NOBODY
+        ? null
+        : name(directory.leader());
   }
 }

@@ -1,9 +1,9 @@
 package io.tallyhall.cluster.directory;
 
 import java.util.Collections;
-import org.jspecify.annotations.Nullable;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The cluster's small key-value settings at one version. */
 public record Settings(long version, SortedMap<String, String> values) {

@@ -1,14 +1,14 @@
 package io.tallyhall.cluster.directory;
 
-import java.util.ArrayList;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.cluster.net.Calls;
-import java.util.function.Consumer;
+import io.tallyhall.cluster.net.Method;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
-import io.tallyhall.cluster.net.Method;
 import java.util.Objects;
-import io.tallyhall.api.Position;
+import java.util.function.Consumer;
 
 /**
  * This node's copy of the cluster's settings. Every node says which version it has, and one that

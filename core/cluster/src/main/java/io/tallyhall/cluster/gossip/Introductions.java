@@ -1,26 +1,26 @@
 package io.tallyhall.cluster.gossip;
 
-import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
-import java.util.List;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Ids;
 import io.tallyhall.cluster.net.Method;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.platform.Peers;
+import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.routes.RangePage;
+import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import io.tallyhall.cluster.wiring.Wiring;
-
-import io.tallyhall.cluster.directory.DirectoryProtocol.Ids;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks up the addresses of companions that are unknown or silent. A node that has moved greets its
  * companions itself, so silent ones are mostly looked up just after a start, when both may have.
  */
 public final class Introductions {
-  private static final Method<Ids, RangePage> WHO_IS = new Method<>("who-is", Ids.class, RangePage.class);
+  private static final Method<Ids, RangePage> WHO_IS =
+      new Method<>("who-is", Ids.class, RangePage.class);
   private static final long TIMEOUT_MILLIS = 500;
   private static final long EAGER_MILLIS = 20_000;
   private static final long EAGER_GAP_MILLIS = 1_000;
@@ -50,7 +50,8 @@ public final class Introductions {
     if (range == null || asking || view.leader() == Peers.NOBODY) {
       return;
     }
-    List<Long> unknown = range.nodes().stream().filter(id -> node.book().member(id) == null).toList();
+    List<Long> unknown =
+        range.nodes().stream().filter(id -> node.book().member(id) == null).toList();
     if (!unknown.isEmpty()) {
       asking = true;
       node.calls()
@@ -72,7 +73,8 @@ public final class Introductions {
     if (now < nextSearchMillis) {
       return;
     }
-    nextSearchMillis = now + (now - startedMillis < EAGER_MILLIS ? EAGER_GAP_MILLIS : LAZY_GAP_MILLIS);
+    nextSearchMillis =
+        now + (now - startedMillis < EAGER_MILLIS ? EAGER_GAP_MILLIS : LAZY_GAP_MILLIS);
     Set<Long> wanted = new TreeSet<>(node.replicas().companions());
     Descriptor directory = node.routes().get(ReplicaHost.DIRECTORY);
     wanted.addAll(directory == null ? List.of() : directory.voters());
@@ -89,7 +91,8 @@ public final class Introductions {
             ids,
             page -> {
               learn(page);
-              boolean alone = node.replicas().companions().stream().noneMatch(node.book()::isReachable);
+              boolean alone =
+                  node.replicas().companions().stream().noneMatch(node.book()::isReachable);
               boolean starting = node.nowMillis() - startedMillis < EAGER_MILLIS;
               if ((page == null || alone || starting) && !seeds.isEmpty()) {
                 String seed = seeds.get(node.environment().random().nextInt(seeds.size()));

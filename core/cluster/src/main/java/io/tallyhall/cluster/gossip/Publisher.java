@@ -1,13 +1,13 @@
 package io.tallyhall.cluster.gossip;
 
 import io.tallyhall.cluster.directory.Change;
-import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.replication.ReplicaView;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.cluster.wiring.Wiring;
 
 /** Tells the directory of every change to a group that this node leads, until it acknowledges. */
 public final class Publisher {

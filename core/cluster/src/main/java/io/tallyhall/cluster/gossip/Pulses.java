@@ -1,17 +1,17 @@
 package io.tallyhall.cluster.gossip;
 
-import io.tallyhall.cluster.routes.Descriptor;
-import io.tallyhall.platform.Environment;
-import java.util.List;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LoadMeter;
-import io.tallyhall.cluster.net.Method;
 import io.tallyhall.cluster.load.Neighbourhood;
 import io.tallyhall.cluster.load.RangeLoad;
+import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.platform.Environment;
 import io.tallyhall.replication.ReplicaHost;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import io.tallyhall.cluster.wiring.Wiring;
 
 /**
  * A question and reply with each companion once a second, carrying time of day, load and the
@@ -78,7 +78,8 @@ public final class Pulses {
     }
     spares.removeIf(
         spare ->
-            !node.book().isReachable(spare) && node.book().silenceMillis(spare) > SPARE_PATIENCE_MILLIS);
+            !node.book().isReachable(spare)
+                && node.book().silenceMillis(spare) > SPARE_PATIENCE_MILLIS);
     neighbourhood.all().keySet().stream()
         .filter(neighbour -> !spares.contains(neighbour))
         .limit(SPARE_WITNESSES - spares.size())
@@ -100,7 +101,10 @@ public final class Pulses {
             .map(range -> new RangeLoad(range.group(), Math.rint(meter.rate(range.group())), 0))
             .toList();
     return new Pulse(
-        environment.clock().wallMillis(), meter.expected(), shared, node.settings().current().version());
+        environment.clock().wallMillis(),
+        meter.expected(),
+        shared,
+        node.settings().current().version());
   }
 
   private void hear(long from, Pulse pulse) {

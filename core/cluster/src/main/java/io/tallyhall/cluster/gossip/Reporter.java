@@ -1,22 +1,21 @@
 package io.tallyhall.cluster.gossip;
 
-import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
-import java.util.List;
-import io.tallyhall.cluster.load.LoadMeter;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.tallyhall.cluster.net.Method;
-import io.tallyhall.cluster.load.Neighbourhood;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.replication.ReplicaHost;
-import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.cluster.wiring.Wiring;
-
 import io.tallyhall.cluster.directory.DirectoryProtocol.Bulletin;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Standing;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Stuck;
+import io.tallyhall.cluster.load.LoadMeter;
+import io.tallyhall.cluster.load.Neighbourhood;
+import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reports to the directory at the pace that it asks for, and acts on each bulletin. */
 public final class Reporter {
@@ -91,7 +90,8 @@ public final class Reporter {
             .toList();
     List<Long> silent =
         node.replicas().companions().stream()
-            .filter(id -> !node.book().isReachable(id) || node.book().silenceMillis(id) > SILENT_MILLIS)
+            .filter(
+                id -> !node.book().isReachable(id) || node.book().silenceMillis(id) > SILENT_MILLIS)
             .toList();
     return new Report(node.book().self(), meter.actual(), meter.ledRanges(), stuck, silent);
   }
@@ -115,7 +115,8 @@ public final class Reporter {
     if (bulletin.standing() != standing() && bulletin.standing() == Standing.REMOVED) {
       LOG.error("This node was removed from the cluster; empty its data folder to rejoin");
     } else if (bulletin.standing() != standing() && bulletin.standing() == Standing.NAME_TAKEN) {
-      LOG.warn("Another running node is named {}; waiting for it to stop", node.nameOf(node.self()));
+      LOG.warn(
+          "Another running node is named {}; waiting for it to stop", node.nameOf(node.self()));
     }
     latest = bulletin;
     node.routes().learn(bulletin.page());

@@ -1,6 +1,5 @@
 package io.tallyhall.cluster.load;
 
-
 /**
  * How busy a node is, counting the moves that it has agreed to as done. Rates are requests a
  * second: {@code led} of the ranges that it leads, {@code applied} of all that it has a replica of.

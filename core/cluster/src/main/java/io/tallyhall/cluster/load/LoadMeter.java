@@ -1,17 +1,17 @@
 package io.tallyhall.cluster.load;
 
-import java.util.function.BooleanSupplier;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.cluster.net.Millis;
+import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.replication.LedRange;
-import java.util.LinkedHashMap;
-import java.util.List;
-import io.tallyhall.cluster.routes.LocalReplicas;
-import java.util.Map;
-import io.tallyhall.cluster.net.Millis;
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The request rate of each replica here: measured if this node leads it, and otherwise as its
@@ -149,7 +149,9 @@ public final class LoadMeter {
         .map(
             range ->
                 new RangeLoad(
-                    range.group(), Math.rint(rate(range.group())), ranges.bytesWithin(range.bounds())))
+                    range.group(),
+                    Math.rint(rate(range.group())),
+                    ranges.bytesWithin(range.bounds())))
         .toList();
   }
 

@@ -1,10 +1,10 @@
 package io.tallyhall.cluster.load;
 
 import io.tallyhall.api.Bounds;
-import io.tallyhall.replication.LedRange;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import io.tallyhall.api.Position;
+import io.tallyhall.replication.LedRange;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What the cluster needs to know of the ranges' contents on this node. */
 public interface LocalRanges {

@@ -1,12 +1,12 @@
 package io.tallyhall.cluster.load;
 
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Millis;
 import io.tallyhall.platform.Clock;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.Millis;
 import java.util.TreeMap;
 
 /**
@@ -72,8 +72,8 @@ public final class Neighbourhood {
   }
 
   /**
-   * The led rate of a mean node. The directory's figure lags when load sets in, and is missing while
-   * it is down, so the neighbours' mean stands in when it is higher.
+   * The led rate of a mean node. The directory's figure lags when load sets in, and is missing
+   * while it is down, so the neighbours' mean stands in when it is higher.
    */
   public double meanLed(Load own) {
     Collection<Neighbour> neighbours = all().values();

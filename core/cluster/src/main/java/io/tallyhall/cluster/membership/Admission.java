@@ -1,8 +1,8 @@
 package io.tallyhall.cluster.membership;
 
 import io.tallyhall.cluster.routes.Descriptor;
-import java.util.List;
 import io.tallyhall.cluster.routes.RangePage;
+import java.util.List;
 
 /**
  * What lets a node into a cluster.

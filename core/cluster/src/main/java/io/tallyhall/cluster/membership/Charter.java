@@ -1,38 +1,40 @@
 package io.tallyhall.cluster.membership;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
+
 import io.tallyhall.api.Bounds;
-import java.util.Collection;
-import java.util.stream.Collectors;
-import java.util.Comparator;
+import io.tallyhall.api.Position;
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.Descriptor;
-import java.util.function.Function;
+import io.tallyhall.cluster.routes.RangePage;
+import io.tallyhall.cluster.routes.Replicas;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.ReplicaHost;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.stream.IntStream;
 import java.util.List;
 import java.util.Map;
-import io.tallyhall.cluster.net.Member;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.platform.Peers;
-import io.tallyhall.api.Position;
-import java.util.random.RandomGenerator;
-import io.tallyhall.cluster.routes.RangePage;
-import io.tallyhall.replication.ReplicaHost;
-import io.tallyhall.cluster.routes.Replicas;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A new cluster: its founders in a ring, and the ranges that follow from that. Each founder leads
- * a few equal stretches of workspaces, followed by its nearest neighbours on other hosts and zones,
+ * A new cluster: its founders in a ring, and the ranges that follow from that. Each founder leads a
+ * few equal stretches of workspaces, followed by its nearest neighbours on other hosts and zones,
  * so it has a handful of companions however large the ring is.
  *
  * @param firstGroup the ranges are numbered up from here
  */
-record Charter(long cluster, int replicas, int rangesPerFounder, long firstGroup, List<Member> ring) {
+record Charter(
+    long cluster, int replicas, int rangesPerFounder, long firstGroup, List<Member> ring) {
   /** How far along the ring a leader looks for followers. */
   private static final int REACH = 12;
 
@@ -48,7 +50,8 @@ record Charter(long cluster, int replicas, int rangesPerFounder, long firstGroup
 
   /** Null unless the node is a founder. */
   @Nullable Admission admissionOf(long node) {
-    int at = IntStream.range(0, ring.size()).filter(i -> ring.get(i).id() == node).findAny().orElse(-1);
+    int at =
+        IntStream.range(0, ring.size()).filter(i -> ring.get(i).id() == node).findAny().orElse(-1);
     if (at < 0) {
       return null;
     }
@@ -79,7 +82,9 @@ record Charter(long cluster, int replicas, int rangesPerFounder, long firstGroup
     int index = round * ring.size() + leader;
     Position last = index + 1 == ranges() ? Position.MAX : start(index + 1).previous();
     return group(
-        firstGroup + index, new Bounds(start(index), last), voters(leader, round % 2 == 0 ? 1 : -1));
+        firstGroup + index,
+        new Bounds(start(index), last),
+        voters(leader, round % 2 == 0 ? 1 : -1));
   }
 
   private Position start(int index) {
@@ -113,7 +118,8 @@ record Charter(long cluster, int replicas, int rangesPerFounder, long firstGroup
       int rank = seen.merge(label.apply(member), 1, Integer::sum);
       places.put(member.id(), (rank - 0.5) / totals.getOrDefault(label.apply(member), 1L));
     }
-    Comparator<Member> byPlace = Comparator.comparing(member -> requireNonNull(places.get(member.id())));
+    Comparator<Member> byPlace =
+        Comparator.comparing(member -> requireNonNull(places.get(member.id())));
     return members.stream().sorted(byPlace.thenComparing(label)).toList();
   }
 }

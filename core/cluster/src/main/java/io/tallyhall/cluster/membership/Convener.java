@@ -1,21 +1,22 @@
 package io.tallyhall.cluster.membership;
 
 import static java.util.Objects.requireNonNull;
-import io.tallyhall.storage.DamagedException;
-import io.tallyhall.platform.Environment;
-import java.util.HashSet;
-import java.io.IOException;
+
 import io.tallyhall.cluster.net.Json;
-import java.util.LinkedHashMap;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Millis;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.storage.PieceFile;
-import java.util.Set;
+import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.PieceFile;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Founds a cluster, on the first seed. It waits until enough empty nodes have applied and every
@@ -81,7 +82,8 @@ final class Convener {
     long now = now();
     applicants.remove(applicant.name());
     applicants.put(applicant.name(), new Applicant(applicant, now));
-    while (now - requireNonNull(applicants.firstEntry()).getValue().appliedMillis() > APPLICATION_LIFE_MILLIS) {
+    while (now - requireNonNull(applicants.firstEntry()).getValue().appliedMillis()
+        > APPLICATION_LIFE_MILLIS) {
       applicants.pollFirstEntry();
     }
     Applicant own = applicants.get(self.name());

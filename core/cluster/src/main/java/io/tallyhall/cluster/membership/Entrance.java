@@ -1,21 +1,21 @@
 package io.tallyhall.cluster.membership;
 
+import io.tallyhall.cluster.directory.Settings;
 import io.tallyhall.cluster.net.Calls;
-import java.util.function.Consumer;
-import io.tallyhall.platform.Environment;
-import java.util.HashSet;
-import java.io.IOException;
 import io.tallyhall.cluster.net.Links;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Method;
 import io.tallyhall.cluster.net.Millis;
-import org.jspecify.annotations.Nullable;
+import io.tallyhall.platform.Environment;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import io.tallyhall.cluster.directory.Settings;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * How a node gets into a cluster, and later lets others in. An empty node applies to every seed,

@@ -1,18 +1,18 @@
 package io.tallyhall.cluster.membership;
 
-import io.tallyhall.storage.DamagedException;
+import io.tallyhall.cluster.directory.Settings;
+import io.tallyhall.cluster.net.Json;
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.PieceFile;
 import java.io.IOException;
-import io.tallyhall.cluster.net.Json;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.tallyhall.cluster.net.Member;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.storage.PieceFile;
-import io.tallyhall.cluster.directory.Settings;
-import io.tallyhall.platform.Workers;
 
 /**
  * Who this node is, and whom it must reach after a restart. It is written twice over, because
@@ -59,7 +59,8 @@ public final class NodeFile {
       }
     }
     if (found == null) {
-      if (damage != null || environment.disk().list().stream().anyMatch(n -> n.startsWith("log-"))) {
+      if (damage != null
+          || environment.disk().list().stream().anyMatch(n -> n.startsWith("log-"))) {
         throw new DamagedException(
             "the files node-1 and node-2 are damaged or missing, so this node's identity is lost;"
                 + " empty the data folder to rejoin as a new node");

@@ -4,8 +4,8 @@ import io.tallyhall.platform.Clock;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The members that this node has lately heard from or about, and whether they answer. Beyond {@link

@@ -2,16 +2,16 @@ package io.tallyhall.cluster.net;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import java.util.function.Consumer;
 import io.tallyhall.platform.Environment;
-import java.util.function.Function;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.Timers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.platform.Peers;
 import java.util.Set;
-import io.tallyhall.platform.Timers;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Questions and replies between nodes. A call is sent once, and ends exactly once: with the reply,

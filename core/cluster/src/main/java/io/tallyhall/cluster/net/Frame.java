@@ -1,10 +1,10 @@
 package io.tallyhall.cluster.net;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.util.List;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.platform.Peers;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * All that one node sends another on one lane in one turn.

@@ -1,14 +1,13 @@
 package io.tallyhall.cluster.net;
 
-import java.io.IOException;
-import io.tallyhall.api.bytes.MalformedException;
-
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.tallyhall.api.bytes.MalformedException;
+import java.io.IOException;
 
 /** Records as JSON. Unknown fields are ignored, so that a newer node may add some. */
 public final class Json {

@@ -1,19 +1,18 @@
 package io.tallyhall.cluster.net;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.LinkedHashMap;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.tallyhall.api.bytes.MalformedException;
-import java.util.Map;
 import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Peers;
-import java.util.Queue;
-
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * {@link Peers} over a {@link Network}. A frame names its cluster and its addressee, so a new
@@ -61,7 +60,7 @@ public final class Links implements Peers {
   public Links(Network network, AddressBook book) {
     this.network = network;
     this.book = book;
-    
+
     this.greeting = Json.write(book.self());
   }
 
@@ -69,8 +68,6 @@ public final class Links implements Peers {
   public long self() {
     return book.self().id();
   }
-
-  
 
   public void enter(long admittedTo) {
     cluster = admittedTo;
@@ -114,7 +111,9 @@ public final class Links implements Peers {
     } else {
       List<Frame.Part> parts = List.of(new Frame.Part(Topic.CLUSTER, message));
       network.send(
-          address, Network.Lane.URGENT, new Frame(cluster, self(), NOBODY, greeting, parts).encode());
+          address,
+          Network.Lane.URGENT,
+          new Frame(cluster, self(), NOBODY, greeting, parts).encode());
     }
   }
 
@@ -184,7 +183,9 @@ public final class Links implements Peers {
     if (to != null && cluster != NO_CLUSTER && !outbox.parts.isEmpty()) {
       byte[] hello = book.takeGreetingTurn(to.id(), GREETING_MILLIS) ? greeting : NO_GREETING;
       network.send(
-          to.peer(), outbox.lane, new Frame(cluster, self(), to.id(), hello, outbox.parts).encode());
+          to.peer(),
+          outbox.lane,
+          new Frame(cluster, self(), to.id(), hello, outbox.parts).encode());
     }
     outbox.parts.clear();
     outbox.bytes = 0;

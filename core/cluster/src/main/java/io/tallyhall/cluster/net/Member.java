@@ -1,6 +1,6 @@
 package io.tallyhall.cluster.net;
-import org.jspecify.annotations.Nullable;
 
+import org.jspecify.annotations.Nullable;
 
 /**
  * One identity and where to reach it.

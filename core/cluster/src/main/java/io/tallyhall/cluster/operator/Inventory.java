@@ -1,37 +1,36 @@
 package io.tallyhall.cluster.operator;
 
-import io.tallyhall.cluster.admin.AdminReply;
-import java.util.ArrayList;
 import io.tallyhall.api.Bounds;
-import java.util.function.Consumer;
-import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.api.Position;
+import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.directory.Diagnosis;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
-import io.tallyhall.cluster.load.Load;
-import io.tallyhall.cluster.load.LoadMeter;
-import java.util.Map;
-import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.Method;
-import io.tallyhall.cluster.load.Neighbourhood;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.tallyhall.platform.Peers;
-import io.tallyhall.api.Position;
-import io.tallyhall.cluster.load.RangeLoad;
-import io.tallyhall.replication.ReplicaHost;
-import io.tallyhall.cluster.gossip.Reporter;
-import java.util.Set;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import io.tallyhall.cluster.wiring.Wiring;
-
 import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
 import io.tallyhall.cluster.directory.DirectoryProtocol.NodeListing;
 import io.tallyhall.cluster.directory.DirectoryProtocol.NodesFrom;
+import io.tallyhall.cluster.gossip.Reporter;
+import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.LoadMeter;
+import io.tallyhall.cluster.load.Neighbourhood;
+import io.tallyhall.cluster.load.RangeLoad;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.ReplicaHost;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lists ranges, nodes and troubles. The directory's word is joined with this node's own knowledge,
@@ -75,7 +74,8 @@ final class Inventory {
               if (listing == null || listing.leader() == null) {
                 known.addAll(nearby());
               }
-              done.accept(known.stream().filter(m -> m.name().equals(name)).findFirst().orElse(null));
+              done.accept(
+                  known.stream().filter(m -> m.name().equals(name)).findFirst().orElse(null));
             });
   }
 
@@ -95,7 +95,7 @@ final class Inventory {
   }
 
   AdminReply.RangeInfo describe(Descriptor range, @Nullable RangeLoad load) {
-    
+
     return new AdminReply.RangeInfo(
         range.group(),
         range.leader() == Peers.NOBODY ? null : node.nameOf(range.leader()),
@@ -104,7 +104,9 @@ final class Inventory {
         range.bounds().first().toString(),
         range.bounds().last().toString(),
         range.generation(),
-        load == null || node.replicas().leads(range.group()) ? Math.rint(meter.rate(range.group())) : load.rate(),
+        load == null || node.replicas().leads(range.group())
+            ? Math.rint(meter.rate(range.group()))
+            : load.rate(),
         load == null ? 0 : load.bytes(),
         node.settings().isPinned(range.bounds()));
   }
@@ -123,7 +125,8 @@ final class Inventory {
                 List<Descriptor> page = listing.page().ranges();
                 node.routes().learn(listing.page());
                 listing.loads().forEach(load -> loads.put(load.group(), load));
-                next = page.size() < DirectoryProtocol.PAGE ? null : page.getLast().bounds().first();
+                next =
+                    page.size() < DirectoryProtocol.PAGE ? null : page.getLast().bounds().first();
               }
               Bounds covered = next == null ? rest : new Bounds(rest.first(), next.previous());
               for (Descriptor range : node.routes().within(covered, Integer.MAX_VALUE)) {
@@ -194,13 +197,17 @@ final class Inventory {
                   diagnosis.up(id, report.stuck());
                 }
                 if (waiting.remove(id) && waiting.isEmpty()) {
-                  done.accept(join(diagnosis.health(asked.size(), List.copyOf(groups.values()), 1, null), listed));
+                  done.accept(
+                      join(
+                          diagnosis.health(asked.size(), List.copyOf(groups.values()), 1, null),
+                          listed));
                 }
               });
     }
   }
 
-  private static AdminReply.Health join(AdminReply.Health near, AdminReply.@Nullable Health listed) {
+  private static AdminReply.Health join(
+      AdminReply.Health near, AdminReply.@Nullable Health listed) {
     if (listed == null || listed.nodes() <= near.nodes()) {
       return near;
     }

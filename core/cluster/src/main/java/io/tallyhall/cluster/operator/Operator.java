@@ -1,33 +1,34 @@
 package io.tallyhall.cluster.operator;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.cluster.routes.Descriptor;
 
-import io.tallyhall.cluster.admin.AdminReply;
-import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminReply.Done;
+import io.tallyhall.cluster.admin.AdminReply.Failed;
+import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.Change;
-import java.util.function.Consumer;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
-import java.util.HashMap;
-import java.util.List;
+import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
+import io.tallyhall.cluster.directory.SettingsCopy;
+import io.tallyhall.cluster.gossip.Reporter;
 import io.tallyhall.cluster.load.LoadMeter;
-import java.util.Map;
+import io.tallyhall.cluster.load.Neighbourhood;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Method;
 import io.tallyhall.cluster.placement.Move;
 import io.tallyhall.cluster.placement.Mover;
-import io.tallyhall.cluster.load.Neighbourhood;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.tallyhall.api.Position;
-import io.tallyhall.replication.ReplicaHost;
-import io.tallyhall.cluster.gossip.Reporter;
-import io.tallyhall.cluster.directory.SettingsCopy;
-import io.tallyhall.api.Status;
-import java.util.stream.Stream;
 import io.tallyhall.cluster.wiring.Wiring;
-
-import io.tallyhall.cluster.admin.AdminReply.Done;
-import io.tallyhall.cluster.admin.AdminReply.Failed;
-import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
+import io.tallyhall.replication.ReplicaHost;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out {@link AdminRequest}s. */
 public final class Operator {
@@ -62,7 +63,8 @@ public final class Operator {
 
   public void handle(AdminRequest request, Consumer<AdminReply> caller) {
     if (unanswered.size() >= MAX_AT_ONCE) {
-      caller.accept(new Failed(Status.BUSY, MAX_AT_ONCE + " admin calls are already under way here"));
+      caller.accept(
+          new Failed(Status.BUSY, MAX_AT_ONCE + " admin calls are already under way here"));
       return;
     }
     long number = received++;
@@ -74,21 +76,34 @@ public final class Operator {
       case AdminRequest.Move move -> move(move, reply);
       case AdminRequest.ListRanges list ->
           inventory.ranges(
-              list.workspace() == null ? Bounds.ALL : Bounds.ofWorkspace(Position.home(list.workspace())),
+              list.workspace() == null
+                  ? Bounds.ALL
+                  : Bounds.ofWorkspace(Position.home(list.workspace())),
               reply::accept);
       case AdminRequest.ListNodes _ ->
           inventory.nodes(
-              all -> reply.accept(new AdminReply.Nodes(all.nodes().stream().map(ListedNode::info).toList(), all.leader())));
+              all ->
+                  reply.accept(
+                      new AdminReply.Nodes(
+                          all.nodes().stream().map(ListedNode::info).toList(), all.leader())));
       case AdminRequest.ReadStatus _ -> inventory.health(reply::accept);
       case AdminRequest.Vouch vouch -> vouch(vouch.node(), reply);
-      case AdminRequest.Drain drain -> named(drain.node(), reply, member -> drain(member, !drain.undo(), reply));
+      case AdminRequest.Drain drain ->
+          named(drain.node(), reply, member -> drain(member, !drain.undo(), reply));
       case AdminRequest.Remove remove ->
           named(
               remove.node(),
               reply,
-              member -> change(new Change.Remove(member.id()), reply, () -> reply.accept(new Done("removed " + member.name()))));
+              member ->
+                  change(
+                      new Change.Remove(member.id()),
+                      reply,
+                      () -> reply.accept(new Done("removed " + member.name()))));
       case AdminRequest.PutSetting put ->
-          change(new Change.SetSetting(put.key(), put.value()), reply, () -> reply.accept(new Done("saved")));
+          change(
+              new Change.SetSetting(put.key(), put.value()),
+              reply,
+              () -> reply.accept(new Done("saved")));
     }
   }
 
@@ -120,21 +135,27 @@ public final class Operator {
                 node.routes().learn(page);
               }
               if (node.routes().get(move.range()) == null) {
-                reply.accept(new Failed(Status.NOT_FOUND, "no range " + move.range() + " is known"));
+                reply.accept(
+                    new Failed(Status.NOT_FOUND, "no range " + move.range() + " is known"));
               } else {
-                named(move.from(), reply, from -> named(move.to(), reply, to -> move(move, from, to, reply)));
+                named(
+                    move.from(),
+                    reply,
+                    from -> named(move.to(), reply, to -> move(move, from, to, reply)));
               }
             });
   }
 
   private void move(AdminRequest.Move move, Member from, Member to, Consumer<AdminReply> reply) {
     node.after(
-        LONGEST_WAIT_MILLIS, () -> reply.accept(new Failed(Status.UNKNOWN, "the move is still under way")));
-    mover.order(
-        move.range(),
-        from.id(),
-        to.id(),
-        move.stallMs(),
+        LONGEST_WAIT_MILLIS,
+        () -> reply.accept(new Failed(Status.UNKNOWN, "the move is still under way")));
+    Descriptor range = node.routes().get(move.range());
+if (range != null && move.leaderOnly() && !range.voters().contains(to.id())) {
+  reply.accept(new Failed(Status.CONFLICT, move.to() + " has no replica of that range"));
+  return;
+}
+mover.order(new Move(node.environment().random().nextLong(), move.range(), move.leaderOnly() ? Peers.NOBODY : from.id(), to.id(), move.leaderOnly() || (range != null && range.leader() == from.id()), move.stallMs()),
         state -> node.after(PUBLICATION_MILLIS, () -> reply.accept(outcome(move, state))));
   }
 
@@ -145,10 +166,13 @@ public final class Operator {
               Stream.ofNullable(node.routes().get(move.range()))
                   .map(range -> inventory.describe(range, null))
                   .toList());
-      case NO_REPLICA_TO_MOVE -> new Failed(Status.CONFLICT, move.from() + " has no replica of that range");
-      case ALREADY_A_REPLICA -> new Failed(Status.CONFLICT, move.to() + " already has a replica of that range");
+      case NO_REPLICA_TO_MOVE ->
+          new Failed(Status.CONFLICT, move.from() + " has no replica of that range");
+      case ALREADY_A_REPLICA ->
+          new Failed(Status.CONFLICT, move.to() + " already has a replica of that range");
       case UNDER_WAY, BLOCKED, ABANDONED ->
-          new Failed(Status.UNKNOWN, "the move was given up, because " + move.to() + " does not answer");
+          new Failed(
+              Status.UNKNOWN, "the move was given up, because " + move.to() + " does not answer");
     };
   }
 
@@ -164,7 +188,7 @@ public final class Operator {
                       reply.accept(
                           missed.isEmpty()
                               ? new Done("vouched for " + name)
-                              : new Failed(Status.UNKNOWN, name + " does not answer"))));
+                              : new Failed(Status.UNKNOWN, name + " does not answer, or its disk is damaged"))));
       return;
     }
     inventory.nodes(
@@ -177,7 +201,9 @@ public final class Operator {
                             "vouched for %d nodes%s"
                                 .formatted(
                                     all.nodes().size() - missed.size(),
-                                    missed.isEmpty() ? "" : "; no answer from " + String.join(", ", missed))))));
+                                    missed.isEmpty()
+                                        ? ""
+                                        : "; silent or damaged: " + String.join(", ", missed))))));
   }
 
   private void drain(Member member, boolean draining, Consumer<AdminReply> reply) {
@@ -185,8 +211,10 @@ public final class Operator {
         new Change.SetDraining(member.id(), draining),
         reply,
         () -> {
-          node.calls().call(member.id(), Reporter.NUDGE, Method.NOTHING, CHANGE_PATIENCE_MILLIS, _ -> {});
-          reply.accept(new Done(member.name() + (draining ? " is draining" : " takes replicas again")));
+          node.calls()
+              .call(member.id(), Reporter.NUDGE, Method.NOTHING, CHANGE_PATIENCE_MILLIS, _ -> {});
+          reply.accept(
+              new Done(member.name() + (draining ? " is draining" : " takes replicas again")));
         });
   }
 

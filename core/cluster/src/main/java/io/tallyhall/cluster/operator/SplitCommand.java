@@ -1,19 +1,21 @@
 package io.tallyhall.cluster.operator;
 
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.api.Bounds;
-import java.util.function.Consumer;
-import io.tallyhall.cluster.placement.Cuts;
-import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
-import java.util.List;
-import io.tallyhall.api.Position;
+import io.tallyhall.cluster.placement.Cuts;
 import io.tallyhall.cluster.placement.Splitter;
-import io.tallyhall.api.Status;
+import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.wiring.Wiring;
+import java.util.List;
+import java.util.function.Consumer;
 
-/** An operator's split: orders each range that holds a wanted cut, until every cut is a boundary. */
+/**
+ * An operator's split: orders each range that holds a wanted cut, until every cut is a boundary.
+ */
 final class SplitCommand {
   private static final long PATIENCE_MILLIS = 30_000;
   private static final long CALL_TIMEOUT_MILLIS = 500;
@@ -27,7 +29,8 @@ final class SplitCommand {
   private final Bounds workspace;
   private final long startedMillis;
 
-  SplitCommand(Wiring node, Inventory inventory, AdminRequest.Split request, Consumer<AdminReply> reply) {
+  SplitCommand(
+      Wiring node, Inventory inventory, AdminRequest.Split request, Consumer<AdminReply> reply) {
     this.node = node;
     this.inventory = inventory;
     this.request = request;
@@ -55,7 +58,8 @@ final class SplitCommand {
     if (age > PATIENCE_MILLIS) {
       reply.accept(
           new AdminReply.Failed(
-              Status.UNKNOWN, "the split has not finished, because a range has no leader; see status"));
+              Status.UNKNOWN,
+              "the split has not finished, because a range has no leader; see status"));
       return;
     }
     Runnable again = () -> node.after(Math.max(PAUSE_MILLIS, age / 20), () -> cut(missing));
@@ -68,7 +72,8 @@ final class SplitCommand {
         .call(
             range.contact(node.book(), node.environment().random()),
             Splitter.SPLIT,
-            new Splitter.Order(range.group(), range.bounds(), missing, workspace.first(), request.stallMs()),
+            new Splitter.Order(
+                range.group(), range.bounds(), missing, workspace.first(), request.stallMs()),
             CALL_TIMEOUT_MILLIS,
             page -> {
               if (page != null) {

@@ -1,16 +1,16 @@
 package io.tallyhall.cluster.operator;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.HashSet;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Method;
-import io.tallyhall.replication.ReplicaHost;
-import java.util.Set;
 import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.replication.ReplicaHost;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries an operator's word for a disk to its node. The word is tied to one run of that node, so a
@@ -34,15 +34,14 @@ final class Vouching {
         .serve(
             VOUCH,
             named -> {
-              if (named.equals(run)) {
-                LOG.info("An operator vouched for this node's disk");
-                host.vouch();
-              }
-              return run;
+              if (!named.equals(run)) { return run; }
+boolean accepted = host.vouch();
+LOG.info("An operator vouched for this node's disk{}", accepted ? "" : ", but it is damaged");
+return accepted ? run : UNKNOWN_RUN;
             });
   }
 
-  /** Gives the names of the members that could not be reached. */
+  /** Gives the names of the members that did not answer, or know their disks to be damaged. */
   void vouch(List<Member> members, Consumer<List<String>> done) {
     vouch(members, new ArrayList<>(), done);
   }
@@ -81,7 +80,7 @@ final class Vouching {
               if (run != null && named.equals(UNKNOWN_RUN)) {
                 ask(member, run, reached);
               } else {
-                reached.accept(named.equals(run));
+                reached.accept(run != null && named.equals(run));
               }
             });
   }

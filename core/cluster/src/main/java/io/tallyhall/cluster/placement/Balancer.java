@@ -1,15 +1,14 @@
 package io.tallyhall.cluster.placement;
 
-import java.util.HashSet;
-import java.util.List;
 import io.tallyhall.cluster.load.Load;
-import java.util.Optional;
+import io.tallyhall.cluster.load.Neighbourhood.Neighbour;
+import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
-import io.tallyhall.cluster.wiring.Wiring;
-
-import io.tallyhall.cluster.load.Neighbourhood.Neighbour;
 
 /**
  * Sheds this node's load to lighter neighbours, cheapest way first: hand a follower the leadership;
@@ -104,9 +103,11 @@ final class Balancer {
       if (view.serving() != lead || (replica && !tools.isSound(view))) {
         continue;
       }
-      double threshold = lead ? threshold(1) * (replica ? COPY_FACTOR : 1) : threshold(view.voters().size());
+      double threshold =
+          lead ? threshold(1) * (replica ? COPY_FACTOR : 1) : threshold(view.voters().size());
       double rate = tools.meter().rate(view.group());
-      Offers.Offer offer = new Offers.Offer(view.group(), rate, lead, replica, false, own, threshold);
+      Offers.Offer offer =
+          new Offers.Offer(view.group(), rate, lead, replica, false, own, threshold);
       for (Neighbour taker : takers) {
         double gain = offer.gain(taker.load());
         if (gain > (best == null ? 0 : best.gain()) && suits(view, offer, taker)) {
@@ -123,10 +124,12 @@ final class Balancer {
       return view.voters().contains(id) && tools.host().hasCaughtUp(view.group(), id);
     }
     // A node that follows much and leads little has just restarted, and will get leadership back.
-    double share = Math.max(tools.neighbourhood().overview().meanApplied(), offer.giver().applied() / 2);
+    double share =
+        Math.max(tools.neighbourhood().overview().meanApplied(), offer.giver().applied() / 2);
     return !view.voters().contains(id)
         && (!offer.lead() || taker.load().applied() <= share * (1 + TOLERANCE) + Load.IDLE_WEIGHT)
-        && (!offer.lead() || taker.load().appliedWeight() < offer.giver().appliedWeight() + offer.threshold())
+        && (!offer.lead()
+            || taker.load().appliedWeight() < offer.giver().appliedWeight() + offer.threshold())
         && tools.overlap(taker.member(), view, node.self())
             <= tools.overlap(node.book().self(), view, node.self());
   }

@@ -1,12 +1,12 @@
 package io.tallyhall.cluster.placement;
 
-import java.util.ArrayList;
 import io.tallyhall.api.Bounds;
-import java.util.Collection;
-import java.util.stream.IntStream;
-import java.util.List;
 import io.tallyhall.api.Position;
 import io.tallyhall.replication.ReplicaHost;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Where to split. A range holds either whole workspaces or a slice of one, never both. */
 public final class Cuts {
@@ -30,7 +30,8 @@ public final class Cuts {
       return List.of();
     }
     return IntStream.range(1, ways)
-        .mapToObj(i -> new Position(slice.first().workspace(), slice.first().keyHigh() + i * step, 0))
+        .mapToObj(
+            i -> new Position(slice.first().workspace(), slice.first().keyHigh() + i * step, 0))
         .toList();
   }
 

@@ -1,12 +1,12 @@
 package io.tallyhall.cluster.placement;
 
-import java.util.ArrayDeque;
-import java.util.List;
 import io.tallyhall.cluster.load.Neighbourhood;
-import java.util.Queue;
+import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.cluster.wiring.Wiring;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
 
 /** Gives leadership away: of one group, of a split's children, or of everything before a stop. */
 final class Handover {

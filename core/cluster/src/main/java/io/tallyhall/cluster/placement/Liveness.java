@@ -1,10 +1,10 @@
 package io.tallyhall.cluster.placement;
 
+import io.tallyhall.cluster.load.Neighbourhood;
+import io.tallyhall.cluster.wiring.Wiring;
 import java.util.HashMap;
 import java.util.Map;
-import io.tallyhall.cluster.load.Neighbourhood;
 import java.util.Set;
-import io.tallyhall.cluster.wiring.Wiring;
 
 /** Which companions are dead: silent for a long time, or silent and no longer members. */
 final class Liveness {
@@ -29,7 +29,8 @@ final class Liveness {
 
   boolean isDead(long id) {
     long now = node.nowMillis();
-    long silence = Math.min(node.book().silenceMillis(id), now - watchedSinceMillis.getOrDefault(id, now));
+    long silence =
+        Math.min(node.book().silenceMillis(id), now - watchedSinceMillis.getOrDefault(id, now));
     return silence > deadAfterMillis
         || (silence > GONE_SILENCE_MILLIS && neighbourhood.overview().gone().contains(id));
   }

@@ -1,8 +1,8 @@
 package io.tallyhall.cluster.placement;
-import java.util.List;
-import io.tallyhall.cluster.net.Member;
 
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.RangePage;
+import java.util.List;
 
 /**
  * A change to one group's voters. Nobody remembers it but the node that wants it, which repeats it
@@ -27,8 +27,8 @@ public record Move(long id, long group, long from, long to, boolean lead, long s
   }
 
   /** A move, with the address of its destination. */
- record Order(Move move, List<Member> destination) {}
+  record Order(Move move, List<Member> destination) {}
 
-/** A node's answer to a move, with what it knows of the group. */
+  /** A node's answer to a move, with what it knows of the group. */
   record Progress(State state, RangePage page) {}
 }

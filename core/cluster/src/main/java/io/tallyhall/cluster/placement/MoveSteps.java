@@ -1,23 +1,25 @@
 package io.tallyhall.cluster.placement;
 
 import static java.util.Objects.requireNonNull;
-import java.util.HashMap;
-import io.tallyhall.replication.LedRange;
+
 import io.tallyhall.cluster.load.LocalRanges;
-import java.util.Map;
 import io.tallyhall.cluster.net.Method;
-import java.util.Optional;
+import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.cluster.wiring.Wiring;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 
 /**
  * The leader's side of a {@link Move}: add a learner, wait for its copy, promote it, hand over
  * leadership, remove the old voter. Each repetition of the move takes at most one step.
  */
 final class MoveSteps {
-  static final Method<Move.Order, Move.Progress> STEP = new Method<>("move", Move.Order.class, Move.Progress.class);
+  static final Method<Move.Order, Move.Progress> STEP =
+      new Method<>("move", Move.Order.class, Move.Progress.class);
 
   /** A move that is not repeated for this long has lost the node that wanted it. */
   static final long CLAIM_MILLIS = 1_500;
@@ -53,7 +55,14 @@ final class MoveSteps {
     this.liveness = liveness;
     this.handover = handover;
     this.configuredReplicas = configuredReplicas;
-    node.calls().serve(STEP, order -> { node.book().learn(order.destination()); return new Move.Progress(advance(order.move()), node.routes().pageOf(order.move().group())); });
+    node.calls()
+        .serve(
+            STEP,
+            order -> {
+              node.book().learn(order.destination());
+              return new Move.Progress(
+                  advance(order.move()), node.routes().pageOf(order.move().group()));
+            });
   }
 
   boolean isClaimed(long group) {
@@ -76,7 +85,7 @@ final class MoveSteps {
     claim.renewedMillis = node.nowMillis();
     Move.State state =
         move.to() == Peers.NOBODY || view.voters().contains(move.to())
-            ? finish(move, view)
+            ? finish(move, view, claim)
             : bringIn(move, view, claim);
     if (state != Move.State.UNDER_WAY) {
       claims.remove(move.group());
@@ -90,7 +99,9 @@ final class MoveSteps {
       if (move.from() != Peers.NOBODY && !view.voters().contains(move.from())) {
         return Move.State.NO_REPLICA_TO_MOVE;
       }
-      if (move.from() == Peers.NOBODY ? view.voters().size() >= configuredReplicas : hasSpareVoter(view)) {
+      if (move.from() == Peers.NOBODY
+          ? view.voters().size() >= configuredReplicas
+          : hasSpareVoter(view)) {
         return Move.State.BLOCKED;
       }
       if (view.learners().isEmpty()) {
@@ -102,7 +113,8 @@ final class MoveSteps {
       // A new voter counts only once it has heard from every other, so the silent ones go first.
       Optional<Long> silent =
           view.voters().stream()
-              .filter(id -> liveness.isDead(id) || (id == move.from() && !node.book().isReachable(id)))
+              .filter(
+                  id -> liveness.isDead(id) || (id == move.from() && !node.book().isReachable(id)))
               .findFirst();
       if (silent.isPresent()) {
         host.remove(group, silent.get());
@@ -113,7 +125,7 @@ final class MoveSteps {
     return Move.State.UNDER_WAY;
   }
 
-  private Move.State finish(Move move, ReplicaView view) {
+  private Move.State finish(Move move, ReplicaView view, Claim claim) {
     boolean leaving = view.voters().contains(move.from());
     if (leaving && !hasSpareVoter(view)) {
       return Move.State.ALREADY_A_REPLICA;
@@ -121,7 +133,7 @@ final class MoveSteps {
     if (leaving && move.from() != node.self()) {
       host.remove(move.group(), move.from());
     } else if (move.lead() && move.to() != node.self()) {
-      host.transferLeadership(move.group(), move.to());
+      if (move.from() != Peers.NOBODY || hasStalled(move, claim)) { host.transferLeadership(move.group(), move.to()); }
     } else if (leaving) {
       handover.toAnyFollower(view);
     } else {

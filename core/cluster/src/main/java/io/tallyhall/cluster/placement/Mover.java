@@ -1,15 +1,15 @@
 package io.tallyhall.cluster.placement;
 
-import java.util.function.Consumer;
 import io.tallyhall.cluster.routes.Descriptor;
-import java.util.LinkedHashMap;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
+import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaHost;
-import io.tallyhall.cluster.wiring.Wiring;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The wanting side of a {@link Move}: repeats it to whoever leads the group, until it ends. */
 public final class Mover {
@@ -20,7 +20,8 @@ public final class Mover {
   private static final long DESTINATION_PATIENCE_MILLIS = 5_000;
   private static final long LONGEST_MOVE_MILLIS = 15 * 60_000;
 
-  private record Job(Move move, boolean waitsItsTurn, long startedMillis, Consumer<Move.State> done) {}
+  private record Job(
+      Move move, boolean waitsItsTurn, long startedMillis, Consumer<Move.State> done) {}
 
   private final Wiring node;
   private final Map<Long, Job> jobs = new LinkedHashMap<>();
@@ -30,8 +31,8 @@ public final class Mover {
   }
 
   /** An operator's move, which waits for any other move of the group. */
-  public void order(long group, long from, long to, long stallMillis, Consumer<Move.State> done) {
-    run(new Move(node.environment().random().nextLong(), group, from, to, false, stallMillis), true, done);
+  public void order(Move move, Consumer<Move.State> done) {
+    run(move, true, done);
   }
 
   /** Placement's own move, which gives way to any other. */
@@ -77,9 +78,11 @@ public final class Mover {
               if (progress != null) {
                 node.routes().learn(progress.page());
               }
-              if (state == Move.State.UNDER_WAY || (state == Move.State.BLOCKED && job.waitsItsTurn())) {
+              if (state == Move.State.UNDER_WAY
+                  || (state == Move.State.BLOCKED && job.waitsItsTurn())) {
                 refreshIfStale(range, age);
-                node.after(Math.clamp(age / 20, QUICK_PAUSE_MILLIS, SLOW_PAUSE_MILLIS), () -> repeat(job));
+                node.after(
+                    Math.clamp(age / 20, QUICK_PAUSE_MILLIS, SLOW_PAUSE_MILLIS), () -> repeat(job));
               } else {
                 end(job, state);
               }

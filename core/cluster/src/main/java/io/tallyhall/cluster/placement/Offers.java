@@ -1,13 +1,13 @@
 package io.tallyhall.cluster.placement;
 
-import java.util.HashSet;
-import java.util.List;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LoadMeter;
-import io.tallyhall.cluster.net.Method;
 import io.tallyhall.cluster.load.Neighbourhood;
-import java.util.Set;
+import io.tallyhall.cluster.net.Method;
 import io.tallyhall.cluster.wiring.Wiring;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
  * Asks a node before giving it anything. Many nodes may pick the same light neighbour from stale
@@ -33,7 +33,9 @@ final class Offers {
     double gain(Load taker) {
       double weight = rate + Load.IDLE_WEIGHT;
       double gap =
-          lead ? giver.ledWeight() - taker.ledWeight() : giver.appliedWeight() - taker.appliedWeight();
+          lead
+              ? giver.ledWeight() - taker.ledWeight()
+              : giver.appliedWeight() - taker.appliedWeight();
       boolean worthwhile =
           gap > threshold && weight < MOST_OF_GAP * gap && weight >= threshold * LEAST_OF_THRESHOLD;
       return worthwhile ? weight * (gap - weight) : 0;
@@ -46,7 +48,8 @@ final class Offers {
   private static final double MOST_OF_GAP = 0.8;
 
   private static final double LEAST_OF_THRESHOLD = 0.1;
-  private static final Method<Offer, Verdict> OFFER = new Method<>("offer", Offer.class, Verdict.class);
+  private static final Method<Offer, Verdict> OFFER =
+      new Method<>("offer", Offer.class, Verdict.class);
   private static final int ARRIVALS_AT_ONCE = 3;
   private static final int MOST_COMPANIONS = 48;
   private static final long LEADERSHIP_PROMISE_MILLIS = 1_000;
@@ -67,7 +70,8 @@ final class Offers {
     node.calls()
         .serve(
             OFFER,
-            (caller, offer, reply) -> reply.accept(new Verdict(accept(caller.id(), offer), meter.expected())));
+            (caller, offer, reply) ->
+                reply.accept(new Verdict(accept(caller.id(), offer), meter.expected())));
   }
 
   /** The neighbours that take load and have not just refused some. */

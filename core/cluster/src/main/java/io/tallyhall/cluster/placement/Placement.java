@@ -3,9 +3,9 @@ package io.tallyhall.cluster.placement;
 import io.tallyhall.cluster.load.LoadMeter;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.Neighbourhood;
+import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.cluster.wiring.Wiring;
 
 /** One node's part in placement, assembled. */
 public final class Placement {

@@ -1,6 +1,5 @@
 package io.tallyhall.cluster.placement;
 
-
 /**
  * When placement acts.
  *

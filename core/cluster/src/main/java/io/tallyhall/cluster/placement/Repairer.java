@@ -1,19 +1,18 @@
 package io.tallyhall.cluster.placement;
 
-import java.util.Comparator;
-import java.util.HashMap;
 import io.tallyhall.cluster.load.Load;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.util.Optional;
+import io.tallyhall.cluster.load.Neighbourhood.Neighbour;
+import io.tallyhall.cluster.routes.Replicas;
+import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.cluster.routes.Replicas;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
-import io.tallyhall.cluster.wiring.Wiring;
-
-import io.tallyhall.cluster.load.Neighbourhood.Neighbour;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The moves that are needed whatever the load. A leader replaces dead voters, adds missing ones and
@@ -65,7 +64,10 @@ final class Repairer {
       return false;
     }
     if (voters % 2 == 0 && (voters > wanted || dead.isPresent())) {
-      tools.mover().start(view.group(), dead.orElseGet(() -> leastUseful(view)), Peers.NOBODY, false, _ -> {});
+      tools
+          .mover()
+          .start(
+              view.group(), dead.orElseGet(() -> leastUseful(view)), Peers.NOBODY, false, _ -> {});
     } else if (dead.isPresent() || voters < wanted) {
       return replace(view, dead.orElse(Peers.NOBODY));
     } else if (untidy) {
@@ -88,7 +90,10 @@ final class Repairer {
         taker -> {
           Runnable start =
               () -> {
-                LOG.info("Copying range {} to {}, which lacks a replica", view.group(), taker.member().name());
+                LOG.info(
+                    "Copying range {} to {}, which lacks a replica",
+                    view.group(),
+                    taker.member().name());
                 tools.mover().start(view.group(), dead, taker.member().id(), false, _ -> {});
               };
           tools.offers().make(taker.member().id(), needed(view, false), start);
@@ -103,8 +108,10 @@ final class Repairer {
     }
     Optional<Neighbour> best =
         bestPlace(view, node.self())
-            .filter(taker -> draining || tools.overlap(taker.member(), view, node.self()) < overlap);
-    best.ifPresent(taker -> tools.moveAway(taker.member().id(), needed(view, view.serving()), () -> {}));
+            .filter(
+                taker -> draining || tools.overlap(taker.member(), view, node.self()) < overlap);
+    best.ifPresent(
+        taker -> tools.moveAway(taker.member().id(), needed(view, view.serving()), () -> {}));
     return draining && best.isEmpty();
   }
 
@@ -118,7 +125,8 @@ final class Repairer {
     return tools.offers().takers().stream()
         .filter(taker -> !view.voters().contains(taker.member().id()))
         .min(
-            Comparator.<Neighbour>comparingInt(taker -> tools.overlap(taker.member(), view, leaving))
+            Comparator.<Neighbour>comparingInt(
+                    taker -> tools.overlap(taker.member(), view, leaving))
                 .thenComparing(taker -> !view.learners().contains(taker.member().id()))
                 .thenComparingDouble(taker -> taker.load().appliedWeight()));
   }

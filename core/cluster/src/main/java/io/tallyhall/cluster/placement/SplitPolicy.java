@@ -1,18 +1,18 @@
 package io.tallyhall.cluster.placement;
 
-import java.util.ArrayList;
 import io.tallyhall.api.Bounds;
-import io.tallyhall.cluster.routes.Descriptor;
-import java.util.HashMap;
-import io.tallyhall.replication.LedRange;
-import java.util.List;
+import io.tallyhall.api.Position;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.replication.LedRange;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.Map;
-import io.tallyhall.api.Position;
-import io.tallyhall.cluster.wiring.Wiring;
 
 /**
  * Decides when a led range is split unasked. A range may carry about a third of a mean node's load,
@@ -58,7 +58,9 @@ final class SplitPolicy {
     hotSinceMillis.keySet().removeIf(group -> !node.replicas().leads(group));
     for (Descriptor range : node.replicas().led()) {
       LedRange led = ranges.led(range.group());
-      if (led == null || tools.splitter().isSplitting(range.group()) || node.settings().isPinned(range.bounds())) {
+      if (led == null
+          || tools.splitter().isSplitting(range.group())
+          || node.settings().isPinned(range.bounds())) {
         continue;
       }
       if (Math.min(led.requestsPerSecond(), tools.meter().rate(range.group())) <= limit) {
@@ -76,7 +78,8 @@ final class SplitPolicy {
     if (tools.neighbourhood().all().isEmpty()) {
       return Double.MAX_VALUE;
     }
-    double fair = Math.max(settings.minSplitRate(), SHARE_OF_MEAN * tools.neighbourhood().meanLed(own));
+    double fair =
+        Math.max(settings.minSplitRate(), SHARE_OF_MEAN * tools.neighbourhood().meanLed(own));
     return own.leaders() < USUAL_MOST_LED ? fair : Math.max(fair, THREATENING_RATE);
   }
 
@@ -121,7 +124,8 @@ final class SplitPolicy {
         .map(
             home ->
                 home.equals(bounds.first())
-                        || ranges.bytesWithin(Bounds.ofWorkspace(home)) > settings.maxRangeBytes() / 4
+                        || ranges.bytesWithin(Bounds.ofWorkspace(home))
+                            > settings.maxRangeBytes() / 4
                     ? Cuts.spread(home, 1)
                     : List.of(home))
         .orElse(List.of());

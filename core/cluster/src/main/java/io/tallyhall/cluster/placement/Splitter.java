@@ -1,20 +1,20 @@
 package io.tallyhall.cluster.placement;
 
 import io.tallyhall.api.Bounds;
-import io.tallyhall.cluster.routes.Descriptor;
-import java.util.HashSet;
-import io.tallyhall.replication.LedRange;
-import java.util.List;
-import io.tallyhall.cluster.load.LocalRanges;
-import java.util.Map;
-import io.tallyhall.cluster.net.Method;
 import io.tallyhall.api.Position;
+import io.tallyhall.cluster.load.LocalRanges;
+import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.routes.RangePage;
+import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import io.tallyhall.cluster.wiring.Wiring;
 
 /** Splits the ranges that this node leads, and deals out the slices' leadership afterwards. */
 public final class Splitter {
@@ -26,7 +26,8 @@ public final class Splitter {
   public record Order(
       long group, Bounds bounds, List<Position> points, Position stalled, long stallMillis) {}
 
-  public static final Method<Order, RangePage> SPLIT = new Method<>("split", Order.class, RangePage.class);
+  public static final Method<Order, RangePage> SPLIT =
+      new Method<>("split", Order.class, RangePage.class);
 
   private static final long PATIENCE_MILLIS = 5_000;
 
@@ -52,7 +53,8 @@ public final class Splitter {
             SPLIT,
             order -> {
               propose(order);
-              return node.routes().page(node.routes().within(order.bounds(), 2 * ReplicaHost.MAX_SPLIT_CHILDREN));
+              return node.routes()
+                  .page(node.routes().within(order.bounds(), 2 * ReplicaHost.MAX_SPLIT_CHILDREN));
             });
   }
 
@@ -69,7 +71,10 @@ public final class Splitter {
   void changed(ReplicaView view) {
     Bounds bounds = view.bounds();
     Proposed split = bounds == null ? null : proposed.get(bounds.first());
-    if (split == null || bounds == null || bounds.equals(split.order().bounds()) || !view.serving()) {
+    if (split == null
+        || bounds == null
+        || bounds.equals(split.order().bounds())
+        || !view.serving()) {
       return;
     }
     proposed.remove(bounds.first());

@@ -1,12 +1,12 @@
 package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.LoadMeter;
-import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.load.Neighbourhood;
-import io.tallyhall.replication.ReplicaHost;
-import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.Replicas;
 import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
 
 /** What repair and balancing both work with, and the questions that both ask. */
 record Tools(

@@ -1,13 +1,13 @@
 package io.tallyhall.cluster.routes;
 
-import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.api.Bounds;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.platform.Peers;
-import java.util.random.RandomGenerator;
 import io.tallyhall.replication.ReplicaView;
+import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Where one range was at some moment. Ranges only split, so its first position never changes. */
 public record Descriptor(

@@ -1,14 +1,14 @@
 package io.tallyhall.cluster.routes;
 
+import io.tallyhall.replication.ReplicaView;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
-import io.tallyhall.replication.ReplicaView;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** This node's replicas as last reported, and its companions: the nodes it shares a group with. */
 public final class LocalReplicas {

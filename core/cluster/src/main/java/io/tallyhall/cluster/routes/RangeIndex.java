@@ -1,7 +1,9 @@
 package io.tallyhall.cluster.routes;
 
-import java.util.ArrayList;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.replication.ReplicaHost;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
@@ -9,10 +11,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.api.Position;
-import io.tallyhall.replication.ReplicaHost;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The newest descriptor seen of each range, in key order. There may be gaps and overlaps. */
 public final class RangeIndex {

@@ -1,10 +1,10 @@
 package io.tallyhall.cluster.routes;
 
-import java.util.function.Function;
-import java.util.List;
 import io.tallyhall.cluster.net.Member;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Some descriptors, with the members that they name. */
 public record RangePage(List<Descriptor> ranges, List<Member> members) {

@@ -1,7 +1,7 @@
 package io.tallyhall.cluster.routes;
 
-import java.util.Collection;
 import io.tallyhall.cluster.net.Member;
+import java.util.Collection;
 
 /** How many voters a group should have, and which go well together. */
 public final class Replicas {

@@ -1,21 +1,22 @@
 package io.tallyhall.cluster.routes;
 
 import static java.util.Objects.requireNonNull;
-import io.tallyhall.cluster.net.AddressBook;
+
 import io.tallyhall.api.Bounds;
-import io.tallyhall.platform.Clock;
-import java.util.LinkedHashMap;
-import java.util.List;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Route;
+import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Millis;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.api.Position;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.api.Route;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where ranges are, as far as this node knows: from its own replicas, from the directory and from

@@ -1,19 +1,19 @@
 package io.tallyhall.cluster.wiring;
 
-import io.tallyhall.cluster.net.AddressBook;
-import io.tallyhall.cluster.net.Calls;
-import io.tallyhall.cluster.directory.DirectoryClient;
-import io.tallyhall.platform.Environment;
-import io.tallyhall.cluster.courier.LetterCarrier;
-import io.tallyhall.cluster.net.Links;
-import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.clock.MajorityClock;
-import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.Millis;
-import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.cluster.courier.LetterCarrier;
 import io.tallyhall.cluster.courier.RouteFinder;
+import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.Settings;
 import io.tallyhall.cluster.directory.SettingsCopy;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Calls;
+import io.tallyhall.cluster.net.Links;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Millis;
+import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.platform.Environment;
 
 /** A node's means of reaching and knowing the rest of the cluster. None needs the replica host. */
 public record Wiring(
