@@ -52,7 +52,9 @@ public final class Node {
         ReplicaHost.open(
             environment,
             wiring.links(),
-            records, tuning.storage(), tuning.wrapRanges().apply(ranges.machines()),
+            records,
+            tuning.storage(),
+            tuning.wrapRanges().apply(ranges.machines()),
             DirectoryState.factory(),
             tuning.replication());
     host.listen(
@@ -162,9 +164,12 @@ public final class Node {
   }
 
   /** Closes the files, once the workers have stopped. */
-public void close() throws IOException { host.close(); records.close(); }
+  public void close() throws IOException {
+    host.close();
+    records.close();
+  }
 
-private static boolean isRecovering(ReplicaView view) {
+  private static boolean isRecovering(ReplicaView view) {
     return view.waitsFor() != ReplicaView.Wait.NOTHING
         && view.waitsFor() != ReplicaView.Wait.LEADER;
   }

@@ -31,13 +31,16 @@ public sealed interface AdminRequest {
   }
 
   /**
- * Moves one replica, with its leadership if it leads; answered by {@link AdminReply.Ranges} with that range, once it is done.
- *
- * @param leaderOnly true to move no data, and make {@code to}, which has a replica, the leader
- */
-  record Move(long range, String from, String to, long stallMs, boolean leaderOnly) implements AdminRequest {
-  public Move(long range, String from, String to, long stallMs) { this(range, from, to, stallMs, false); }
-
+   * Moves one replica, with its leadership if it leads; answered by {@link AdminReply.Ranges} with
+   * that range, once it is done.
+   *
+   * @param leaderOnly true to move no data, and make {@code to}, which has a replica, the leader
+   */
+  record Move(long range, String from, String to, long stallMs, boolean leaderOnly)
+      implements AdminRequest {
+    public Move(long range, String from, String to, long stallMs) {
+      this(range, from, to, stallMs, false);
+    }
 
     public Move {
       Rules.checkText("from", given("from", from));

@@ -1,6 +1,4 @@
 package io.tallyhall.cluster.operator;
-import io.tallyhall.platform.Peers;
-import io.tallyhall.cluster.routes.Descriptor;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
@@ -20,7 +18,9 @@ import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Method;
 import io.tallyhall.cluster.placement.Move;
 import io.tallyhall.cluster.placement.Mover;
+import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaHost;
 import java.util.HashMap;
 import java.util.List;
@@ -151,11 +151,18 @@ public final class Operator {
         LONGEST_WAIT_MILLIS,
         () -> reply.accept(new Failed(Status.UNKNOWN, "the move is still under way")));
     Descriptor range = node.routes().get(move.range());
-if (range != null && move.leaderOnly() && !range.voters().contains(to.id())) {
-  reply.accept(new Failed(Status.CONFLICT, move.to() + " has no replica of that range"));
-  return;
-}
-mover.order(new Move(node.environment().random().nextLong(), move.range(), move.leaderOnly() ? Peers.NOBODY : from.id(), to.id(), move.leaderOnly() || (range != null && range.leader() == from.id()), move.stallMs()),
+    if (range != null && move.leaderOnly() && !range.voters().contains(to.id())) {
+      reply.accept(new Failed(Status.CONFLICT, move.to() + " has no replica of that range"));
+      return;
+    }
+    mover.order(
+        new Move(
+            node.environment().random().nextLong(),
+            move.range(),
+            move.leaderOnly() ? Peers.NOBODY : from.id(),
+            to.id(),
+            move.leaderOnly() || (range != null && range.leader() == from.id()),
+            move.stallMs()),
         state -> node.after(PUBLICATION_MILLIS, () -> reply.accept(outcome(move, state))));
   }
 
@@ -188,7 +195,9 @@ mover.order(new Move(node.environment().random().nextLong(), move.range(), move.
                       reply.accept(
                           missed.isEmpty()
                               ? new Done("vouched for " + name)
-                              : new Failed(Status.UNKNOWN, name + " does not answer, or its disk is damaged"))));
+                              : new Failed(
+                                  Status.UNKNOWN,
+                                  name + " does not answer, or its disk is damaged"))));
       return;
     }
     inventory.nodes(

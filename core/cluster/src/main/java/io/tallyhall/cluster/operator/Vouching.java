@@ -34,10 +34,14 @@ final class Vouching {
         .serve(
             VOUCH,
             named -> {
-              if (!named.equals(run)) { return run; }
-boolean accepted = host.vouch();
-LOG.info("An operator vouched for this node's disk{}", accepted ? "" : ", but it is damaged");
-return accepted ? run : UNKNOWN_RUN;
+              if (!named.equals(run)) {
+                return run;
+              }
+              boolean accepted = host.vouch();
+              LOG.info(
+                  "An operator vouched for this node's disk{}",
+                  accepted ? "" : ", but it is damaged");
+              return accepted ? run : UNKNOWN_RUN;
             });
   }
 

@@ -133,7 +133,9 @@ final class MoveSteps {
     if (leaving && move.from() != node.self()) {
       host.remove(move.group(), move.from());
     } else if (move.lead() && move.to() != node.self()) {
-      if (move.from() != Peers.NOBODY || hasStalled(move, claim)) { host.transferLeadership(move.group(), move.to()); }
+      if (move.from() != Peers.NOBODY || hasStalled(move, claim)) {
+        host.transferLeadership(move.group(), move.to());
+      }
     } else if (leaving) {
       handover.toAnyFollower(view);
     } else {
