@@ -8,6 +8,7 @@ import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.membership.Entrance;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaListener;
@@ -66,6 +67,32 @@ public final class Cluster implements ReplicaListener {
     node.routes().observe(last);
     if (membership != null) {
       membership.dropped(last.group());
+    }
+  }
+
+  /**
+   * Does all that is due, and returns the {@link Clock#nanos} by which it must run again.
+   *
+   * @param flushRanges proposes what the ranges have gathered, this turn's letters included
+   */
+  public long turn(ReplicaHost host, Runnable flushRanges) {
+    Environment environment = node.environment();
+    environment.timers().runDue();
+    node.links().deliverToSelf();
+    node.courier().flush();
+    flushRanges.run();
+    host.flush();
+    node.courier().flush();
+    node.links().flush();
+    boolean more = host.hasWork() || node.courier().hasWork() || node.links().hasMailForSelf();
+    return more ? environment.clock().nanos() : environment.timers().nextDueNanos();
+  }
+
+  /** The connection to that peer address was reset or refused. */
+  public void connectionLost(ReplicaHost host, String peerAddress) {
+    for (long peer : node.book().idsAt(peerAddress)) {
+      node.book().suspect(peer);
+      host.peerLost(peer);
     }
   }
 

@@ -27,7 +27,6 @@ import java.util.function.Consumer;
  * A callback may run before the call that it was given to returns.
  */
 public final class Node {
-  private final Environment environment;
   private final Cluster cluster;
   private final Wiring wiring;
   private final RecordStore records;
@@ -35,7 +34,6 @@ public final class Node {
   private final ReplicaHost host;
 
   private Node(NodeSettings settings, Environment environment, Tuning tuning) throws IOException {
-    this.environment = environment;
     cluster = new Cluster(settings.forCluster(tuning.placement()), environment);
     wiring = cluster.wiring();
     records =
@@ -97,10 +95,7 @@ public final class Node {
 
   /** The connection to that peer address was reset or refused, so its process is probably gone. */
   public void connectionLost(String peerAddress) {
-    for (long peer : wiring.book().idsAt(peerAddress)) {
-      wiring.book().suspect(peer);
-      host.peerLost(peer);
-    }
+    cluster.connectionLost(host, peerAddress);
   }
 
   /**
@@ -152,15 +147,7 @@ public final class Node {
 
   /** Does all that is due, and returns the {@link Clock#nanos} by which it must run again. */
   public long turn() {
-    environment.timers().runDue();
-    wiring.links().deliverToSelf();
-    wiring.courier().flush();
-    ranges.flush();
-    host.flush();
-    wiring.courier().flush();
-    wiring.links().flush();
-    boolean more = host.hasWork() || wiring.courier().hasWork() || wiring.links().hasMailForSelf();
-    return more ? environment.clock().nanos() : environment.timers().nextDueNanos();
+    return cluster.turn(host, ranges::flush);
   }
 
   /** Closes the files, once the workers have stopped. */

@@ -1,0 +1,105 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.replication.ReplicaHost;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DirectoryOutageTest {
+  private final TestCluster cluster = TestCluster.ready(12);
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void splitsFailoversAndLettersGoOnWithoutTheDirectory(int lost) {
+    cluster.run(3_000);
+    List<TestNode> directory =
+        cluster.nodes.stream()
+            .filter(node -> node.host.view(ReplicaHost.DIRECTORY) != null)
+            .toList();
+    String workspace = workspaceAwayFrom(directory);
+    directory.stream().limit(lost).forEach(TestNode::kill);
+    cluster.run(2_000);
+
+    AdminRequest split = new AdminRequest.Split(workspace, 4, null, 0);
+    assertThat(cluster.admin(cluster.running().getFirst(), split, AdminReply.Ranges.class).ranges())
+        .hasSize(4);
+    cluster.run(1_000);
+    Position last = Position.home(workspace).lastOfWorkspace();
+    cluster.leaderOf(last).orElseThrow().kill();
+    cluster.await("another node leads", 1_500, () -> cluster.leaderOf(last).isPresent());
+
+    for (TestNode sender : cluster.running()) {
+      cluster.await(sender.name + "'s letter arrives", 3_000, () -> resend(sender, last));
+    }
+    AdminReply.Health health =
+        cluster.admin(
+            cluster.running().getLast(), new AdminRequest.ReadStatus(), AdminReply.Health.class);
+    assertThat(health.unavailable().getFirst().range()).isEqualTo(ReplicaHost.DIRECTORY);
+    assertThat(health.unavailable().getFirst().waitsFor()).contains("a majority");
+  }
+
+  @Test
+  void aLetterForAFormerLeaderIsPassedOnWithoutBeingResent() {
+    cluster.run(3_000);
+    Position home = Position.home("quiet");
+    AdminReply.RangeInfo range = cluster.ranges("quiet").getFirst();
+    List<TestNode> outside =
+        cluster.nodes.stream().filter(node -> !range.replicas().contains(node.name)).toList();
+    TestNode heir = outside.get(0);
+    TestNode sender = outside.get(1);
+    cluster.admin(
+        heir,
+        new AdminRequest.Move(range.id(), range.leader(), heir.name, 0),
+        AdminReply.Ranges.class);
+
+    assertThat(resend(sender, home)).isTrue();
+    assertThat(sender.cluster.wiring().routes().owner(home).leader()).isEqualTo(heir.id());
+  }
+
+  @Test
+  void aLetterFindsTheNewLeaderWhenTheOldOneFallsSilent() {
+    cluster.run(3_000);
+    Position home = Position.home("quiet");
+    AdminReply.RangeInfo range = cluster.ranges("quiet").getFirst();
+    TestNode sender =
+        cluster.nodes.stream()
+            .filter(node -> !range.replicas().contains(node.name))
+            .findFirst()
+            .orElseThrow();
+    cluster.cutOff.add(cluster.node(range.leader()));
+
+    cluster.await("the letter arrives", 1_500, () -> resend(sender, home));
+  }
+
+  private boolean resend(TestNode sender, Position to) {
+    sender.input(
+        () ->
+            sender
+                .cluster
+                .wiring()
+                .courier()
+                .send(to, sender.name.getBytes(StandardCharsets.UTF_8)));
+    cluster.run(4);
+    return cluster.running().stream().anyMatch(node -> node.ranges.letters.contains(sender.name));
+  }
+
+  private String workspaceAwayFrom(List<TestNode> nodes) {
+    return IntStream.range(0, 100)
+        .mapToObj(i -> "w" + i)
+        .filter(
+            name ->
+                cluster.ranges(name).getFirst().replicas().stream()
+                    .map(cluster::node)
+                    .noneMatch(nodes::contains))
+        .findFirst()
+        .orElseThrow();
+  }
+}

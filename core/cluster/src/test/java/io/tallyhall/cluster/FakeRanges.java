@@ -1,0 +1,136 @@
+package io.tallyhall.cluster;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.cluster.load.LocalRanges;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.replication.LedRange;
+import io.tallyhall.replication.Replica;
+import io.tallyhall.replication.StateMachine;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Ranges that hold nothing, and measure a {@link Demand} with the lag and noise of real ones. */
+final class FakeRanges implements StateMachine.Factory, LocalRanges {
+  final List<String> letters = new ArrayList<>();
+  final List<Bounds> stalls = new ArrayList<>();
+
+  private final Demand demand;
+  private final Environment environment;
+  private final Map<Long, Range> led = new TreeMap<>();
+
+  FakeRanges(Demand demand, Environment environment) {
+    this.demand = demand;
+    this.environment = environment;
+  }
+
+  private final class Range implements StateMachine, LedRange {
+    Bounds bounds;
+    long group = -1;
+    long ledSinceNanos;
+
+    Range(Bounds bounds) {
+      this.bounds = bounds;
+    }
+
+    @Override
+    public void apply(byte[] command, Object proposal) {}
+
+    @Override
+    public List<StateMachine> split(List<Bounds> children) {
+      bounds = new Bounds(bounds.first(), children.getFirst().first().previous());
+      return children.stream().<StateMachine>map(Range::new).toList();
+    }
+
+    @Override
+    public Image freeze() {
+      return pieces -> pieces.accept(new byte[1]);
+    }
+
+    @Override
+    public void lead(Replica replica) {
+      group = replica.group();
+      ledSinceNanos = environment.clock().nanos();
+      led.put(group, this);
+    }
+
+    @Override
+    public void follow() {
+      led.remove(group, this);
+    }
+
+    @Override
+    public double requestsPerSecond() {
+      double rate = demand.rate(bounds) * warmth();
+      return Math.max(0, rate + environment.random().nextGaussian() * Math.sqrt(rate / 2));
+    }
+
+    @Override
+    public List<HotWorkspace> hotWorkspaces() {
+      return demand.hottest(bounds, warmth());
+    }
+
+    @Override
+    public Optional<Position> loadMidpoint() {
+      return demand.midpoint(bounds, false);
+    }
+
+    @Override
+    public void stall(long millis) {
+      stalls.add(bounds);
+    }
+
+    private double warmth() {
+      return 1 - Math.exp((ledSinceNanos - environment.clock().nanos()) / 0.7e9);
+    }
+  }
+
+  /** The true demand on the ranges led here. */
+  double ledRate() {
+    return led.values().stream().mapToDouble(range -> demand.rate(range.bounds)).sum();
+  }
+
+  boolean leads(Position position) {
+    return led.values().stream().anyMatch(range -> range.bounds.contains(position));
+  }
+
+  boolean deliver(Position to, byte[] letter) {
+    return leads(to) && letters.add(new String(letter, StandardCharsets.UTF_8));
+  }
+
+  @Override
+  public StateMachine empty(Bounds bounds) {
+    return new Range(bounds);
+  }
+
+  @Override
+  public StateMachine restore(Bounds bounds, Iterator<byte[]> pieces) {
+    pieces.forEachRemaining(_ -> {});
+    return new Range(bounds);
+  }
+
+  @Override
+  public LedRange led(long group) {
+    return led.get(group);
+  }
+
+  @Override
+  public long bytesWithin(Bounds bounds) {
+    return demand.bytes(bounds);
+  }
+
+  @Override
+  public Optional<Position> midpoint(Bounds bounds) {
+    return demand.midpoint(bounds, true);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return true;
+  }
+}

@@ -1,0 +1,150 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.platform.fake.MemoryDisk;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FoundingTest {
+  @ParameterizedTest
+  @CsvSource({"1,3,1", "2,3,1", "3,3,3", "4,5,3", "7,5,5"})
+  void foundersShareTheKeyspaceAndItsLeadership(int size, int configured, int voters) {
+    TestCluster cluster = new TestCluster();
+    cluster.replicas = configured;
+    cluster.plan(size).startAll().run(2_000);
+
+    assertThat(cluster.isWhole(voters)).isTrue();
+    assertThat(cluster.ranges(null)).hasSize(4 * size);
+    assertThat(cluster.listedNodes()).hasSize(size).allMatch(node -> node.leaders() == 4);
+  }
+
+  @Test
+  void replicasLieInDifferentZonesAndEachNodeHasFewCompanions() {
+    TestCluster cluster = new TestCluster().plan(36);
+    for (int i = 0; i < 36; i++) {
+      cluster.nodes.get(i).zone = "zone" + i / 12;
+      cluster.nodes.get(i).machine = "machine" + i / 3;
+    }
+    cluster.startAll();
+
+    assertThat(cluster.ranges(null))
+        .allMatch(
+            range ->
+                range.replicas().stream().map(n -> cluster.node(n).zone).distinct().count() == 3);
+    assertThat(cluster.nodes)
+        .allMatch(node -> node.cluster.wiring().replicas().companions().size() <= 4);
+  }
+
+  @Test
+  void nothingIsFoundedWhileASeedIsSilent() {
+    TestCluster cluster = new TestCluster().plan(3).plan(1);
+    Stream.of("n1", "n2", "n4").map(cluster::node).forEach(TestNode::start);
+    cluster.run(20_000);
+    assertThat(cluster.groups()).isEmpty();
+
+    assertThat(cluster.startAll().listedNodes()).hasSize(4);
+  }
+
+  @Test
+  void foundingSurvivesAPowerCutAtAnyMoment() {
+    for (int millis = 0; millis < 260; millis += 7) {
+      TestCluster cluster = new TestCluster().plan(3);
+      cluster.nodes.forEach(TestNode::start);
+      cluster.run(millis);
+      cluster.nodes.stream().filter(_ -> cluster.random.nextInt(3) > 0).forEach(TestNode::kill);
+      cluster.run(millis % 3 * 400);
+
+      cluster.startAll().await("the cluster is whole", 5_000, () -> cluster.isWhole(3));
+      assertThat(cluster.ranges(null)).hasSize(12);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aWipedFirstSeedRejoinsAndIsReadyOnlyOnceItsReplicasAreRebuilt(int seeds) {
+    TestCluster cluster = new TestCluster();
+    cluster.seeds = seeds;
+    cluster.plan(3).startAll();
+    List<Long> before = cluster.ranges(null).stream().map(AdminReply.RangeInfo::id).toList();
+    TestNode wiped = cluster.node("n1");
+    wiped.wipe();
+    wiped.start();
+
+    cluster.await("it is ready", 10_000, wiped::isReady);
+    assertThat(cluster.groups())
+        .noneMatch(group -> group.voters().size() != 3 && group.learners().isEmpty());
+    assertThat(cluster.groups()).allMatch(group -> group.voters().contains(wiped.id()));
+    assertThat(cluster.ranges(null)).map(AdminReply.RangeInfo::id).isEqualTo(before);
+    assertThat(cluster.listedNodes())
+        .map(AdminReply.NodeInfo::name)
+        .containsExactly("n1", "n2", "n3");
+  }
+
+  @Test
+  void aReplacedIdentityMayReturnFromItsOldDisk() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode node = cluster.node("n2");
+    MemoryDisk copy = node.disk.copy();
+    node.wipe();
+    cluster.startAll();
+    node.kill();
+    node.disk = copy;
+
+    cluster.startAll().await("the cluster is whole", 20_000, () -> cluster.isWhole(3));
+    assertThat(cluster.listedNodes()).hasSize(3).allMatch(listed -> listed.state().equals("up"));
+  }
+
+  @Test
+  void aSecondNodeCannotTakeARunningNodesName() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode twin = new TestNode(cluster, "n2", cluster.node("n2").founding);
+    twin.address = "elsewhere:1";
+    twin.start();
+    cluster.run(10_000);
+
+    assertThat(twin.isReady()).isFalse();
+    assertThat(cluster.listedNodes())
+        .map(AdminReply.NodeInfo::peer)
+        .containsExactly("n1:1", "n2:1", "n3:1");
+  }
+
+  @Test
+  void nodesFindEachOtherWhenAllButOneSeedChangeAddress() {
+    TestCluster cluster = TestCluster.ready(6);
+    cluster.run(2_000);
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.nodes.stream().skip(1).forEach(node -> node.address = node.name + ":9");
+
+    cluster.startAll().await("the cluster is whole", 10_000, () -> cluster.isWhole(3));
+  }
+
+  @Test
+  void oneDamagedCopyOfTheIdentityIsRepairedAndTwoAreRefused() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode node = cluster.node("n3");
+    long identity = node.id();
+    node.kill();
+    node.disk.rot("node-1", 20);
+    cluster.startAll();
+    assertThat(node.id()).isEqualTo(identity);
+
+    node.kill();
+    node.disk.rot("node-1", 20);
+    node.disk.rot("node-2", 20);
+    assertThatThrownBy(node::start).hasMessageContaining("empty the data folder");
+  }
+
+  @Test
+  void aLoneNodeGainsReplicasAsOthersJoin() {
+    TestCluster cluster = TestCluster.ready(1).plan(2).startAll();
+
+    cluster.await("every group has three voters", 20_000, () -> cluster.isWhole(3));
+  }
+}

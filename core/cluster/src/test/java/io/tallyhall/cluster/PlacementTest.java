@@ -1,0 +1,148 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminReply.RangeInfo;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.ReplicaHost;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PlacementTest {
+  @ParameterizedTest
+  @ValueSource(ints = {5_000, 100_000})
+  void aGrowingClusterEvensOutSkewedLoadAndThenKeepsStill(int rate) {
+    TestCluster cluster = TestCluster.ready(3);
+    cluster.demand.setSkewed(2_000, rate);
+    cluster.run(5_000);
+    cluster.plan(9).startAll().run(30_000);
+
+    assertEven(cluster);
+    Set<Descriptor> settled = Set.copyOf(cluster.groups());
+    cluster.run(60_000);
+    assertThat(cluster.groups()).containsExactlyInAnyOrderElementsOf(settled);
+  }
+
+  @Test
+  void aThirtyTwoWaySplitReachesEightNodesWithinTenSeconds() {
+    TestCluster cluster = TestCluster.ready(8);
+    cluster.admin(
+        cluster.node("n1"), new AdminRequest.Split("hot", 1, true, 0), AdminReply.Ranges.class);
+    cluster.demand.setSkewed(2_000, 20_000);
+    cluster.demand.set("hot", 80_000, 0);
+    cluster.run(20_000);
+    assertThat(cluster.ranges("hot")).as("pinned").hasSize(1);
+
+    cluster.admin(
+        cluster.node("n1"), new AdminRequest.Split("hot", 32, true, 0), AdminReply.Ranges.class);
+    cluster.run(10_000);
+
+    assertThat(cluster.ranges("hot")).hasSize(32).allMatch(RangeInfo::pinned);
+    assertThat(cluster.ranges("hot").stream().map(RangeInfo::leader).distinct())
+        .hasSizeGreaterThanOrEqualTo(7);
+    assertEven(cluster);
+  }
+
+  @Test
+  void unannouncedHotWorkspacesGetRangesOfTheirOwnWithinFiveSeconds() {
+    TestCluster cluster = TestCluster.ready(8);
+    cluster.demand.setSkewed(2_000, 20_000);
+    cluster.run(15_000);
+    List<String> hot = List.of("first", "second", "third");
+    hot.forEach(workspace -> cluster.demand.set(workspace, 40_000, 0));
+    cluster.run(5_000);
+
+    for (String workspace : hot) {
+      List<RangeInfo> ranges = cluster.ranges(workspace);
+      assertThat(ranges.getFirst().first()).isEqualTo(Position.home(workspace).toString());
+      assertThat(ranges.stream().map(RangeInfo::leader).distinct()).hasSizeGreaterThanOrEqualTo(3);
+    }
+  }
+
+  @Test
+  void aLullMovesNothing() {
+    TestCluster cluster = TestCluster.ready(6);
+    cluster.demand.setSkewed(2_000, 60_000);
+    cluster.run(30_000);
+    Set<Descriptor> settled = Set.copyOf(cluster.groups());
+    cluster.demand.setSkewed(2_000, 0);
+    cluster.run(30_000);
+
+    assertThat(cluster.groups()).containsExactlyInAnyOrderElementsOf(settled);
+  }
+
+  @Test
+  void rangesAreSplitBySizeWithinAWorkspaceAndBetweenThem() {
+    TestCluster cluster = TestCluster.ready(3);
+    long limit = cluster.placement.maxRangeBytes();
+    IntStream.range(0, 400).forEach(i -> cluster.demand.set("w" + i, 0, limit / 10));
+    cluster.demand.set("large", 0, 7 * limit);
+    cluster.run(30_000);
+
+    assertThat(cluster.groups())
+        .filteredOn(group -> group.group() != ReplicaHost.DIRECTORY)
+        .allMatch(range -> cluster.demand.bytes(range.bounds()) <= limit);
+    assertThat(cluster.ranges("large")).hasSize(8);
+  }
+
+  @Test
+  void aShortRestartCopiesNothingAndALongAbsenceIsRepaired() {
+    TestCluster cluster = TestCluster.ready(5);
+    cluster.node("n1").kill();
+    cluster.run(15_000);
+    cluster.startAll().run(10_000);
+    assertThat(cluster.groups()).allMatch(group -> group.generation() == 1);
+
+    cluster.node("n1").kill();
+    cluster.await("its replicas are rebuilt", 40_000, () -> cluster.isWhole(3));
+
+    cluster.startAll().run(20_000);
+    assertThat(cluster.isWhole(3)).isTrue();
+    assertThat(cluster.node("n1").host.views())
+        .isNotEmpty()
+        .allMatch(view -> view.leader() != Peers.NOBODY);
+  }
+
+  @Test
+  void twoDeadOfFiveAreBothReplaced() {
+    TestCluster cluster = new TestCluster();
+    cluster.replicas = 5;
+    cluster.plan(7).startAll();
+    cluster.node("n1").kill();
+    cluster.node("n2").kill();
+
+    cluster.await("their replicas are rebuilt", 60_000, () -> cluster.isWhole(5));
+  }
+
+  @Test
+  void replicasSpreadOverZonesAsTheyAppear() {
+    TestCluster cluster = TestCluster.ready(3).plan(4);
+    List.of("n4", "n5").forEach(name -> cluster.node(name).zone = "second");
+    List.of("n6", "n7").forEach(name -> cluster.node(name).zone = "third");
+    cluster.startAll().run(20_000);
+
+    assertThat(cluster.ranges(null))
+        .allMatch(
+            range ->
+                range.replicas().stream().map(n -> cluster.node(n).zone).distinct().count() == 3);
+  }
+
+  private static void assertEven(TestCluster cluster) {
+    List<AdminReply.NodeInfo> listed = cluster.listedNodes();
+    assertWithinAQuarter(cluster.running().stream().map(node -> node.ranges.ledRate()).toList());
+    assertWithinAQuarter(listed.stream().map(AdminReply.NodeInfo::appliedPerS).toList());
+  }
+
+  private static void assertWithinAQuarter(List<Double> loads) {
+    double mean = loads.stream().mapToDouble(Double::doubleValue).average().orElseThrow();
+    assertThat(loads).allMatch(load -> Math.abs(load - mean) <= mean / 4);
+  }
+}

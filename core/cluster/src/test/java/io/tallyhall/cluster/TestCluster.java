@@ -1,0 +1,193 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.membership.Founding;
+import io.tallyhall.cluster.placement.PlacementSettings;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.replication.ReplicaHost;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Nodes on one seeded clock and network. */
+final class TestCluster {
+  private static final long LATENCY_NANOS = 500_000;
+  private static final long EPOCH_MILLIS = 1_800_000_000_000L;
+
+  private record Event(long nanos, long order, Runnable action) {}
+
+  final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
+  final Demand demand = new Demand();
+  final List<TestNode> nodes = new ArrayList<>();
+  final Set<TestNode> cutOff = new HashSet<>();
+  PlacementSettings placement = PlacementSettings.DEFAULTS;
+  int replicas = 3;
+  int seeds = 3;
+
+  private final Map<String, TestNode> listening = new HashMap<>();
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
+  private Founding founding;
+  private long nanos;
+  private long scheduled;
+
+  static TestCluster ready(int size) {
+    return new TestCluster().plan(size).startAll();
+  }
+
+  /** Adds nodes without starting them. The first call sets how many found the cluster. */
+  TestCluster plan(int count) {
+    if (founding == null) {
+      List<String> addresses =
+          IntStream.rangeClosed(1, Math.min(seeds, count)).mapToObj(i -> "n" + i + ":1").toList();
+      founding = new Founding(addresses, count, replicas, placement.rangesPerFounder());
+    }
+    for (int i = 0; i < count; i++) {
+      nodes.add(new TestNode(this, "n" + (nodes.size() + 1), founding));
+    }
+    return this;
+  }
+
+  TestCluster startAll() {
+    nodes.stream().filter(node -> !node.isUp()).forEach(TestNode::start);
+    await("every node is ready", 60_000, () -> nodes.stream().allMatch(TestNode::isReady));
+    return this;
+  }
+
+  TestNode node(String name) {
+    return nodes.get(Integer.parseInt(name.substring(1)) - 1);
+  }
+
+  List<TestNode> running() {
+    return nodes.stream().filter(TestNode::isUp).toList();
+  }
+
+  Optional<TestNode> leaderOf(Position position) {
+    return running().stream().filter(node -> node.ranges.leads(position)).findFirst();
+  }
+
+  /** Every group as its serving leader sees it. */
+  List<Descriptor> groups() {
+    return running().stream()
+        .flatMap(node -> node.cluster.wiring().replicas().led().stream())
+        .toList();
+  }
+
+  /** Whether served ranges tile the keyspace, each with exactly that many voters, all running. */
+  boolean isWhole(int voters) {
+    Set<Long> up = running().stream().map(TestNode::id).collect(Collectors.toSet());
+    List<Descriptor> groups = groups();
+    Set<Position> firsts = new HashSet<>();
+    Set<Position> nexts = new HashSet<>();
+    for (Descriptor group : groups) {
+      if (group.voters().size() != voters
+          || !up.containsAll(group.voters())
+          || !group.learners().isEmpty()) {
+        return false;
+      }
+      if (group.group() != ReplicaHost.DIRECTORY) {
+        firsts.add(group.bounds().first());
+        nexts.add(group.bounds().last().next());
+      }
+    }
+    return firsts.contains(Position.MIN)
+        && firsts.equals(nexts)
+        && groups.size() == firsts.size() + 1;
+  }
+
+  <T extends AdminReply> T admin(TestNode node, AdminRequest request, Class<T> expected) {
+    List<AdminReply> replies = ask(node, request);
+    await(request + " is answered", 200_000, () -> !replies.isEmpty());
+    assertThat(replies).singleElement().isInstanceOf(expected);
+    return expected.cast(replies.getFirst());
+  }
+
+  /** The list fills as time passes. */
+  List<AdminReply> ask(TestNode node, AdminRequest request) {
+    List<AdminReply> replies = new ArrayList<>();
+    node.input(() -> node.cluster.admin(request, replies::add));
+    return replies;
+  }
+
+  List<AdminReply.RangeInfo> ranges(String workspace) {
+    return admin(
+            running().getLast(), new AdminRequest.ListRanges(workspace), AdminReply.Ranges.class)
+        .ranges();
+  }
+
+  List<AdminReply.NodeInfo> listedNodes() {
+    return admin(running().getLast(), new AdminRequest.ListNodes(), AdminReply.Nodes.class).nodes();
+  }
+
+  /** Returns the milliseconds that it took. */
+  long await(String what, long limitMillis, BooleanSupplier condition) {
+    long waited = 0;
+    long step = Math.max(2, nodes.size() / 10);
+    for (; !condition.getAsBoolean(); waited += step) {
+      assertThat(waited).as("milliseconds until %s", what).isLessThan(limitMillis);
+      run(step);
+    }
+    return waited;
+  }
+
+  void run(long millis) {
+    long until = nanos + millis * 1_000_000;
+    while (!events.isEmpty() && events.peek().nanos() <= until) {
+      Event event = events.remove();
+      nanos = event.nanos();
+      event.action().run();
+    }
+    nanos = until;
+  }
+
+  long nanos() {
+    return nanos;
+  }
+
+  long wallMillis() {
+    return EPOCH_MILLIS + nanos / 1_000_000;
+  }
+
+  void at(long dueNanos, Runnable action) {
+    events.add(new Event(dueNanos, scheduled++, action));
+  }
+
+  void listen(TestNode node) {
+    listening.put(node.address, node);
+  }
+
+  void closed(TestNode node) {
+    listening.remove(node.address);
+  }
+
+  void send(TestNode from, String address, byte[] frame) {
+    from.contacts.add(address);
+    from.bytes += frame.length;
+    at(
+        nanos + LATENCY_NANOS,
+        () -> {
+          TestNode to = listening.get(address);
+          if (to == null) {
+            from.input(() -> from.cluster.connectionLost(from.host, address));
+          } else if (cutOff.contains(from) == cutOff.contains(to)) {
+            to.contacts.add(from.address);
+            to.bytes += frame.length;
+            to.input(() -> to.cluster.wiring().links().receive(frame));
+          }
+        });
+  }
+}

@@ -1,0 +1,176 @@
+package io.tallyhall.cluster;
+
+import io.tallyhall.cluster.directory.DirectoryState;
+import io.tallyhall.cluster.membership.Founding;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.platform.AgreedClock;
+import io.tallyhall.platform.Clock;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Network;
+import io.tallyhall.platform.Timers;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicationSettings;
+import io.tallyhall.storage.StorageSettings;
+import io.tallyhall.storage.records.RecordStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** One machine of a {@link TestCluster}: the real cluster logic and replication, on fake ranges. */
+final class TestNode implements Clock {
+  private static final long WORK_NANOS = 300_000;
+
+  final String name;
+  String address;
+  String zone = "zone";
+  String machine = "machine";
+  Founding founding;
+  MemoryDisk disk;
+  long skewMillis;
+  Cluster cluster;
+  ReplicaHost host;
+  FakeRanges ranges;
+
+  /** Whom it has exchanged frames with, and how much, since these were last cleared. */
+  final Set<String> contacts = new HashSet<>();
+
+  long bytes;
+  long cpuNanos;
+
+  private final TestCluster world;
+  private final long bootNanos;
+  private int run;
+  private long wakeNanos;
+
+  TestNode(TestCluster world, String name, Founding founding) {
+    this.world = world;
+    this.name = name;
+    this.address = name + ":1";
+    this.founding = founding;
+    this.disk = new MemoryDisk(world.random.split());
+    this.bootNanos = world.random.nextLong(1_000_000_000_000L);
+  }
+
+  @Override
+  public long nanos() {
+    return bootNanos + world.nanos();
+  }
+
+  @Override
+  public long wallMillis() {
+    return world.wallMillis() + skewMillis;
+  }
+
+  boolean isUp() {
+    return cluster != null;
+  }
+
+  boolean isReady() {
+    return isUp() && cluster.isReady();
+  }
+
+  long id() {
+    return cluster.wiring().self();
+  }
+
+  AgreedClock agreedClock() {
+    return cluster.wiring().clock();
+  }
+
+  void start() {
+    Network network = (to, _, frame) -> world.send(this, to, frame);
+    Environment environment =
+        new Environment(
+            this, new Timers(this), world.random.split(), network, disk, workers(++run));
+    Member profile = new Member(0, 0, name, name + ":3", name + ":2", address, zone, machine);
+    try {
+      cluster =
+          new Cluster(new ClusterSettings(profile, founding, true, world.placement), environment);
+      ranges = new FakeRanges(world.demand, environment);
+      StorageSettings storage = StorageSettings.TINY;
+      RecordStore records = RecordStore.open(environment, storage, agreedClock(), 86_400_000);
+      host =
+          ReplicaHost.open(
+              environment,
+              cluster.wiring().links(),
+              records,
+              storage,
+              ranges,
+              DirectoryState.factory(),
+              ReplicationSettings.DEFAULTS);
+    } catch (IOException e) {
+      cluster = null;
+      throw new UncheckedIOException(e);
+    }
+    host.listen(cluster);
+    cluster.wiring().courier().deliverTo(ranges::deliver);
+    cluster.start(host, ranges);
+    world.listen(this);
+    wakeNanos = Long.MAX_VALUE;
+    input(() -> {});
+  }
+
+  void kill() {
+    run++;
+    cluster = null;
+    disk.powerCut();
+    world.closed(this);
+  }
+
+  void wipe() {
+    kill();
+    disk = new MemoryDisk(world.random.split());
+  }
+
+  /** Runs on this node, which then takes a turn. */
+  void input(Runnable action) {
+    if (isUp()) {
+      long before = System.nanoTime();
+      action.run();
+      cpuNanos += System.nanoTime() - before;
+      wakeAt(world.nanos() + 10_000);
+    }
+  }
+
+  private void wakeAt(long worldNanos) {
+    if (worldNanos < wakeNanos) {
+      wakeNanos = worldNanos;
+      world.at(worldNanos, () -> turn(worldNanos));
+    }
+  }
+
+  private void turn(long dueNanos) {
+    if (isUp() && dueNanos == wakeNanos) {
+      wakeNanos = Long.MAX_VALUE;
+      long before = System.nanoTime();
+      long next = cluster.turn(host, () -> {}) - bootNanos;
+      cpuNanos += System.nanoTime() - before;
+      wakeAt(Math.max(next, world.nanos() + 10_000));
+    }
+  }
+
+  private Workers workers(int ofRun) {
+    return new Workers() {
+      @Override
+      public <T> void submit(
+          Lane lane, Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
+        world.at(
+            world.nanos() + WORK_NANOS,
+            () -> {
+              try {
+                if (run == ofRun) {
+                  T result = job.run();
+                  input(() -> done.accept(result));
+                }
+              } catch (IOException e) {
+                input(() -> failed.accept(e));
+              }
+            });
+      }
+    };
+  }
+}
