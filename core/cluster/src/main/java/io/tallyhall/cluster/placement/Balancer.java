@@ -29,6 +29,10 @@ final class Balancer {
   /** Tolerances shrink this slowly when load falls, so a lull does not undo a good layout. */
   private static final double PEAK_HALF_LIFE_MILLIS = 10_000;
 
+  /** Once at work it goes on to this part of the tolerance, so noise does not start it again. */
+  private static final double THOROUGH = 0.7;
+
+  private static final long THOROUGH_MILLIS = 3_000;
   private static final long PATIENCE_MILLIS = 500;
   private static final long STEP_GAP_MILLIS = 20;
   private static final long HANDOVER_MILLIS = 500;
@@ -43,6 +47,7 @@ final class Balancer {
   private double peakMeanLed;
   private long tickedMillis;
   private long unevenSinceMillis = EVEN;
+  private long thoroughUntilMillis = Long.MIN_VALUE;
   private boolean active;
 
   Balancer(Wiring node, Tools tools) {
@@ -137,10 +142,13 @@ final class Balancer {
   /** For a load that counts each request this many times. */
   private double threshold(int copies) {
     double mean = copies * peakMeanLed;
-    return TOLERANCE * mean + NOISE * Math.sqrt(mean) + (copies + 0.2) * Load.IDLE_WEIGHT;
+    double effort = node.nowMillis() < thoroughUntilMillis ? THOROUGH : 1;
+    return effort * (TOLERANCE * mean + NOISE * Math.sqrt(mean))
+        + (copies + 0.2) * Load.IDLE_WEIGHT;
   }
 
   private void carryOut(Plan plan) {
+    thoroughUntilMillis = node.nowMillis() + THOROUGH_MILLIS;
     Offers.Offer offer = plan.offer();
     Runnable next = () -> node.after(STEP_GAP_MILLIS, this::step);
     if (offer.replica()) {

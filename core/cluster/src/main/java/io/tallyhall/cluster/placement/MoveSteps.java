@@ -11,7 +11,6 @@ import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * The leader's side of a {@link Move}: add a learner, wait for its copy, promote it, hand over
@@ -23,6 +22,11 @@ final class MoveSteps {
 
   /** A move that is not repeated for this long has lost the node that wanted it. */
   static final long CLAIM_MILLIS = 1_500;
+
+  private record Copy(boolean complete) {}
+
+  private static final Method<Move, Copy> HAS_COPY =
+      new Method<>("has-copy", Move.class, Copy.class);
 
   private static final class Claim {
     final long move;
@@ -55,6 +59,7 @@ final class MoveSteps {
     this.liveness = liveness;
     this.handover = handover;
     this.configuredReplicas = configuredReplicas;
+    node.calls().serve(HAS_COPY, move -> new Copy(host.machine(move.group()) != null));
     node.calls()
         .serve(
             STEP,
@@ -109,20 +114,35 @@ final class MoveSteps {
       } else {
         host.remove(group, view.learners().getFirst());
       }
-    } else if (host.hasCaughtUp(group, move.to()) && hasStalled(move, claim)) {
-      // A new voter counts only once it has heard from every other, so the silent ones go first.
-      Optional<Long> silent =
-          view.voters().stream()
-              .filter(
-                  id -> liveness.isDead(id) || (id == move.from() && !node.book().isReachable(id)))
-              .findFirst();
-      if (silent.isPresent()) {
-        host.remove(group, silent.get());
-      } else {
-        host.promote(group, move.to());
-      }
+    } else if (!host.hasCaughtUp(group, move.to())) {
+      removeSilentVoter(move, view);
+    } else if (hasStalled(move, claim)) {
+      host.promote(group, move.to());
     }
     return Move.State.UNDER_WAY;
+  }
+
+  /**
+   * A learner counts as caught up only after hearing from every voter, so a dead one must go first;
+   * but not before the copy is complete, since until then it is the best hope if another fails.
+   */
+  private void removeSilentVoter(Move move, ReplicaView view) {
+    view.voters().stream()
+        .filter(id -> liveness.isDead(id) || (id == move.from() && !node.book().isReachable(id)))
+        .findFirst()
+        .ifPresent(
+            silent ->
+                node.calls()
+                    .call(
+                        move.to(),
+                        HAS_COPY,
+                        move,
+                        CLAIM_MILLIS,
+                        copy -> {
+                          if (copy != null && copy.complete()) {
+                            host.remove(move.group(), silent);
+                          }
+                        }));
   }
 
   private Move.State finish(Move move, ReplicaView view, Claim claim) {
