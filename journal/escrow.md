@@ -1,0 +1,61 @@
+# Escrow
+
+## The problem
+
+One limit takes 80,000 requests a second and must stay exact. A key has to meet its record, so
+requests are spread by key hash, and any of 32 ranges may be asked to spend the same budget. Asking
+one owner for each request would put that owner back on every path.
+
+## Options
+
+| Method | What it gives | Why it is not enough alone |
+|---|---|---|
+| O'Neil's escrow | Uncommitted increments that never block each other | It is one site's concurrency control. We took one idea: a hold is debited when granted, so its commit needs no budget. |
+| Demarcation | Sites work inside local limits that move; the giver tightens first | It assumes that messages arrive once. We took the order, debit before credit, so loss strands budget and never makes it. |
+| Bounded counters | A growing total for each pair of sites | The pairs grow with the square of the sites, and a short site fails the request while budget sits elsewhere: a wrong denial. We took running totals merged by maximum, with home as one end of every pair. |
+| Leased shares | No recall protocol | An expired share may have been spent. Budget is never taken back by timeout. |
+
+A discrete-event model of `last-drop.json` (2 ms writes, 0.6 ms messages) compared the policies for
+the end of the budget before any code was written:
+
+| Policy | Worst-second p99, ms | `busy` | Wrong denials | Messages/s |
+|---|--:|--:|--:|--:|
+| Recall everything, deny on `limit - used - held` | over 15,000 | 30% | 0 | 25,000 |
+| Equal shares with borrowing | 5,330 | 7.6% | 0 | 20,000 |
+| Equal shares, two-census proof | 15.5 | 0 | 0 | 21,000 |
+| Pool, deny when locally empty | 5.9 | 0 | 1.6 million | 113,000 |
+| By demand, two-census proof | 15.5 | 0 | 0 | 21,000 |
+
+The first fails because commits keep freeing a little budget, which is always in transit: no census
+shows that a request cannot fit, yet it cannot be paid. The two-census proof counts everything
+admitted since the request's first census, so the room can only shrink, and each request ends in a
+payment or a proof. By demand beat equal shares when all traffic moved to one range (p99 2.1 ms
+against 8) and for one request of 99% of the remainder (8.4 ms against 34).
+
+## What building it changed
+
+- **The pool is home's own free budget.** A workspace inside one range then has no escrow code on
+  its path at all. Home's range is otherwise an ordinary holder that writes letters to itself.
+- **A split does not divide `held`.** Adding up 800,000 holds would stall the split. Each holder
+  keeps running totals (admitted, freed, used, open holds) that stay with the parent, so a child
+  that settles an inherited hold goes negative. Only sums over a tiling are ever used, and those
+  equal what a true division would give.
+- **Nobody acknowledges a transfer.** The plan was for the giver to repeat its total until it heard
+  it back. But budget in transit matters only to someone who wants it, and whoever wants it asks:
+  every report and every notice states the totals. That removed the retransmission state, and its
+  recovery after an election.
+- **Totals are unbounded integers.** With limits near 2^53, a thousand round trips overflow 64 bits,
+  and a late letter would then look new. They are off the hot path, so `BigInteger` costs nothing.
+- **A cut is a debt on the pool.** Home takes what the pool has, notes what is still owed, and runs
+  one recalling census. Returns pay the debt first. When the census is complete the rest is
+  forgiven, which is the point where `limit` stops at `used + held`.
+- **Only a request that would fit makes budget scarce.** Otherwise one absurd request makes all
+  holders return their budget.
+- **A PUT carries a change id.** Without it, a delayed copy of an old PUT undoes a later cut that was
+  already acknowledged.
+
+## Found on the way
+
+- A late unprompted report could displace a holder's census answer before home had credited what
+  that answer returned. The cut would then stop too high. Found by rereading; the step that ends a cut
+  now credits from the census's own answers.
