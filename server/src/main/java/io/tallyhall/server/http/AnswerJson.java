@@ -1,0 +1,198 @@
+package io.tallyhall.server.http;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import java.io.IOException;
+import java.time.Instant;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Status;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+
+/** Writes the fields of an answer into a JSON object that the caller has opened. */
+final class AnswerJson {
+  private final JsonGenerator json;
+
+  AnswerJson(JsonGenerator json) {
+    this.json = json;
+  }
+
+  private interface FieldWriter<T> {
+    void write(T item) throws IOException;
+  }
+
+  void write(Answer answer) throws IOException {
+    json.writeStringField("status", TextForms.STATUSES.of(answer.status()));
+    switch (answer) {
+      case Answer.Allowed allowed -> {
+        instant("decided_at", allowed.decidedAtMs());
+        hold(allowed.hold());
+        replayed(allowed.replayed());
+      }
+      case Answer.Denied denied -> {
+        instant("decided_at", denied.decidedAtMs());
+        json.writeStringField("limit", denied.limit());
+        instant("resets_at", denied.resetsAtMs());
+        replayed(denied.replayed());
+      }
+      case Answer.Committed committed -> {
+        amounts("amounts", committed.amounts());
+        amountsIfAny("shortfall", committed.shortfall());
+        replayed(committed.replayed());
+      }
+      case Answer.Closed closed -> replayed(closed.replayed());
+      case Answer.Extended extended -> instant("expires_at", extended.expiresAtMs());
+      case Answer.Conflict conflict -> {
+        json.writeStringField("message", conflict.message());
+        if (conflict.hold() != null) {
+          json.writeStringField("hold", TextForms.HOLDS.of(conflict.hold()));
+        }
+      }
+      case Answer.Found found -> {
+        json.writeStringField("decision", TextForms.STATUSES.of(found.decision()));
+        amounts("amounts", found.amounts());
+        instant("decided_at", found.decidedAtMs());
+        hold(found.hold());
+        amountsIfAny("committed", found.committed());
+      }
+      case Answer.Retry retry -> {
+        json.writeStringField("message", retry.message());
+        json.writeNumberField("retry_after_ms", retry.retryAfterMs());
+      }
+      case Answer.Refused refused -> json.writeStringField("message", refused.message());
+      case Answer.Granted granted -> {
+        json.writeNumberField("amount", granted.amount());
+        instant("period_start", granted.periodStartMs());
+        replayed(granted.replayed());
+      }
+      case Answer.Ok ok -> result(ok);
+    }
+  }
+
+  /** For {@code include_usage}: a read that failed must not hide the decision before it. */
+  void writeUsage(Answer read) throws IOException {
+    if (read instanceof Answer.Usage usage) {
+      result(usage);
+    } else if (read.status() == Status.NOT_FOUND || read.status() == Status.NO_LIMIT) {
+      result(new Answer.Usage(List.of()));
+    } else {
+      json.writeObjectFieldStart("usage_error");
+      write(read);
+      json.writeEndObject();
+    }
+  }
+
+  private void result(Answer.Ok ok) throws IOException {
+    switch (ok) {
+      case Answer.Usage usage -> objects("usage", usage.limits(), this::usage);
+      case Answer.Limit limit -> limit(limit);
+      case Answer.Limits limits -> objects("limits", limits.limits(), this::limit);
+      case Answer.Holds page -> {
+        objects("holds", page.holds(), this::openHold);
+        cursor(page.next());
+      }
+      case Answer.Workspaces page -> {
+        json.writeFieldName("workspaces");
+        json.writeArray(page.names().toArray(String[]::new), 0, page.names().size());
+        cursor(page.next());
+      }
+      case Answer.Allotments page -> {
+        objects("allotments", page.shares(), share -> share(page.range(), share));
+        cursor(page.next());
+      }
+      case Answer.Routes _ -> throw new IllegalArgumentException("routes are not served over HTTP");
+    }
+  }
+
+  private void usage(LimitUsage usage) throws IOException {
+    json.writeStringField("name", usage.name());
+    json.writeStringField("meter", usage.meter());
+    json.writeNumberField("limit", usage.limit());
+    json.writeNumberField("used", usage.used());
+    json.writeNumberField("held", usage.held());
+    json.writeNumberField("remaining", usage.remaining());
+    if (usage.nextLimit() != usage.limit()) {
+      json.writeNumberField("next_limit", usage.nextLimit());
+    }
+    instant("period_start", usage.periodStartMs());
+    instant("period_end", usage.periodEndMs());
+    json.writeBooleanField("final", usage.closed());
+  }
+
+  private void limit(Answer.Limit limit) throws IOException {
+    LimitSpec spec = limit.spec();
+    json.writeStringField("name", limit.name());
+    json.writeNumberField("limit", limit.size());
+    json.writeStringField("period", TextForms.PERIODS.of(spec.period()));
+    json.writeStringField("meter", spec.meter());
+    json.writeStringField("time_zone", spec.timeZone());
+    if (spec.anchorMs() != null) {
+      instant("anchor", spec.anchorMs());
+    }
+    json.writeNumberField("version", limit.version());
+  }
+
+  private void openHold(Answer.OpenHold hold) throws IOException {
+    json.writeStringField("key", hold.key());
+    amounts("amounts", hold.amounts());
+    instant("decided_at", hold.decidedAtMs());
+    instant("expires_at", hold.expiresAtMs());
+  }
+
+  private void share(long range, Answer.Share share) throws IOException {
+    json.writeNumberField("range", range);
+    json.writeStringField("name", share.limit());
+    json.writeNumberField("free", share.free());
+    json.writeNumberField("used", share.used());
+  }
+
+  private <T> void objects(String name, List<T> items, FieldWriter<T> fields) throws IOException {
+    json.writeArrayFieldStart(name);
+    for (T item : items) {
+      json.writeStartObject();
+      fields.write(item);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+
+  private void hold(Answer.@Nullable HoldView hold) throws IOException {
+    if (hold != null) {
+      json.writeStringField("hold", TextForms.HOLDS.of(hold.state()));
+      instant("expires_at", hold.expiresAtMs());
+    }
+  }
+
+  private void amountsIfAny(String name, Amounts amounts) throws IOException {
+    if (!amounts.isEmpty()) {
+      amounts(name, amounts);
+    }
+  }
+
+  private void amounts(String name, Amounts amounts) throws IOException {
+    json.writeObjectFieldStart(name);
+    for (int i = 0; i < amounts.size(); i++) {
+      json.writeNumberField(amounts.meter(i), amounts.value(i));
+    }
+    json.writeEndObject();
+  }
+
+  private void instant(String name, long epochMs) throws IOException {
+    json.writeStringField(
+        name, epochMs == Answer.NEVER ? null : Instant.ofEpochMilli(epochMs).toString());
+  }
+
+  private void cursor(@Nullable Position next) throws IOException {
+    json.writeStringField("next_cursor", next == null ? null : next.toString());
+  }
+
+  private void replayed(boolean replayed) throws IOException {
+    if (replayed) {
+      json.writeBooleanField("replayed", true);
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package io.tallyhall.server.runtime;
+
+import java.util.ArrayDeque;
+import io.tallyhall.platform.Clock;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import java.util.Queue;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.*;
+import java.util.concurrent.locks.LockSupport;
+import org.jctools.queues.MpscUnboundedArrayQueue;
+
+/**
+ * The one thread that owns a node's logic. Each turn it runs what peers and workers sent, then a
+ * bounded helping of clients' requests, then the logic's own turn, and then hands the results over.
+ * It parks until there is input or the logic is due.
+ */
+public final class DecisionThread implements Executor {
+  /** Beyond this many waiting requests, further ones are refused without reaching this thread. */
+  public static final int MAX_WAITING_REQUESTS = 65_536;
+
+  /** Beyond this many waiting bytes, peers' frames are dropped as a full network would. */
+  private static final long MAX_WAITING_FRAME_BYTES = 64 << 20;
+
+  private static final int REQUESTS_PER_TURN = 1_024;
+  private static final int URGENT_TASKS_PER_TURN = 1_024;
+
+  private record Batch(int requests, Runnable action) {}
+
+  private final Clock clock;
+  private final Queue<Runnable> urgent = new MpscUnboundedArrayQueue<>(1_024);
+  private final Queue<Batch> batches = new MpscUnboundedArrayQueue<>(1_024);
+  private final AtomicInteger waitingRequests = new AtomicInteger();
+  private final AtomicLong waitingFrameBytes = new AtomicLong();
+  private final AtomicLong busyNanos = new AtomicLong();
+  private final AtomicReference<@Nullable Thread> parked = new AtomicReference<>();
+  private final Queue<Runnable> handovers = new ArrayDeque<>();
+
+  public DecisionThread(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** {@code turn} returns the {@link Clock#nanos} at which it must next run. */
+  public void start(LongSupplier turn) {
+    Thread.ofPlatform()
+        .name("decision")
+        .daemon()
+        .uncaughtExceptionHandler(Halt::because)
+        .start(() -> loop(turn));
+  }
+
+  /** Runs ahead of clients and is never refused, so callers bound how many they have waiting. */
+  @Override
+  public void execute(Runnable task) {
+    urgent.add(task);
+    wake();
+  }
+
+  /** Runs ahead of clients, unless too many frames wait already. */
+  public void offerFrame(byte[] frame, Consumer<byte[]> receiver) {
+    if (waitingFrameBytes.get() < MAX_WAITING_FRAME_BYTES) {
+      waitingFrameBytes.addAndGet(frame.length);
+      execute(
+          () -> {
+            waitingFrameBytes.addAndGet(-frame.length);
+            receiver.accept(frame);
+          });
+    }
+  }
+
+  /** False if too many requests wait already; {@code action} then never runs. */
+  public boolean offerRequests(int count, Runnable action) {
+    if (waitingRequests.get() >= MAX_WAITING_REQUESTS) {
+      return false;
+    }
+    waitingRequests.addAndGet(count);
+    batches.add(new Batch(count, action));
+    wake();
+    return true;
+  }
+
+  /** From this thread only: runs when the current turn ends, so its results can leave together. */
+  public void afterTurn(Runnable handover) {
+    handovers.add(handover);
+  }
+
+  public int waitingRequests() {
+    return waitingRequests.get();
+  }
+
+  /** The time spent other than parked. */
+  public long busyNanos() {
+    return busyNanos.get();
+  }
+
+  private void loop(LongSupplier turn) {
+    while (true) {
+      long startNanos = clock.nanos();
+      runUrgent();
+      runRequests();
+      long dueNanos = turn.getAsLong();
+      while (!handovers.isEmpty()) {
+        handovers.remove().run();
+      }
+      long endNanos = clock.nanos();
+      busyNanos.lazySet(busyNanos.get() + endNanos - startNanos);
+      if (dueNanos > endNanos) {
+        park(dueNanos - endNanos);
+      }
+    }
+  }
+
+  private void runUrgent() {
+    Runnable task;
+    for (int i = 0; i < URGENT_TASKS_PER_TURN && (task = urgent.poll()) != null; i++) {
+      task.run();
+    }
+  }
+
+  private void runRequests() {
+    int taken = 0;
+    Batch batch;
+    while (taken < REQUESTS_PER_TURN && (batch = batches.poll()) != null) {
+      taken += batch.requests();
+      batch.action().run();
+    }
+    waitingRequests.addAndGet(-taken);
+  }
+
+  /** Announces the sleep before the last look at the queues, so no producer's wake-up is lost. */
+  private void park(long nanos) {
+    parked.set(Thread.currentThread());
+    if (urgent.isEmpty() && batches.isEmpty()) {
+      LockSupport.parkNanos(nanos);
+    }
+    parked.set(null);
+  }
+
+  private void wake() {
+    if (parked.get() != null) {
+      LockSupport.unpark(parked.getAndSet(null));
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package io.tallyhall.server.runtime;
+
+import static java.util.Objects.requireNonNull;
+import java.nio.ByteBuffer;
+import java.io.Closeable;
+import io.tallyhall.platform.Disk;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.Stream;
+
+import java.nio.channels.FileChannel;
+import java.nio.file.*;
+import java.io.EOFException;
+
+/** A data folder, locked against a second process for as long as this is open. */
+public final class FolderDisk implements Disk, Closeable {
+  private static final String LOCK_FILE = ".lock";
+
+  private final Path folder;
+  private final FileChannel lock;
+  private final FileStore store;
+
+  public FolderDisk(Path path) throws IOException {
+    folder = path.toAbsolutePath().normalize();
+    createDurably(folder);
+    store = Files.getFileStore(folder);
+    lock =
+        FileChannel.open(
+            folder.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lock.tryLock() == null) {
+      lock.close();
+      throw new IOException("another node is using the data folder " + folder);
+    }
+  }
+
+  @Override
+  public File open(String name) throws IOException {
+    try {
+      return new ChannelFile(
+          name,
+          FileChannel.open(
+              folder.resolve(name),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE));
+    } catch (IOException e) {
+      throw explain(name, e);
+    }
+  }
+
+  @Override
+  public List<String> list() throws IOException {
+    try (Stream<Path> paths = Files.list(folder)) {
+      return paths
+          .filter(Files::isRegularFile)
+          .map(path -> path.getFileName().toString())
+          .filter(name -> !name.equals(LOCK_FILE))
+          .sorted()
+          .toList();
+    }
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    try {
+      Files.move(folder.resolve(from), folder.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw explain(to, e);
+    }
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    Files.deleteIfExists(folder.resolve(name));
+  }
+
+  @Override
+  public void syncNames() throws IOException {
+    syncFolder(folder);
+  }
+
+  @Override
+  public long freeBytes() throws IOException {
+    return store.getUsableSpace();
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  /** A power cut must not take the folder itself, with everything that was synced inside it. */
+  private static void createDurably(Path folder) throws IOException {
+    if (Files.isDirectory(folder)) {
+      return;
+    }
+    if (Files.exists(folder)) {
+      throw new IOException(folder + " is not a folder");
+    }
+    Path parent = requireNonNull(folder.getParent());
+    createDurably(parent);
+    Files.createDirectories(folder);
+    syncFolder(parent);
+  }
+
+  private static void syncFolder(Path folder) throws IOException {
+    try (FileChannel channel = FileChannel.open(folder)) {
+      channel.force(true);
+    }
+  }
+
+  /** The JDK tells ENOSPC and EDQUOT from other errors only by their text. */
+  private static IOException explain(String name, IOException failure) {
+    String message = String.valueOf(failure.getMessage());
+    return message.contains("No space left") || message.contains("quota exceeded")
+        ? new FullException("no room for " + name + ": " + message)
+        : failure;
+  }
+
+  private record ChannelFile(String name, FileChannel channel) implements File {
+    /** The JDK copies through a direct buffer of the same size, and each thread keeps its own. */
+    private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+    @Override
+    public long size() throws IOException {
+      return channel.size();
+    }
+
+    @Override
+    public void read(long offset, ByteBuffer target) throws IOException {
+      for (long at = offset; target.hasRemaining(); ) {
+        int count = channel.read(nextPiece(target), at);
+        if (count < 0) {
+          throw new EOFException(name + " ends at byte " + at);
+        }
+        target.position(target.position() + count);
+        at += count;
+      }
+    }
+
+    @Override
+    public void write(long offset, ByteBuffer source) throws IOException {
+      try {
+        for (long at = offset; source.hasRemaining(); ) {
+          int count = channel.write(nextPiece(source), at);
+          source.position(source.position() + count);
+          at += count;
+        }
+      } catch (IOException e) {
+        throw explain(name, e);
+      }
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      channel.truncate(size);
+    }
+
+    @Override
+    public void sync() throws IOException {
+      channel.force(false);
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
+
+    private static ByteBuffer nextPiece(ByteBuffer buffer) {
+      return buffer.slice(buffer.position(), Math.min(buffer.remaining(), MAX_TRANSFER_BYTES));
+    }
+  }
+}
