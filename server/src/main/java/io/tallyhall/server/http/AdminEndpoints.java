@@ -1,0 +1,79 @@
+package io.tallyhall.server.http;
+
+import java.util.function.Function;
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Rules;
+import io.tallyhall.server.security.Scope;
+
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.tallyhall.cluster.admin.*;
+
+/** The operator's calls about nodes and ranges. */
+final class AdminEndpoints {
+  private final Routes routes;
+  private final LocalNode node;
+
+  private AdminEndpoints(Routes routes, LocalNode node) {
+    this.routes = routes;
+    this.node = node;
+  }
+
+  static void addTo(Routes routes, LocalNode node) {
+    AdminEndpoints admin = new AdminEndpoints(routes, node);
+    admin.read("ranges?workspace", call -> new AdminRequest.ListRanges(call.query("workspace")));
+    admin.read("nodes", _ -> new AdminRequest.ListNodes());
+    admin.read("status", _ -> new AdminRequest.ReadStatus());
+    admin.change("split", AdminEndpoints::split);
+    admin.change("move", AdminEndpoints::move);
+    admin.change("vouch", AdminEndpoints::vouch);
+    admin.change(
+        "drain", body -> new AdminRequest.Drain(body.only("node", "undo").text("node"), body.flag("undo")));
+    admin.change("remove", body -> new AdminRequest.Remove(body.only("node").text("node")));
+  }
+
+  static FullHttpResponse response(AdminReply reply) {
+    return reply instanceof AdminReply.Failed failed
+        ? Reply.refusal(failed.status(), failed.message())
+        : Reply.ok(reply);
+  }
+
+  private void read(String path, Function<Call, AdminRequest> parse) {
+    routes.add("GET /v1/admin/" + path, Routes.Guard.of(Scope.READ), call -> relay(call, parse.apply(call)));
+  }
+
+  private void change(String path, Function<JsonFields, AdminRequest> parse) {
+    routes.add(
+        "POST /v1/admin/" + path, Routes.Guard.of(Scope.ADMIN), call -> relay(call, parse.apply(call.body())));
+  }
+
+  private void relay(Call call, AdminRequest request) {
+    node.admin(request, call.thread(), reply -> call.reply(response(reply)));
+  }
+
+  private static AdminRequest split(JsonFields body) {
+    body.only("workspace", "ways", "pin", "stall_ms");
+    return new AdminRequest.Split(
+        body.text("workspace"),
+        (int) body.whole("ways", 1, AdminRequest.MAX_WAYS),
+        body.has("pin") ? body.flag("pin") : null,
+        stallMs(body));
+  }
+
+  private static AdminRequest move(JsonFields body) {
+    body.only("range", "from", "to", "stall_ms");
+    return new AdminRequest.Move(
+        body.whole("range", 0, Rules.MAX_AMOUNT), body.text("from"), body.text("to"), stallMs(body));
+  }
+
+  /** Vouching for every node must be said, so that a forgotten field cannot do it. */
+  private static AdminRequest vouch(JsonFields body) {
+    if (body.only("node", "all").flag("all") == body.has("node")) {
+      throw new InvalidRequestException("give either node, or all as true");
+    }
+    return new AdminRequest.Vouch(body.optionalText("node"));
+  }
+
+  private static long stallMs(JsonFields body) {
+    return body.has("stall_ms") ? body.whole("stall_ms") : 0;
+  }
+}

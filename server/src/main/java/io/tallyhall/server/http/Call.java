@@ -1,0 +1,77 @@
+package io.tallyhall.server.http;
+
+import static java.util.Objects.requireNonNull;
+import io.tallyhall.server.security.Access;
+import io.tallyhall.api.Answer;
+import java.util.function.Consumer;
+import io.tallyhall.api.InvalidRequestException;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.api.Request;
+
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.*;
+
+/** One HTTP request that has found its route. Bad input throws {@link InvalidRequestException}. */
+record Call(
+    HttpHeaders headers,
+    Map<String, String> parameters,
+    byte[] content,
+    Access access,
+    Forwarder forwarder,
+    EventLoop thread,
+    Consumer<FullHttpResponse> responder) {
+  private static final String KEY_HEADER = "Idempotency-Key";
+
+  /** A variable of the path, which is always there. */
+  String variable(String name) {
+    return requireNonNull(parameters.get(name));
+  }
+
+  @Nullable String query(String name) {
+    return parameters.get(name);
+  }
+
+  @Nullable Long wholeQuery(String name) {
+    String text = query(name);
+    return text == null ? null : TextForms.parseWhole(name, text);
+  }
+
+  JsonFields body() {
+    return JsonFields.parse(content);
+  }
+
+  /** The key in the body, in the header, or the same in both. */
+  String key(JsonFields body) {
+    if (!headers.contains(KEY_HEADER)) {
+      return body.text("key");
+    }
+    if (headers.getAll(KEY_HEADER).size() > 1) {
+      throw new InvalidRequestException(KEY_HEADER + " must be given only once");
+    }
+    String key = TextForms.decodeHeader(KEY_HEADER, headers.get(KEY_HEADER));
+    if (body.has("key") && !body.text("key").equals(key)) {
+      throw new InvalidRequestException("key must equal the " + KEY_HEADER + " header");
+    }
+    return key;
+  }
+
+  /** Forwards the request if the caller may make it. */
+  void ask(Request request, Consumer<Answer> answer) {
+    Answer refusal = access.refuse(request);
+    if (refusal == null) {
+      forwarder.send(request, answer);
+    } else {
+      answer.accept(refusal);
+    }
+  }
+
+  void relay(Request request) {
+    ask(request, answer -> reply(Reply.of(answer)));
+  }
+
+  /** Once, on {@link #thread}. */
+  void reply(FullHttpResponse response) {
+    responder.accept(response);
+  }
+}

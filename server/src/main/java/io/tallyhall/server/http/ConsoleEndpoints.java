@@ -1,0 +1,58 @@
+package io.tallyhall.server.http;
+
+import java.io.IOException;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import io.tallyhall.api.Status;
+
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.*;
+import java.io.*;
+import java.net.URLConnection;
+
+/** The console's static files, from the classpath folder {@code console/} and one level below. */
+final class ConsoleEndpoints {
+  private static final Pattern FILE = Pattern.compile("([\\w-]+/)?[\\w-]+(\\.\\w+)+");
+  private static final String POLICY =
+      "default-src 'self'; img-src 'self' data:; base-uri 'none'; form-action 'self'; frame-ancestors 'none'";
+
+  private ConsoleEndpoints() {}
+
+  static void addTo(Routes routes) {
+    routes.add("GET /", Routes.Guard.PUBLIC, ConsoleEndpoints::redirect);
+    routes.add("GET /console", Routes.Guard.PUBLIC, ConsoleEndpoints::redirect);
+    routes.add("GET /console/", Routes.Guard.PUBLIC, call -> serve(call, "index.html"));
+    routes.add("GET /console/{file}", Routes.Guard.PUBLIC, call -> serve(call, call.variable("file")));
+    routes.add(
+        "GET /console/{folder}/{file}",
+        Routes.Guard.PUBLIC,
+        call -> serve(call, call.variable("folder") + "/" + call.variable("file")));
+  }
+
+  private static void redirect(Call call) {
+    FullHttpResponse response = Reply.content(HttpResponseStatus.FOUND.code(), HttpHeaderValues.TEXT_PLAIN, Unpooled.EMPTY_BUFFER);
+    response.headers().set(HttpHeaderNames.LOCATION, "/console/");
+    call.reply(response);
+  }
+
+  private static void serve(Call call, String name) {
+    try (InputStream file =
+        FILE.matcher(name).matches() ? ConsoleEndpoints.class.getResourceAsStream("/console/" + name) : null) {
+      if (file == null) {
+        call.reply(Reply.refusal(Status.NOT_FOUND, "the console has no such file"));
+        return;
+      }
+      String type = Objects.requireNonNullElse(URLConnection.guessContentTypeFromName(name), "text/plain");
+      FullHttpResponse response =
+          Reply.content(Status.OK.httpCode(), type + "; charset=utf-8", Unpooled.wrappedBuffer(file.readAllBytes()));
+      response
+          .headers()
+          .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, POLICY)
+          .set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE)
+          .set("x-content-type-options", "nosniff");
+      call.reply(response);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

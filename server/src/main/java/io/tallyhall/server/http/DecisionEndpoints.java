@@ -1,0 +1,170 @@
+package io.tallyhall.server.http;
+
+import static java.util.Objects.requireNonNull;
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import java.util.function.Consumer;
+import java.io.IOException;
+import io.tallyhall.api.InvalidRequestException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.Status;
+import java.util.stream.Stream;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.EnumMap;
+
+/** The seven decision calls, alone and in batches. */
+final class DecisionEndpoints {
+  private static final int MAX_BATCH = 1_000;
+  private static final Map<Op, List<String>> FIELDS = new EnumMap<>(Op.class);
+  private static final Map<Op, List<String>> BATCH_FIELDS = new EnumMap<>(Op.class);
+
+  static {
+    for (Op op : Op.values()) {
+      FIELDS.put(op, fieldsOf(op));
+      BATCH_FIELDS.put(op, Stream.concat(Stream.of("op"), fieldsOf(op).stream()).toList());
+    }
+  }
+
+  /** {@code usage} is the answer to the read that {@code include_usage} asks for. */
+  private record Outcome(Answer answer, @Nullable Answer usage) {
+    void write(JsonGenerator json) throws IOException {
+      AnswerJson fields = new AnswerJson(json);
+      fields.write(answer);
+      if (usage != null) {
+        fields.writeUsage(usage);
+      }
+    }
+  }
+
+  private DecisionEndpoints() {}
+
+  static void addTo(Routes routes) {
+    for (Op op : Op.values()) {
+      routes.add("POST /v1/" + TextForms.OPS.of(op), Routes.Guard.TOKEN, call -> single(op, call));
+    }
+    routes.add("POST /v1/batch", Routes.Guard.TOKEN, DecisionEndpoints::batch);
+  }
+
+  private static List<String> fieldsOf(Op op) {
+    Stream<String> own =
+        switch (op) {
+          case CHARGE -> Stream.of("key", "amounts", "finish_only");
+          case RESERVE -> Stream.of("key", "amounts", "ttl_ms", "finish_only");
+          case COMMIT -> Stream.of("key", "amounts");
+          case RELEASE, LOOKUP -> Stream.of("key");
+          case EXTEND -> Stream.of("key", "ttl_ms");
+          case CHECK -> Stream.of("amounts");
+        };
+    return Stream.concat(Stream.concat(Stream.of("workspace"), own), Stream.of("include_usage", "first_sent_at")).toList();
+  }
+
+  private static void single(Op op, Call call) {
+    JsonFields body = call.body().only(requireNonNull(FIELDS.get(op)));
+    Request.Decide request = parse(op, body, op == Op.CHECK ? "" : call.key(body));
+    decide(
+        call,
+        request,
+        body.flag("include_usage"),
+        outcome -> call.reply(Reply.of(outcome.answer(), outcome::write)));
+  }
+
+  private static void batch(Call call) {
+    JsonNode items = call.body().only("requests").list("requests");
+    JsonFields.within("the length of requests", items.size(), 0, MAX_BATCH);
+    Batch batch = new Batch(call, items.size());
+    for (int i = 0; i < items.size(); i++) {
+      int index = i;
+      decideItem(call, items.get(i), outcome -> batch.complete(index, outcome));
+    }
+    batch.countDown();
+  }
+
+  /** A bad item is answered {@code invalid} in its place, and does not spoil the others. */
+  private static void decideItem(Call call, JsonNode item, Consumer<Outcome> done) {
+    Request.Decide request;
+    boolean includeUsage;
+    try {
+      JsonFields body = new JsonFields("each of requests", item);
+      Op op = body.choice("op", TextForms.OPS);
+      body.only(requireNonNull(BATCH_FIELDS.get(op)));
+      request = parse(op, body, op == Op.CHECK ? "" : body.text("key"));
+      includeUsage = body.flag("include_usage");
+    } catch (InvalidRequestException e) {
+      done.accept(new Outcome(new Answer.Refused(Status.INVALID, String.valueOf(e.getMessage())), null));
+      return;
+    }
+    decide(call, request, includeUsage, done);
+  }
+
+  private static Request.Decide parse(Op op, JsonFields body, String key) {
+    boolean needsAmounts = op == Op.CHARGE || op == Op.RESERVE || op == Op.CHECK;
+    long defaultTtlMs = op == Op.RESERVE ? Rules.DEFAULT_TTL_MS : 0;
+    Long firstSentAtMs = body.optionalInstant("first_sent_at");
+    return new Request.Decide(
+        op,
+        body.text("workspace"),
+        key,
+        needsAmounts || body.has("amounts") ? body.amounts() : Amounts.NONE,
+        op == Op.EXTEND || body.has("ttl_ms") ? body.whole("ttl_ms") : defaultTtlMs,
+        body.flag("finish_only"),
+        // 0 means "not given", and 1970 or before is as much too old as its first millisecond.
+        firstSentAtMs == null ? 0 : Math.max(1, firstSentAtMs));
+  }
+
+  private static void decide(
+      Call call, Request.Decide request, boolean includeUsage, Consumer<Outcome> done) {
+    call.ask(
+        request,
+        answer -> {
+          if (includeUsage && !(answer instanceof Answer.Retry) && answer.status() != Status.FORBIDDEN) {
+            call.ask(
+                new Request.ReadUsage(request.workspace(), null),
+                usage -> done.accept(new Outcome(answer, usage)));
+          } else {
+            done.accept(new Outcome(answer, null));
+          }
+        });
+  }
+
+  private static final class Batch {
+    private final Call call;
+    private final Outcome[] outcomes;
+    private int missing;
+
+    /** Waits for one {@link #countDown} beyond the items, so an empty batch is answered too. */
+    Batch(Call call, int size) {
+      this.call = call;
+      this.outcomes = new Outcome[size];
+      this.missing = size + 1;
+    }
+
+    void complete(int index, Outcome outcome) {
+      outcomes[index] = outcome;
+      countDown();
+    }
+
+    void countDown() {
+      if (--missing == 0) {
+        call.reply(Reply.json(Status.OK.httpCode(), this::write));
+      }
+    }
+
+    private void write(JsonGenerator json) throws IOException {
+      json.writeStringField("status", TextForms.STATUSES.of(Status.OK));
+      json.writeArrayFieldStart("answers");
+      for (Outcome outcome : outcomes) {
+        json.writeStartObject();
+        outcome.write(json);
+        json.writeEndObject();
+      }
+      json.writeEndArray();
+    }
+  }
+}

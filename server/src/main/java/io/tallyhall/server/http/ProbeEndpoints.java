@@ -1,0 +1,43 @@
+package io.tallyhall.server.http;
+
+import java.util.Map;
+import io.tallyhall.server.security.Scope;
+import io.tallyhall.api.Status;
+
+import io.netty.buffer.Unpooled;
+
+/** What load balancers and monitoring ask. */
+final class ProbeEndpoints {
+  private ProbeEndpoints() {}
+
+  static void addTo(Routes routes, LocalNode node, Metrics metrics) {
+    // Both go through the decision thread, so a node that is stuck fails them.
+    routes.add(
+        "GET /health/live",
+        Routes.Guard.PUBLIC,
+        call -> node.readState(call.thread(), _ -> call.reply(Reply.ok(Map.of()))));
+    routes.add(
+        "GET /health/ready",
+        Routes.Guard.PUBLIC,
+        call ->
+            node.readState(
+                call.thread(),
+                state ->
+                    call.reply(
+                        state.ready()
+                            ? Reply.ok(Map.of())
+                            : Reply.busy("this node is joining, catching up or stopping"))));
+    routes.add(
+        "GET /metrics",
+        Routes.Guard.of(Scope.READ),
+        call ->
+            node.readState(
+                call.thread(),
+                state ->
+                    call.reply(
+                        Reply.content(
+                            Status.OK.httpCode(),
+                            Metrics.CONTENT_TYPE,
+                            Unpooled.wrappedBuffer(metrics.scrape(state))))));
+  }
+}

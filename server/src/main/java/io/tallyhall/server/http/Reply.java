@@ -1,0 +1,91 @@
+package io.tallyhall.server.http;
+
+import io.tallyhall.api.Answer;
+import java.io.IOException;
+import java.util.Map;
+import io.tallyhall.api.Status;
+
+import com.fasterxml.jackson.core.*;
+import com.fasterxml.jackson.databind.*;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.netty.buffer.*;
+import io.netty.handler.codec.http.*;
+import java.io.*;
+
+/** Makes HTTP responses. */
+final class Reply {
+  private static final JsonMapper JSON =
+      JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+
+  /** Writes the fields of a body's outer object. */
+  interface Fields {
+    void write(JsonGenerator json) throws IOException;
+  }
+
+  private Reply() {}
+
+  static FullHttpResponse of(Answer answer) {
+    return of(answer, json -> new AnswerJson(json).write(answer));
+  }
+
+  /** The code and headers that {@code answer} calls for, over a body of these fields. */
+  static FullHttpResponse of(Answer answer, Fields fields) {
+    FullHttpResponse response = json(answer.status().httpCode(), fields);
+    if (answer instanceof Answer.Retry retry) {
+      response.headers().set(HttpHeaderNames.RETRY_AFTER, Math.max(1, Math.ceilDiv(retry.retryAfterMs(), 1_000)));
+    } else if (answer.status() == Status.UNAUTHORIZED) {
+      response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+    }
+    return response;
+  }
+
+  static FullHttpResponse refusal(Status status, String message) {
+    return of(new Answer.Refused(status, message));
+  }
+
+  /** {@code invalid}, under a more exact code than 400. */
+  static FullHttpResponse invalid(HttpResponseStatus code, String message) {
+    return refusal(Status.INVALID, message).setStatus(code);
+  }
+
+  static FullHttpResponse busy(String why) {
+    return of(new Answer.Retry(Status.BUSY, "busy, nothing charged by this attempt; " + why, 1_000, null));
+  }
+
+  /** The components of a record or the entries of a map, after {@code "status": "ok"}. */
+  static FullHttpResponse ok(Object content) {
+    ObjectNode body = JSON.createObjectNode().put("status", "ok");
+    body.setAll(JSON.<ObjectNode>valueToTree(content));
+    return json(
+        Status.OK.httpCode(),
+        json -> {
+          for (Map.Entry<String, JsonNode> field : body.properties()) {
+            json.writeObjectField(field.getKey(), field.getValue());
+          }
+        });
+  }
+
+  static FullHttpResponse json(int code, Fields fields) {
+    ByteBuf body = ByteBufAllocator.DEFAULT.ioBuffer();
+    try (JsonGenerator json = JSON.createGenerator((OutputStream) new ByteBufOutputStream(body))) {
+      json.writeStartObject();
+      fields.write(json);
+      json.writeEndObject();
+      json.writeRaw('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return content(code, HttpHeaderValues.APPLICATION_JSON, body);
+  }
+
+  static FullHttpResponse content(int code, CharSequence type, ByteBuf body) {
+    var response =
+        new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(code), body);
+    response
+        .headers()
+        .add(HttpHeaderNames.CONTENT_TYPE, type)
+        .addInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+    return response;
+  }
+}

@@ -1,0 +1,120 @@
+package io.tallyhall.server.http;
+
+import io.tallyhall.server.security.Access;
+import io.tallyhall.api.Answer;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import java.util.HashMap;
+import io.tallyhall.api.InvalidRequestException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.server.security.Scope;
+
+import io.netty.handler.codec.http.*;
+
+/** The table of endpoints, and the matching of a request's method and URL against it. */
+final class Routes {
+  /** What an endpoint demands before it looks at a call. */
+  interface Guard {
+    Guard PUBLIC = _ -> null;
+
+    /** Any valid token; each request in the call is then checked by itself. */
+    Guard TOKEN = access -> access instanceof Access.None none ? none.refusal() : null;
+
+    @Nullable Answer refuse(Access access);
+
+    static Guard of(Scope scope) {
+      return access -> access.refuse(scope);
+    }
+  }
+
+  record Endpoint(
+      String method, List<String> segments, List<String> queryNames, Guard guard, Consumer<Call> handler) {
+    private boolean matches(List<String> path) {
+      if (path.size() != segments.size()) {
+        return false;
+      }
+      for (int i = 0; i < path.size(); i++) {
+        if (!isVariable(segments.get(i)) && !segments.get(i).equals(path.get(i))) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
+  /** Where a request leads. */
+  sealed interface Match {}
+
+  record Found(Endpoint endpoint, Map<String, String> parameters) implements Match {}
+
+  /** {@code allowed} are the methods that the path does have. */
+  record Missing(List<String> allowed) implements Match {}
+
+  private final List<Endpoint> endpoints = new ArrayList<>();
+  private final Map<String, Found> byPlainUrl = new HashMap<>();
+
+  /** The pattern reads like {@code GET /v1/things/{name}?cursor&page_size}. */
+  void add(String pattern, Guard guard, Consumer<Call> handler) {
+    String[] parts = pattern.split("[ ?&]", -1);
+    List<String> queryNames = List.of(parts).subList(2, parts.length);
+    var endpoint = new Endpoint(parts[0], segments(parts[1]), queryNames, guard, handler);
+    endpoints.add(endpoint);
+    if (endpoint.segments().stream().noneMatch(Routes::isVariable)) {
+      byPlainUrl.putIfAbsent(parts[1], new Found(endpoint, Map.of()));
+    }
+  }
+
+  /** Throws {@link InvalidRequestException} for a bad variable or query. */
+  Match match(HttpMethod httpMethod, String url) {
+    String method = httpMethod.equals(HttpMethod.HEAD) ? "GET" : httpMethod.name();
+    Found plain = byPlainUrl.get(url);
+    if (plain != null && plain.endpoint().method().equals(method)) {
+      return plain;
+    }
+    QueryStringDecoder parts = new QueryStringDecoder(url);
+    List<String> path = segments(parts.rawPath());
+    List<String> allowed = new ArrayList<>();
+    for (Endpoint endpoint : endpoints) {
+      if (endpoint.matches(path)) {
+        if (endpoint.method().equals(method)) {
+          return new Found(endpoint, parameters(endpoint, path, parts.rawQuery()));
+        }
+        allowed.add(endpoint.method());
+      }
+    }
+    return new Missing(allowed);
+  }
+
+  private static Map<String, String> parameters(Endpoint endpoint, List<String> path, String query) {
+    Map<String, String> parameters = new HashMap<>();
+    for (int i = 0; i < path.size(); i++) {
+      String segment = endpoint.segments().get(i);
+      if (isVariable(segment)) {
+        String name = segment.substring(1, segment.length() - 1);
+        parameters.put(name, TextForms.decodeSegment(name, path.get(i)));
+      }
+    }
+    for (String pair : query.isEmpty() ? new String[0] : query.split("&", -1)) {
+      String[] nameAndValue = pair.split("=", 2);
+      String name = nameAndValue[0];
+      if (!endpoint.queryNames().contains(name)) {
+        throw new InvalidRequestException(JsonFields.shorten(name) + " is not a query parameter of this call");
+      }
+      String value = nameAndValue.length == 1 ? "" : TextForms.decodeParameter(name, nameAndValue[1]);
+      if (parameters.put(name, value) != null) {
+        throw new InvalidRequestException(name + " must be given only once");
+      }
+    }
+    return parameters;
+  }
+
+  private static List<String> segments(String path) {
+    return List.of(path.split("/", -1));
+  }
+
+  private static boolean isVariable(String segment) {
+    return segment.startsWith("{");
+  }
+}

@@ -1,0 +1,50 @@
+package io.tallyhall.server.http;
+
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.Map;
+import io.tallyhall.server.net.Partition;
+import io.tallyhall.server.security.Scope;
+import java.util.concurrent.TimeUnit;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Faults that a node inflicts on itself. They exist only on a node started for testing. */
+final class TestingEndpoints {
+  static final String PREFIX = "/v1/testing/";
+
+  private static final long MAX_MS = TimeUnit.DAYS.toMillis(3_650);
+  private static final TextForms.Names<Partition.From> SIDES = new TextForms.Names<>(Partition.From.values());
+
+  private TestingEndpoints() {}
+
+  static void addTo(Routes routes, Partition partition, SystemClock clock) {
+    add(routes, "partition", body -> body.only("from", "for_ms").choice("from", SIDES), partition::set, Partition.From.NONE);
+    add(routes, "skew", body -> body.only("ms", "for_ms").whole("ms", -MAX_MS, MAX_MS), clock::skew, 0L);
+  }
+
+  /** A fault ends after {@code for_ms}, unless a later call has replaced it. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static <T> void add(
+      Routes routes, String name, Function<JsonFields, T> parse, Consumer<T> set, T healthy) {
+    AtomicLong calls = new AtomicLong();
+    routes.add(
+        "POST " + PREFIX + name,
+        Routes.Guard.of(Scope.ADMIN),
+        call -> {
+          JsonFields body = call.body();
+          T fault = parse.apply(body);
+          long forMs = body.has("for_ms") ? body.whole("for_ms", 1, MAX_MS) : MAX_MS;
+          long number = calls.incrementAndGet();
+          set.accept(fault);
+          Runnable heal =
+              () -> {
+                if (calls.get() == number) {
+                  set.accept(healthy);
+                }
+              };
+          call.thread().schedule(heal, forMs, TimeUnit.MILLISECONDS);
+          call.reply(Reply.ok(Map.of()));
+        });
+  }
+}

@@ -1,0 +1,103 @@
+package io.tallyhall.server.http;
+
+import io.tallyhall.server.security.Access;
+import io.tallyhall.api.InvalidRequestException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.api.Rules;
+import io.tallyhall.server.security.Scope;
+import java.util.Set;
+import io.tallyhall.api.Status;
+import io.tallyhall.server.security.StoredToken;
+import io.tallyhall.server.security.Tokens;
+import java.util.TreeSet;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhall.cluster.admin.*;
+
+/** Makes, lists and revokes bearer tokens. */
+final class TokenEndpoints {
+  private static final int MAX_TOKENS = 1_000;
+  private static final TextForms.Names<Scope> SCOPES = new TextForms.Names<>(Scope.values());
+
+  private record Listed(String name, List<String> scopes, @Nullable String workspace) {
+    Listed(StoredToken token) {
+      this(token.name(), token.access().scopes().stream().map(SCOPES::of).toList(), token.access().workspace());
+    }
+  }
+
+  private record Made(String name, String token) {}
+
+  private final LocalNode node;
+  private final Tokens tokens;
+
+  private TokenEndpoints(LocalNode node, Tokens tokens) {
+    this.node = node;
+    this.tokens = tokens;
+  }
+
+  static void addTo(Routes routes, LocalNode node, Tokens tokens) {
+    TokenEndpoints endpoints = new TokenEndpoints(node, tokens);
+    Routes.Guard admin = Routes.Guard.of(Scope.ADMIN);
+    routes.add("POST /v1/admin/tokens", admin, endpoints::make);
+    routes.add("GET /v1/admin/tokens", admin, endpoints::list);
+    routes.add("DELETE /v1/admin/tokens/{name}", admin, endpoints::revoke);
+  }
+
+  private void make(Call call) {
+    JsonFields body = call.body().only("name", "scopes", "workspace");
+    String name = body.text("name");
+    Rules.checkName("name", name);
+    Access.Granted access = access(body);
+    if (exists(name)) {
+      call.reply(Reply.refusal(Status.CONFLICT, "a token named " + name + " exists; revoke it first"));
+    } else if (tokens.list().size() >= MAX_TOKENS) {
+      call.reply(Reply.refusal(Status.CONFLICT, "a cluster has at most " + MAX_TOKENS + " tokens"));
+    } else {
+      String secret = StoredToken.newSecret();
+      String value = new StoredToken(name, StoredToken.hash(secret), access).settingValue();
+      store(call, name, value, new Made(name, secret));
+    }
+  }
+
+  private void list(Call call) {
+    call.reply(Reply.ok(Map.of("tokens", tokens.list().stream().map(Listed::new).toList())));
+  }
+
+  /** Deletes even a token that this node has not heard of, since its copy may be behind. */
+  private void revoke(Call call) {
+    String name = call.variable("name");
+    Rules.checkName("name", name);
+    store(call, name, null, Map.of("message", exists(name) ? "revoked " + name : "no token was named " + name));
+  }
+
+  private boolean exists(String name) {
+    return tokens.list().stream().anyMatch(token -> token.name().equals(name));
+  }
+
+  private void store(Call call, String name, @Nullable String value, Object success) {
+    node.admin(
+        new AdminRequest.PutSetting(StoredToken.settingKey(name), value),
+        call.thread(),
+        reply -> call.reply(reply instanceof AdminReply.Failed ? AdminEndpoints.response(reply) : Reply.ok(success)));
+  }
+
+  private static Access.Granted access(JsonFields body) {
+    Set<Scope> scopes = new TreeSet<>();
+    for (JsonNode scope : body.list("scopes")) {
+      scopes.add(SCOPES.parse("each of scopes", scope.asText()));
+    }
+    if (scopes.isEmpty()) {
+      throw new InvalidRequestException("scopes must name at least one scope");
+    }
+    String workspace = body.optionalText("workspace");
+    if (workspace != null) {
+      Rules.checkWorkspace(workspace);
+      if (scopes.contains(Scope.ADMIN)) {
+        throw new InvalidRequestException("workspace cannot be given with the admin scope");
+      }
+    }
+    return new Access.Granted(List.copyOf(scopes), workspace);
+  }
+}

@@ -1,0 +1,58 @@
+package io.tallyhall.server.net;
+
+import java.util.function.Consumer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.tallyhall.platform.Network;
+import org.jspecify.annotations.Nullable;
+
+import io.netty.channel.*;
+import io.netty.handler.ssl.SslContext;
+import java.util.EnumMap;
+
+/**
+ * Sends frames to peers over one connection for each peer and lane, made on first use. Connections
+ * carry frames one way; {@link PeerReceiver} is the other end.
+ */
+public final class PeerNetwork implements Network {
+  /** "TALLYP", then the version of the peer protocol. */
+  static final long GREETING = 0x54414c4c5950_0001L;
+
+  private final Map<Lane, Map<String, PeerLink>> links = new EnumMap<>(Lane.class);
+  private final List<EventLoop> loops;
+  private final @Nullable SslContext tls;
+  private final Partition partition;
+  private final Consumer<String> connectionLost;
+  private int linksMade;
+
+  /** {@code connectionLost} is called on an I/O thread. */
+  public PeerNetwork(
+      Sockets sockets, @Nullable SslContext tls, Partition partition, Consumer<String> connectionLost) {
+    this.loops = sockets.loops();
+    this.tls = tls;
+    this.partition = partition;
+    this.connectionLost = connectionLost;
+  }
+
+  @Override
+  public void send(String address, Lane lane, byte[] frame) {
+    if (partition.cutsServers()) {
+      return;
+    }
+    Map<String, PeerLink> ofLane = links.computeIfAbsent(lane, _ -> new HashMap<>());
+    PeerLink link = ofLane.get(address);
+    if (link == null) {
+      EventLoop loop = loops.get(linksMade++ % loops.size());
+      link = new PeerLink(loop, address, tls, () -> lost(address, lane));
+      ofLane.put(address, link);
+    }
+    link.send(frame);
+  }
+
+  private void lost(String address, Lane lane) {
+    if (lane == Lane.URGENT && !partition.cutsServers()) {
+      connectionLost.accept(address);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.tallyhall.server.security;
+
+import io.tallyhall.api.Answer;
+import java.util.Collections;
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+
+/** What one caller may do. Each check gives the answer that refuses the call, or null. */
+public sealed interface Access {
+  Access FULL = new Granted(List.of(Scope.ADMIN), null);
+
+  @Nullable Answer refuse(Request request);
+
+  /** For a call that is about no single workspace. */
+  @Nullable Answer refuse(Scope needed);
+
+  /** A caller who is not recognised. */
+  record None(Answer refusal) implements Access {
+    @Override
+    public Answer refuse(Request request) {
+      return refusal;
+    }
+
+    @Override
+    public Answer refuse(Scope needed) {
+      return refusal;
+    }
+  }
+
+  /** Some scopes, in one workspace or, if that is null, in all. */
+  record Granted(List<Scope> scopes, @Nullable String workspace) implements Access {
+    private static final List<Scope> DECIDE = List.of(Scope.DECIDE);
+    private static final List<Scope> READ = List.of(Scope.READ);
+    private static final List<Scope> BILLING = List.of(Scope.BILLING);
+    private static final List<Scope> DECIDE_OR_READ = List.of(Scope.DECIDE, Scope.READ);
+    private static final List<Scope> READ_OR_BILLING = List.of(Scope.READ, Scope.BILLING);
+    private static final List<Scope> ANY = List.of(Scope.DECIDE, Scope.READ, Scope.BILLING);
+
+    @Override
+    public @Nullable Answer refuse(Request request) {
+      return switch (request) {
+        case Request.Decide decide ->
+            refuse(
+                decide.op() == Op.CHECK || decide.op() == Op.LOOKUP ? DECIDE_OR_READ : DECIDE,
+                decide.workspace());
+        case Request.ReadUsage read -> refuse(ANY, read.workspace());
+        case Request.ListLimits list -> refuse(READ_OR_BILLING, list.workspace());
+        case Request.PutLimit put -> refuse(BILLING, put.workspace());
+        case Request.DeleteLimit delete -> refuse(BILLING, delete.workspace());
+        case Request.Grant grant -> refuse(BILLING, grant.workspace());
+        case Request.ListHolds list -> refuse(READ, list.workspace());
+        case Request.ReadAllotments read -> refuse(READ, read.workspace());
+        case Request.ListWorkspaces _ -> refuse(READ_OR_BILLING, null);
+        case Request.FindRoutes _ -> null;
+      };
+    }
+
+    @Override
+    public @Nullable Answer refuse(Scope needed) {
+      return refuse(List.of(needed), null);
+    }
+
+    private @Nullable Answer refuse(List<Scope> anyOf, @Nullable String target) {
+      if (workspace != null && !workspace.equals(target)) {
+        return new Answer.Refused(Status.FORBIDDEN, "this token works only in its own workspace");
+      }
+      if (scopes.contains(Scope.ADMIN) || !Collections.disjoint(scopes, anyOf)) {
+        return null;
+      }
+      String names = anyOf.stream().map(Scope::name).collect(Collectors.joining(" or "));
+      return new Answer.Refused(
+          Status.FORBIDDEN, "this call needs the scope " + names.toLowerCase(Locale.ROOT));
+    }
+  }
+}

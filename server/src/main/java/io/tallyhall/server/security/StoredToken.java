@@ -1,0 +1,66 @@
+package io.tallyhall.server.security;
+
+import java.util.ArrayList;
+import java.util.stream.Collectors;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Objects;
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+
+import java.security.SecureRandom;
+import java.util.Base64;
+
+/**
+ * A token as the cluster keeps it, in one replicated setting. Tokens are 256 random bits, so a fast
+ * hash protects them as well as a slow one would.
+ */
+public record StoredToken(String name, String hash, Access.Granted access) {
+  private static final String KEY_PREFIX = "token/";
+  private static final String FORMAT = "1";
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  public static String newSecret() {
+    byte[] bits = new byte[32];
+    RANDOM.nextBytes(bits);
+    return "th_" + Base64.getUrlEncoder().withoutPadding().encodeToString(bits);
+  }
+
+  public static String hash(String secret) {
+    try {
+      return HexFormat.of()
+          .formatHex(
+              MessageDigest.getInstance("SHA-256").digest(secret.getBytes(StandardCharsets.UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JDK has SHA-256", e);
+    }
+  }
+
+  public static String settingKey(String name) {
+    return KEY_PREFIX + name;
+  }
+
+  /** One field a line: a workspace cannot hold a line break, and is never empty. */
+  public String settingValue() {
+    String scopes = access.scopes().stream().map(Scope::name).collect(Collectors.joining(","));
+    return String.join("\n", FORMAT, hash, scopes, Objects.requireNonNullElse(access.workspace(), ""));
+  }
+
+  /** The tokens among {@code settings}. One of a later format grants nothing on this node. */
+  static List<StoredToken> allIn(Map<String, String> settings) {
+    List<StoredToken> tokens = new ArrayList<>();
+    settings.forEach(
+        (key, value) -> {
+          String[] fields = value.split("\n", -1);
+          if (key.startsWith(KEY_PREFIX) && fields[0].equals(FORMAT)) {
+            List<Scope> scopes = Stream.of(fields[2].split(",", -1)).map(Scope::valueOf).toList();
+            var access = new Access.Granted(scopes, fields[3].isEmpty() ? null : fields[3]);
+            tokens.add(new StoredToken(key.substring(KEY_PREFIX.length()), fields[1], access));
+          }
+        });
+    return tokens;
+  }
+}

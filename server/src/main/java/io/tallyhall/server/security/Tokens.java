@@ -1,0 +1,83 @@
+package io.tallyhall.server.security;
+
+import io.tallyhall.api.Answer;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.api.Status;
+
+/** Recognises bearer tokens. Safe on any thread; a revocation binds the very next look-up. */
+public final class Tokens {
+  /** What a node without credentials forwards with. It tells nodes from clients, and no more. */
+  private static final String OPEN_FORWARDING_TOKEN = "node";
+
+  private static final Access FORWARDING =
+      new Access.Granted(List.of(Scope.DECIDE, Scope.READ, Scope.BILLING), null);
+  private static final Access MISSING = unauthorized("a bearer token is required");
+  private static final Access WRONG = unauthorized("the bearer token is wrong or revoked");
+  private static final Access NOT_KNOWN_YET =
+      new Access.None(
+          new Answer.Retry(
+              Status.BUSY, "busy, nothing charged by this attempt; this node is still joining", 200, null));
+
+  private final @Nullable String adminHash;
+  private final String forwardingToken;
+  private final String forwardingHash;
+  private volatile @Nullable Map<String, StoredToken> byHash;
+
+  /** Without credentials everyone has full access. */
+  public Tokens(@Nullable Credentials credentials) {
+    adminHash = credentials == null ? null : credentials.adminTokenHash();
+    forwardingToken = credentials == null ? OPEN_FORWARDING_TOKEN : credentials.forwardingToken();
+    forwardingHash = StoredToken.hash(forwardingToken);
+  }
+
+  public boolean areRequired() {
+    return adminHash != null;
+  }
+
+  public String forwardingToken() {
+    return forwardingToken;
+  }
+
+  public boolean isForwarding(@Nullable String tokenHash) {
+    return forwardingHash.equals(tokenHash);
+  }
+
+  public void update(Map<String, String> settings) {
+    Map<String, StoredToken> tokens = new LinkedHashMap<>();
+    StoredToken.allIn(settings).forEach(token -> tokens.put(token.hash(), token));
+    byHash = tokens;
+  }
+
+  /** In order of name. */
+  public Collection<StoredToken> list() {
+    Map<String, StoredToken> tokens = byHash;
+    return tokens == null ? List.of() : tokens.values();
+  }
+
+  /** Only hashes are compared, so the time taken tells nothing about any token. */
+  public Access accessOf(@Nullable String tokenHash) {
+    if (adminHash == null || adminHash.equals(tokenHash)) {
+      return Access.FULL;
+    }
+    if (tokenHash == null) {
+      return MISSING;
+    }
+    if (isForwarding(tokenHash)) {
+      return FORWARDING;
+    }
+    Map<String, StoredToken> tokens = byHash;
+    if (tokens == null) {
+      return NOT_KNOWN_YET;
+    }
+    StoredToken token = tokens.get(tokenHash);
+    return token == null ? WRONG : token.access();
+  }
+
+  private static Access unauthorized(String message) {
+    return new Access.None(new Answer.Refused(Status.UNAUTHORIZED, message));
+  }
+}
