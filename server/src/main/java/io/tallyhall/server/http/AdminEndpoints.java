@@ -1,24 +1,25 @@
 package io.tallyhall.server.http;
 
-import java.util.function.Function;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.security.Scope;
-
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.tallyhall.cluster.admin.*;
+import java.util.function.Function;
 
 /** The operator's calls about nodes and ranges. */
 final class AdminEndpoints {
   private final Routes routes;
-  private final LocalNode node;
+  private final RunningNode node;
 
-  private AdminEndpoints(Routes routes, LocalNode node) {
+  private AdminEndpoints(Routes routes, RunningNode node) {
     this.routes = routes;
     this.node = node;
   }
 
-  static void addTo(Routes routes, LocalNode node) {
+  static void addTo(Routes routes, RunningNode node) {
     AdminEndpoints admin = new AdminEndpoints(routes, node);
     admin.read("ranges?workspace", call -> new AdminRequest.ListRanges(call.query("workspace")));
     admin.read("nodes", _ -> new AdminRequest.ListNodes());
@@ -27,7 +28,8 @@ final class AdminEndpoints {
     admin.change("move", AdminEndpoints::move);
     admin.change("vouch", AdminEndpoints::vouch);
     admin.change(
-        "drain", body -> new AdminRequest.Drain(body.only("node", "undo").text("node"), body.flag("undo")));
+        "drain",
+        body -> new AdminRequest.Drain(body.only("node", "undo").text("node"), body.flag("undo")));
     admin.change("remove", body -> new AdminRequest.Remove(body.only("node").text("node")));
   }
 
@@ -38,12 +40,17 @@ final class AdminEndpoints {
   }
 
   private void read(String path, Function<Call, AdminRequest> parse) {
-    routes.add("GET /v1/admin/" + path, Routes.Guard.of(Scope.READ), call -> relay(call, parse.apply(call)));
+    routes.add(
+        "GET /v1/admin/" + path,
+        Routes.Guard.of(Scope.READ),
+        call -> relay(call, parse.apply(call)));
   }
 
   private void change(String path, Function<JsonFields, AdminRequest> parse) {
     routes.add(
-        "POST /v1/admin/" + path, Routes.Guard.of(Scope.ADMIN), call -> relay(call, parse.apply(call.body())));
+        "POST /v1/admin/" + path,
+        Routes.Guard.of(Scope.ADMIN),
+        call -> relay(call, parse.apply(call.body())));
   }
 
   private void relay(Call call, AdminRequest request) {
@@ -62,7 +69,10 @@ final class AdminEndpoints {
   private static AdminRequest move(JsonFields body) {
     body.only("range", "from", "to", "stall_ms");
     return new AdminRequest.Move(
-        body.whole("range", 0, Rules.MAX_AMOUNT), body.text("from"), body.text("to"), stallMs(body));
+        body.whole("range", 0, Rules.MAX_AMOUNT),
+        body.text("from"),
+        body.text("to"),
+        stallMs(body));
   }
 
   /** Vouching for every node must be said, so that a forgotten field cannot do it. */

@@ -1,17 +1,16 @@
 package io.tallyhall.server.http;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
-import java.io.IOException;
-import java.time.Instant;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Status;
-
-import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the fields of an answer into a JSON object that the caller has opened. */
 final class AnswerJson {

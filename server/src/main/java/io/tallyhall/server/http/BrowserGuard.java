@@ -1,11 +1,11 @@
 package io.tallyhall.server.http;
 
-import io.tallyhall.server.net.Address;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.tallyhall.api.Answer;
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.api.Status;
-
-import io.netty.handler.codec.http.*;
+import io.tallyhall.server.net.Address;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps web pages from driving a node that asks for no token. A page on another origin shows in the

@@ -1,16 +1,17 @@
 package io.tallyhall.server.http;
 
 import static java.util.Objects.requireNonNull;
-import io.tallyhall.server.security.Access;
-import io.tallyhall.api.Answer;
-import java.util.function.Consumer;
-import io.tallyhall.api.InvalidRequestException;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.api.Request;
 
 import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.*;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Request;
+import io.tallyhall.server.security.Access;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One HTTP request that has found its route. Bad input throws {@link InvalidRequestException}. */
 record Call(

@@ -1,14 +1,17 @@
 package io.tallyhall.server.http;
 
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tallyhall.api.Status;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.URLConnection;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import io.tallyhall.api.Status;
-
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.*;
-import java.io.*;
-import java.net.URLConnection;
 
 /** The console's static files, from the classpath folder {@code console/} and one level below. */
 final class ConsoleEndpoints {
@@ -22,7 +25,8 @@ final class ConsoleEndpoints {
     routes.add("GET /", Routes.Guard.PUBLIC, ConsoleEndpoints::redirect);
     routes.add("GET /console", Routes.Guard.PUBLIC, ConsoleEndpoints::redirect);
     routes.add("GET /console/", Routes.Guard.PUBLIC, call -> serve(call, "index.html"));
-    routes.add("GET /console/{file}", Routes.Guard.PUBLIC, call -> serve(call, call.variable("file")));
+    routes.add(
+        "GET /console/{file}", Routes.Guard.PUBLIC, call -> serve(call, call.variable("file")));
     routes.add(
         "GET /console/{folder}/{file}",
         Routes.Guard.PUBLIC,
@@ -30,21 +34,29 @@ final class ConsoleEndpoints {
   }
 
   private static void redirect(Call call) {
-    FullHttpResponse response = Reply.content(HttpResponseStatus.FOUND.code(), HttpHeaderValues.TEXT_PLAIN, Unpooled.EMPTY_BUFFER);
+    FullHttpResponse response =
+        Reply.content(
+            HttpResponseStatus.FOUND.code(), HttpHeaderValues.TEXT_PLAIN, Unpooled.EMPTY_BUFFER);
     response.headers().set(HttpHeaderNames.LOCATION, "/console/");
     call.reply(response);
   }
 
   private static void serve(Call call, String name) {
     try (InputStream file =
-        FILE.matcher(name).matches() ? ConsoleEndpoints.class.getResourceAsStream("/console/" + name) : null) {
+        FILE.matcher(name).matches()
+            ? ConsoleEndpoints.class.getResourceAsStream("/console/" + name)
+            : null) {
       if (file == null) {
         call.reply(Reply.refusal(Status.NOT_FOUND, "the console has no such file"));
         return;
       }
-      String type = Objects.requireNonNullElse(URLConnection.guessContentTypeFromName(name), "text/plain");
+      String type =
+          Objects.requireNonNullElse(URLConnection.guessContentTypeFromName(name), "text/plain");
       FullHttpResponse response =
-          Reply.content(Status.OK.httpCode(), type + "; charset=utf-8", Unpooled.wrappedBuffer(file.readAllBytes()));
+          Reply.content(
+              Status.OK.httpCode(),
+              type + "; charset=utf-8",
+              Unpooled.wrappedBuffer(file.readAllBytes()));
       response
           .headers()
           .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, POLICY)

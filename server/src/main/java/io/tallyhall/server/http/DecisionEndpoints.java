@@ -1,23 +1,23 @@
 package io.tallyhall.server.http;
 
 import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
-import java.util.function.Consumer;
-import java.io.IOException;
 import io.tallyhall.api.InvalidRequestException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
-import java.util.stream.Stream;
-
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
 import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The seven decision calls, alone and in batches. */
 final class DecisionEndpoints {
@@ -62,7 +62,9 @@ final class DecisionEndpoints {
           case EXTEND -> Stream.of("key", "ttl_ms");
           case CHECK -> Stream.of("amounts");
         };
-    return Stream.concat(Stream.concat(Stream.of("workspace"), own), Stream.of("include_usage", "first_sent_at")).toList();
+    return Stream.concat(
+            Stream.concat(Stream.of("workspace"), own), Stream.of("include_usage", "first_sent_at"))
+        .toList();
   }
 
   private static void single(Op op, Call call) {
@@ -97,7 +99,8 @@ final class DecisionEndpoints {
       request = parse(op, body, op == Op.CHECK ? "" : body.text("key"));
       includeUsage = body.flag("include_usage");
     } catch (InvalidRequestException e) {
-      done.accept(new Outcome(new Answer.Refused(Status.INVALID, String.valueOf(e.getMessage())), null));
+      done.accept(
+          new Outcome(new Answer.Refused(Status.INVALID, String.valueOf(e.getMessage())), null));
       return;
     }
     decide(call, request, includeUsage, done);
@@ -123,7 +126,9 @@ final class DecisionEndpoints {
     call.ask(
         request,
         answer -> {
-          if (includeUsage && !(answer instanceof Answer.Retry) && answer.status() != Status.FORBIDDEN) {
+          if (includeUsage
+              && !(answer instanceof Answer.Retry)
+              && answer.status() != Status.FORBIDDEN) {
             call.ask(
                 new Request.ReadUsage(request.workspace(), null),
                 usage -> done.accept(new Outcome(answer, usage)));

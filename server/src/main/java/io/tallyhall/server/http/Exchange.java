@@ -1,18 +1,24 @@
 package io.tallyhall.server.http;
 
 import static java.util.Objects.requireNonNull;
-import io.tallyhall.server.security.Access;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.server.security.Access;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.tallyhall.api.Status;
-
-import io.netty.buffer.*;
-import io.netty.channel.EventLoop;
-import io.netty.handler.codec.http.*;
-import org.slf4j.*;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One request on its way to a response. It is judged by its headers before any of its body is kept.
@@ -81,7 +87,15 @@ final class Exchange {
       return;
     }
     try {
-      Call call = new Call(head.headers(), route.parameters(), body.toArray(), access, forwarder, thread, this::respond);
+      Call call =
+          new Call(
+              head.headers(),
+              route.parameters(),
+              body.toArray(),
+              access,
+              forwarder,
+              thread,
+              this::respond);
       route.endpoint().handler().accept(call);
     } catch (InvalidRequestException e) {
       respond(invalid(e));
@@ -127,7 +141,8 @@ final class Exchange {
       first.release();
       return;
     }
-    if (!head.protocolVersion().isKeepAliveDefault() && !first.headers().contains(HttpHeaderNames.CONNECTION)) {
+    if (!head.protocolVersion().isKeepAliveDefault()
+        && !first.headers().contains(HttpHeaderNames.CONNECTION)) {
       HttpUtil.setKeepAlive(first.headers(), head.protocolVersion(), HttpUtil.isKeepAlive(head));
     }
     response = first;
@@ -140,7 +155,8 @@ final class Exchange {
       return Reply.refusal(Status.NOT_FOUND, "no such endpoint");
     }
     String methods = String.join(", ", allowed);
-    FullHttpResponse refusal = Reply.invalid(HttpResponseStatus.METHOD_NOT_ALLOWED, "the method must be " + methods);
+    FullHttpResponse refusal =
+        Reply.invalid(HttpResponseStatus.METHOD_NOT_ALLOWED, "the method must be " + methods);
     refusal.headers().set(HttpHeaderNames.ALLOW, methods);
     return refusal;
   }
@@ -150,6 +166,7 @@ final class Exchange {
   }
 
   private static FullHttpResponse tooLarge() {
-    return Reply.invalid(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "the body must be at most 1 MiB");
+    return Reply.invalid(
+        HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "the body must be at most 1 MiB");
   }
 }

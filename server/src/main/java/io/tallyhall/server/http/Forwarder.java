@@ -1,8 +1,8 @@
 package io.tallyhall.server.http;
 
 import io.tallyhall.api.Answer;
-import java.util.function.Consumer;
 import io.tallyhall.api.Request;
+import java.util.function.Consumer;
 
 /** Takes requests to their ranges, wherever those are led. It belongs to one I/O thread. */
 public interface Forwarder {

@@ -1,12 +1,15 @@
 package io.tallyhall.server.http;
 
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.net.Partition;
 import io.tallyhall.server.net.Quota;
+import io.tallyhall.server.runtime.RunningNode;
+import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.security.Tokens;
-
-import io.netty.channel.Channel;
-import io.netty.handler.codec.http.*;
-import io.netty.handler.flush.FlushConsolidationHandler;
+import java.util.concurrent.atomic.LongAdder;
 
 /** A node's HTTP port: its endpoints, and what all its connections share. */
 public final class HttpApi {
@@ -15,11 +18,14 @@ public final class HttpApi {
 
   final Routes routes = new Routes();
   final Quota bufferedBytes = new Quota(MAX_BUFFERED_BYTES);
+  final LongAdder underWay = new LongAdder();
+  final RunningNode node;
   final Tokens tokens;
   final Partition partition;
   final Metrics metrics;
 
-  public HttpApi(LocalNode node, Tokens tokens, Partition partition, Metrics metrics) {
+  public HttpApi(RunningNode node, Tokens tokens, Partition partition, Metrics metrics) {
+    this.node = node;
     this.tokens = tokens;
     this.partition = partition;
     this.metrics = metrics;
@@ -29,6 +35,10 @@ public final class HttpApi {
     TokenEndpoints.addTo(routes, node, tokens);
     ProbeEndpoints.addTo(routes, node, metrics);
     ConsoleEndpoints.addTo(routes);
+  }
+
+  public long callsUnderWay() {
+    return underWay.sum();
   }
 
   /** Before the first connection. */

@@ -1,18 +1,28 @@
 package io.tallyhall.server.http;
 
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.tallyhall.api.Status;
+import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.security.Access;
+import io.tallyhall.server.security.StoredToken;
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Queue;
-import io.tallyhall.api.Status;
-import io.tallyhall.server.security.StoredToken;
-import java.util.concurrent.TimeUnit;
-
-import io.netty.buffer.*;
-import io.netty.channel.*;
-import io.netty.handler.codec.http.*;
-import org.slf4j.*;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One HTTP connection: answers in the order of its requests, and bounds its time and memory. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
@@ -40,9 +50,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     this.channel = channel;
     this.forwarder = forwarder;
     this.admitted = admitted;
-    var checks =
-        channel.eventLoop().scheduleWithFixedDelay(this::checkProgress, CHECK_SECONDS, CHECK_SECONDS, TimeUnit.SECONDS);
-    channel.closeFuture().addListener(_ -> checks.cancel(false));
+    Sockets.whileOpen(channel, CHECK_SECONDS, this::checkProgress);
   }
 
   @Override
@@ -56,7 +64,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (part.decoderResult().isFailure()) {
       exchange.refuseAndClose(
-          Reply.refusal(Status.INVALID, "the request must be HTTP/1.1, with at most 4 KiB of URL and 8 KiB of headers"));
+          Reply.refusal(
+              Status.INVALID,
+              "the request must be HTTP/1.1, with at most 4 KiB of URL and 8 KiB of headers"));
       arriving = null;
     } else if (part instanceof HttpContent content) {
       exchange.append(content.content());
@@ -93,6 +103,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     Exchange exchange = new Exchange(api, head, this::writeAnswered);
     arriving = exchange;
     unanswered.add(exchange);
+    api.underWay.increment();
     readIfThereIsRoom();
     if (!admitted) {
       exchange.refuseAndClose(Reply.busy("this node has too many connections"));
@@ -100,7 +111,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         && exchange.admit(access(head))
         && HttpUtil.is100ContinueExpected(head)
         && unanswered.size() == 1) {
-      channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      channel.writeAndFlush(
+          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
     }
   }
 
@@ -121,6 +133,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void writeAnswered() {
     while (!unanswered.isEmpty() && unanswered.element().isAnswered()) {
       FullHttpResponse response = unanswered.remove().response();
+      if (api.node.isStopping() && unanswered.isEmpty()) {
+        HttpUtil.setKeepAlive(response, false);
+      }
+      api.underWay.decrement();
       api.metrics.countHttpResponse(response.status().code());
       channel.write(response, channel.voidPromise());
       waitedSeconds = 0;
@@ -137,7 +153,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     waitedSeconds += CHECK_SECONDS;
     if (arriving != null && unanswered.size() <= 1 && waitedSeconds > MAX_BODY_SECONDS) {
       arriving.refuseAndClose(
-          Reply.invalid(HttpResponseStatus.REQUEST_TIMEOUT, "the body must arrive within " + MAX_BODY_SECONDS + " s"));
+          Reply.invalid(
+              HttpResponseStatus.REQUEST_TIMEOUT,
+              "the body must arrive within " + MAX_BODY_SECONDS + " s"));
       channel.close();
     } else if (unanswered.isEmpty() && waitedSeconds > (admitted ? MAX_IDLE_SECONDS : 0)) {
       channel.close();

@@ -1,22 +1,27 @@
 package io.tallyhall.server.http;
 
-import io.tallyhall.api.Amounts;
-import java.util.HashMap;
-import java.io.IOException;
-import io.tallyhall.api.InvalidRequestException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.nio.charset.StandardCharsets;
-
-import com.fasterxml.jackson.core.*;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
-import com.fasterxml.jackson.databind.*;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
-import io.netty.buffer.*;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.InvalidRequestException;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A JSON object read strictly: nothing is coerced or rounded, and null is no value of any type.
@@ -63,7 +68,8 @@ final class JsonFields {
     try {
       JsonFields fields = new JsonFields("the body", READER.readTree(parser));
       if (parser.nextToken() != null) {
-        throw new InvalidRequestException("the body must be one JSON object, with nothing after it");
+        throw new InvalidRequestException(
+            "the body must be one JSON object, with nothing after it");
       }
       return fields;
     } catch (MismatchedInputException e) {
@@ -86,7 +92,9 @@ final class JsonFields {
     for (Map.Entry<String, JsonNode> field : object.properties()) {
       if (!known.contains(field.getKey())) {
         throw new InvalidRequestException(
-            shorten(field.getKey()) + " is not a field of this call, which takes " + String.join(", ", known));
+            shorten(field.getKey())
+                + " is not a field of this call, which takes "
+                + String.join(", ", known));
       }
     }
     return this;

@@ -1,16 +1,17 @@
 package io.tallyhall.server.http;
 
-import java.util.Map;
-import io.tallyhall.server.security.Scope;
-import io.tallyhall.api.Status;
-
 import io.netty.buffer.Unpooled;
+import io.tallyhall.api.Status;
+import io.tallyhall.server.metrics.Metrics;
+import io.tallyhall.server.runtime.RunningNode;
+import io.tallyhall.server.security.Scope;
+import java.util.Map;
 
 /** What load balancers and monitoring ask. */
 final class ProbeEndpoints {
   private ProbeEndpoints() {}
 
-  static void addTo(Routes routes, LocalNode node, Metrics metrics) {
+  static void addTo(Routes routes, RunningNode node, Metrics metrics) {
     // Both go through the decision thread, so a node that is stuck fails them.
     routes.add(
         "GET /health/live",

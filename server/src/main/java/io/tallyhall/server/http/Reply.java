@@ -1,17 +1,25 @@
 package io.tallyhall.server.http;
 
-import io.tallyhall.api.Answer;
-import java.io.IOException;
-import java.util.Map;
-import io.tallyhall.api.Status;
-
-import com.fasterxml.jackson.core.*;
-import com.fasterxml.jackson.databind.*;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.netty.buffer.*;
-import io.netty.handler.codec.http.*;
-import java.io.*;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Status;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.Map;
 
 /** Makes HTTP responses. */
 final class Reply {
@@ -33,7 +41,9 @@ final class Reply {
   static FullHttpResponse of(Answer answer, Fields fields) {
     FullHttpResponse response = json(answer.status().httpCode(), fields);
     if (answer instanceof Answer.Retry retry) {
-      response.headers().set(HttpHeaderNames.RETRY_AFTER, Math.max(1, Math.ceilDiv(retry.retryAfterMs(), 1_000)));
+      response
+          .headers()
+          .set(HttpHeaderNames.RETRY_AFTER, Math.max(1, Math.ceilDiv(retry.retryAfterMs(), 1_000)));
     } else if (answer.status() == Status.UNAUTHORIZED) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
@@ -50,7 +60,9 @@ final class Reply {
   }
 
   static FullHttpResponse busy(String why) {
-    return of(new Answer.Retry(Status.BUSY, "busy, nothing charged by this attempt; " + why, 1_000, null));
+    return of(
+        new Answer.Retry(
+            Status.BUSY, "busy, nothing charged by this attempt; " + why, 1_000, null));
   }
 
   /** The components of a record or the entries of a map, after {@code "status": "ok"}. */

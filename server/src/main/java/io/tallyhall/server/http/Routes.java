@@ -1,17 +1,17 @@
 package io.tallyhall.server.http;
 
-import io.tallyhall.server.security.Access;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tallyhall.api.Answer;
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.util.HashMap;
 import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.server.security.Access;
+import io.tallyhall.server.security.Scope;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.tallyhall.server.security.Scope;
-
-import io.netty.handler.codec.http.*;
 
 /** The table of endpoints, and the matching of a request's method and URL against it. */
 final class Routes {
@@ -30,7 +30,11 @@ final class Routes {
   }
 
   record Endpoint(
-      String method, List<String> segments, List<String> queryNames, Guard guard, Consumer<Call> handler) {
+      String method,
+      List<String> segments,
+      List<String> queryNames,
+      Guard guard,
+      Consumer<Call> handler) {
     private boolean matches(List<String> path) {
       if (path.size() != segments.size()) {
         return false;
@@ -87,7 +91,8 @@ final class Routes {
     return new Missing(allowed);
   }
 
-  private static Map<String, String> parameters(Endpoint endpoint, List<String> path, String query) {
+  private static Map<String, String> parameters(
+      Endpoint endpoint, List<String> path, String query) {
     Map<String, String> parameters = new HashMap<>();
     for (int i = 0; i < path.size(); i++) {
       String segment = endpoint.segments().get(i);
@@ -100,9 +105,11 @@ final class Routes {
       String[] nameAndValue = pair.split("=", 2);
       String name = nameAndValue[0];
       if (!endpoint.queryNames().contains(name)) {
-        throw new InvalidRequestException(JsonFields.shorten(name) + " is not a query parameter of this call");
+        throw new InvalidRequestException(
+            JsonFields.shorten(name) + " is not a query parameter of this call");
       }
-      String value = nameAndValue.length == 1 ? "" : TextForms.decodeParameter(name, nameAndValue[1]);
+      String value =
+          nameAndValue.length == 1 ? "" : TextForms.decodeParameter(name, nameAndValue[1]);
       if (parameters.put(name, value) != null) {
         throw new InvalidRequestException(name + " must be given only once");
       }

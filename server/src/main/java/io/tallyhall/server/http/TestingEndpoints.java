@@ -1,26 +1,37 @@
 package io.tallyhall.server.http;
 
+import io.tallyhall.server.net.Partition;
+import io.tallyhall.server.runtime.SystemClock;
+import io.tallyhall.server.security.Scope;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.Map;
-import io.tallyhall.server.net.Partition;
-import io.tallyhall.server.security.Scope;
-import java.util.concurrent.TimeUnit;
-
-import java.util.concurrent.atomic.AtomicLong;
 
 /** Faults that a node inflicts on itself. They exist only on a node started for testing. */
 final class TestingEndpoints {
   static final String PREFIX = "/v1/testing/";
 
   private static final long MAX_MS = TimeUnit.DAYS.toMillis(3_650);
-  private static final TextForms.Names<Partition.From> SIDES = new TextForms.Names<>(Partition.From.values());
+  private static final TextForms.Names<Partition.From> SIDES =
+      new TextForms.Names<>(Partition.From.values());
 
   private TestingEndpoints() {}
 
   static void addTo(Routes routes, Partition partition, SystemClock clock) {
-    add(routes, "partition", body -> body.only("from", "for_ms").choice("from", SIDES), partition::set, Partition.From.NONE);
-    add(routes, "skew", body -> body.only("ms", "for_ms").whole("ms", -MAX_MS, MAX_MS), clock::skew, 0L);
+    add(
+        routes,
+        "partition",
+        body -> body.only("from", "for_ms").choice("from", SIDES),
+        partition::set,
+        Partition.From.NONE);
+    add(
+        routes,
+        "skew",
+        body -> body.only("ms", "for_ms").whole("ms", -MAX_MS, MAX_MS),
+        clock::skew,
+        0L);
   }
 
   /** A fault ends after {@code for_ms}, unless a later call has replaced it. */

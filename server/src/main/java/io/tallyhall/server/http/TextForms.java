@@ -1,25 +1,23 @@
 package io.tallyhall.server.http;
 
-import java.nio.ByteBuffer;
-import io.tallyhall.api.bytes.ByteReader;
-import java.time.DateTimeException;
-import java.util.HexFormat;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.InvalidRequestException;
-import java.util.List;
-import java.util.Locale;
 import io.tallyhall.api.Op;
-import java.util.regex.Pattern;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Rules;
-import java.nio.charset.StandardCharsets;
 import io.tallyhall.api.Status;
-import .tmp.wt.server..ci.c;
-
+import io.tallyhall.api.bytes.ByteReader;
 import java.net.URLDecoder;
+import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
+import java.time.DateTimeException;
 import java.time.OffsetDateTime;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** How values are spelled in JSON strings, URLs and headers. */
 final class TextForms {

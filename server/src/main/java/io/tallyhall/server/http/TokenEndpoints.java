@@ -1,20 +1,21 @@
 package io.tallyhall.server.http;
 
-import io.tallyhall.server.security.Access;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.InvalidRequestException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.api.Rules;
-import io.tallyhall.server.security.Scope;
-import java.util.Set;
 import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.server.runtime.RunningNode;
+import io.tallyhall.server.security.Access;
+import io.tallyhall.server.security.Scope;
 import io.tallyhall.server.security.StoredToken;
 import io.tallyhall.server.security.Tokens;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
-
-import com.fasterxml.jackson.databind.JsonNode;
-import io.tallyhall.cluster.admin.*;
+import org.jspecify.annotations.Nullable;
 
 /** Makes, lists and revokes bearer tokens. */
 final class TokenEndpoints {
@@ -23,21 +24,24 @@ final class TokenEndpoints {
 
   private record Listed(String name, List<String> scopes, @Nullable String workspace) {
     Listed(StoredToken token) {
-      this(token.name(), token.access().scopes().stream().map(SCOPES::of).toList(), token.access().workspace());
+      this(
+          token.name(),
+          token.access().scopes().stream().map(SCOPES::of).toList(),
+          token.access().workspace());
     }
   }
 
   private record Made(String name, String token) {}
 
-  private final LocalNode node;
+  private final RunningNode node;
   private final Tokens tokens;
 
-  private TokenEndpoints(LocalNode node, Tokens tokens) {
+  private TokenEndpoints(RunningNode node, Tokens tokens) {
     this.node = node;
     this.tokens = tokens;
   }
 
-  static void addTo(Routes routes, LocalNode node, Tokens tokens) {
+  static void addTo(Routes routes, RunningNode node, Tokens tokens) {
     TokenEndpoints endpoints = new TokenEndpoints(node, tokens);
     Routes.Guard admin = Routes.Guard.of(Scope.ADMIN);
     routes.add("POST /v1/admin/tokens", admin, endpoints::make);
@@ -51,7 +55,8 @@ final class TokenEndpoints {
     Rules.checkName("name", name);
     Access.Granted access = access(body);
     if (exists(name)) {
-      call.reply(Reply.refusal(Status.CONFLICT, "a token named " + name + " exists; revoke it first"));
+      call.reply(
+          Reply.refusal(Status.CONFLICT, "a token named " + name + " exists; revoke it first"));
     } else if (tokens.list().size() >= MAX_TOKENS) {
       call.reply(Reply.refusal(Status.CONFLICT, "a cluster has at most " + MAX_TOKENS + " tokens"));
     } else {
@@ -69,7 +74,11 @@ final class TokenEndpoints {
   private void revoke(Call call) {
     String name = call.variable("name");
     Rules.checkName("name", name);
-    store(call, name, null, Map.of("message", exists(name) ? "revoked " + name : "no token was named " + name));
+    store(
+        call,
+        name,
+        null,
+        Map.of("message", exists(name) ? "revoked " + name : "no token was named " + name));
   }
 
   private boolean exists(String name) {
@@ -80,7 +89,11 @@ final class TokenEndpoints {
     node.admin(
         new AdminRequest.PutSetting(StoredToken.settingKey(name), value),
         call.thread(),
-        reply -> call.reply(reply instanceof AdminReply.Failed ? AdminEndpoints.response(reply) : Reply.ok(success)));
+        reply ->
+            call.reply(
+                reply instanceof AdminReply.Failed
+                    ? AdminEndpoints.response(reply)
+                    : Reply.ok(success)));
   }
 
   private static Access.Granted access(JsonFields body) {

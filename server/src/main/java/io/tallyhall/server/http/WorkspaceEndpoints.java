@@ -1,18 +1,17 @@
 package io.tallyhall.server.http;
 
 import io.tallyhall.api.Answer;
-import java.util.ArrayList;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
-import java.util.List;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
-
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** Limits, grants, usage, and the paged lists. */
 final class WorkspaceEndpoints {
@@ -32,15 +31,22 @@ final class WorkspaceEndpoints {
     relay.accept("GET " + WORKSPACE + "/limits", call -> new Request.ListLimits(workspace(call)));
     relay.accept("GET " + WORKSPACE + "/usage?at", WorkspaceEndpoints::usage);
     routes.add("GET " + LIMIT, Routes.Guard.TOKEN, WorkspaceEndpoints::getLimit);
-    routes.add("GET /v1/workspaces?cursor&page_size", Routes.Guard.TOKEN, WorkspaceEndpoints::workspaces);
-    routes.add("GET " + WORKSPACE + "/holds?cursor&page_size", Routes.Guard.TOKEN, WorkspaceEndpoints::holds);
+    routes.add(
+        "GET /v1/workspaces?cursor&page_size", Routes.Guard.TOKEN, WorkspaceEndpoints::workspaces);
+    routes.add(
+        "GET " + WORKSPACE + "/holds?cursor&page_size",
+        Routes.Guard.TOKEN,
+        WorkspaceEndpoints::holds);
     relay.accept(
         "GET " + WORKSPACE + "/allotments?cursor",
-        call -> new Request.ReadAllotments(workspace(call), cursor(call, Position.home(workspace(call)))));
+        call ->
+            new Request.ReadAllotments(
+                workspace(call), cursor(call, Position.home(workspace(call)))));
   }
 
   private static Request putLimit(Call call) {
-    JsonFields body = call.body().only("limit", "period", "meter", "time_zone", "anchor", "if_version");
+    JsonFields body =
+        call.body().only("limit", "period", "meter", "time_zone", "anchor", "if_version");
     String name = limitName(call);
     LimitSpec spec =
         new LimitSpec(
@@ -49,7 +55,12 @@ final class WorkspaceEndpoints {
             body.has("time_zone") ? body.text("time_zone") : "UTC",
             body.optionalInstant("anchor"));
     return new Request.PutLimit(
-        workspace(call), name, spec, body.whole("limit"), body.optionalWhole("if_version"), changeId());
+        workspace(call),
+        name,
+        spec,
+        body.whole("limit"),
+        body.optionalWhole("if_version"),
+        changeId());
   }
 
   /** The condition may be in the query or, as with a PUT, in a body. */
@@ -67,7 +78,8 @@ final class WorkspaceEndpoints {
 
   private static Request grant(Call call) {
     JsonFields body = call.body().only("key", "amount");
-    return new Request.Grant(workspace(call), limitName(call), call.key(body), body.whole("amount"));
+    return new Request.Grant(
+        workspace(call), limitName(call), call.key(body), body.whole("amount"));
   }
 
   private static Request usage(Call call) {
@@ -81,7 +93,8 @@ final class WorkspaceEndpoints {
     String name = limitName(call);
     call.ask(
         new Request.ListLimits(workspace(call)),
-        answer -> call.reply(Reply.of(answer instanceof Answer.Limits all ? pick(all, name) : answer)));
+        answer ->
+            call.reply(Reply.of(answer instanceof Answer.Limits all ? pick(all, name) : answer)));
   }
 
   private static Answer pick(Answer.Limits all, String name) {
@@ -116,7 +129,8 @@ final class WorkspaceEndpoints {
   }
 
   private static void holds(Call call) {
-    fillHolds(call, new ArrayList<>(), cursor(call, Position.home(workspace(call))), pageSize(call));
+    fillHolds(
+        call, new ArrayList<>(), cursor(call, Position.home(workspace(call))), pageSize(call));
   }
 
   private static void fillHolds(Call call, List<Answer.OpenHold> holds, Position from, int size) {
@@ -153,7 +167,9 @@ final class WorkspaceEndpoints {
 
   private static int pageSize(Call call) {
     Long size = call.wholeQuery("page_size");
-    return size == null ? DEFAULT_PAGE : (int) JsonFields.within("page_size", size, 1, Rules.MAX_PAGE);
+    return size == null
+        ? DEFAULT_PAGE
+        : (int) JsonFields.within("page_size", size, 1, Rules.MAX_PAGE);
   }
 
   private static long changeId() {

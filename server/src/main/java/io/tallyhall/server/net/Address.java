@@ -1,15 +1,20 @@
 package io.tallyhall.server.net;
 
-
 import io.netty.util.NetUtil;
-import java.net.*;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.net.UnknownHostException;
 
 /** A host and port, written {@code host:port}, with an IPv6 host in brackets. */
 public record Address(String host, int port) {
   public static Address parse(String text) {
     try {
       URI uri = new URI("tcp://" + text).parseServerAuthority();
-      if (text.equals(uri.getHost() + ":" + uri.getPort()) && uri.getPort() > 0 && uri.getPort() < 65_536) {
+      if (text.equals(uri.getHost() + ":" + uri.getPort())
+          && uri.getPort() > 0
+          && uri.getPort() < 65_536) {
         return new Address(uri.getHost(), uri.getPort());
       }
     } catch (URISyntaxException e) {
@@ -27,6 +32,11 @@ public record Address(String host, int port) {
   public static boolean isLoopback(String host) {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
     return literal == null ? host.equalsIgnoreCase("localhost") : literal.isLoopbackAddress();
+  }
+
+  public static boolean isWildcard(String host) {
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+    return literal != null && literal.isAnyLocalAddress();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.tallyhall.server.net;
 
-
 /** For fault tests: whom this node is cut off from. Traffic is lost silently, as on a dead link. */
 public final class Partition {
   /** Whom to cut off. */

@@ -1,19 +1,23 @@
 package io.tallyhall.server.net;
 
-import io.tallyhall.platform.Network;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
-import java.util.concurrent.TimeUnit;
-
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.*;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
+import io.tallyhall.platform.Network;
 import java.net.ConnectException;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLException;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
-import org.slf4j.*;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The sending end of one peer connection. Apart from {@link #send}, all of it runs on one I/O
@@ -88,7 +92,9 @@ final class PeerLink {
               dialled -> {
                 Throwable cause = dialled.cause();
                 if (cause != null) {
-                  end(cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException));
+                  end(
+                      cause instanceof ConnectException
+                          && !(cause instanceof ConnectTimeoutException));
                 }
               });
     }
@@ -99,8 +105,7 @@ final class PeerLink {
       channel.config().setWriteBufferHighWaterMark(1 << 20);
       context.write(context.alloc().ioBuffer(Long.BYTES).writeLong(PeerNetwork.GREETING));
       writeOutbox();
-      var checks = loop.scheduleWithFixedDelay(this::check, CHECK_SECONDS, CHECK_SECONDS, TimeUnit.SECONDS);
-      context.channel().closeFuture().addListener(_ -> checks.cancel(false));
+      Sockets.whileOpen(channel, CHECK_SECONDS, this::check);
     }
 
     void writeOutbox() {
@@ -142,7 +147,10 @@ final class PeerLink {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
       if (!warned && cause.getCause() instanceof SSLException failure) {
         warned = true;
-        log.warn("TLS with {} failed; both nodes need credentials of one cluster: {}", address, failure.getMessage());
+        log.warn(
+            "TLS with {} failed; both nodes need credentials of one cluster: {}",
+            address,
+            failure.getMessage());
       }
       end(true);
     }

@@ -1,15 +1,14 @@
 package io.tallyhall.server.net;
 
-import java.util.function.Consumer;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import io.tallyhall.platform.Network;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.tallyhall.platform.Network;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-
-import io.netty.channel.*;
-import io.netty.handler.ssl.SslContext;
-import java.util.EnumMap;
 
 /**
  * Sends frames to peers over one connection for each peer and lane, made on first use. Connections
@@ -28,7 +27,10 @@ public final class PeerNetwork implements Network {
 
   /** {@code connectionLost} is called on an I/O thread. */
   public PeerNetwork(
-      Sockets sockets, @Nullable SslContext tls, Partition partition, Consumer<String> connectionLost) {
+      Sockets sockets,
+      @Nullable SslContext tls,
+      Partition partition,
+      Consumer<String> connectionLost) {
     this.loops = sockets.loops();
     this.tls = tls;
     this.partition = partition;

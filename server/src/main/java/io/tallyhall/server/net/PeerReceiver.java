@@ -1,15 +1,18 @@
 package io.tallyhall.server.net;
 
-import java.util.function.Consumer;
-import java.util.List;
-import io.tallyhall.platform.Network;
-import java.util.concurrent.TimeUnit;
-
-import io.netty.buffer.*;
-import io.netty.channel.*;
-import io.netty.handler.codec.*;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import org.slf4j.*;
+import io.tallyhall.platform.Network;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The receiving end of a peer connection: a greeting, then frames, each after its 32-bit length. It

@@ -1,6 +1,5 @@
 package io.tallyhall.server.net;
 
-
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A bound on something that several threads take and give back, such as connections or bytes. */
@@ -26,9 +25,5 @@ public final class Quota {
 
   public long taken() {
     return taken.get();
-  }
-
-  public long max() {
-    return max;
   }
 }

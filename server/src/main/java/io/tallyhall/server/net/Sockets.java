@@ -1,25 +1,36 @@
 package io.tallyhall.server.net;
 
-import java.util.ArrayList;
-import java.util.function.Consumer;
-import java.io.IOException;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.TimeUnit;
-
-import io.netty.bootstrap.*;
-import io.netty.channel.*;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.*;
-import io.netty.handler.ssl.*;
-import io.netty.util.concurrent.*;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A set of I/O threads, and the one place that names the transport. */
 public final class Sockets {
+  public static final Class<NioSocketChannel> CHANNEL_TYPE = NioSocketChannel.class;
+
   private static final int CONNECT_TIMEOUT_MS = 1_000;
 
   private final EventLoopGroup loops;
+  private final List<Channel> listeners = new ArrayList<>();
 
   public Sockets(String name, int threads) {
     loops =
@@ -50,13 +61,29 @@ public final class Sockets {
               .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
           bound.cause());
     }
+    listeners.add(bound.channel());
+  }
+
+  /** Refuses new connections. Those that are open go on. */
+  public void stopListening() {
+    listeners.forEach(listener -> listener.close().awaitUninterruptibly());
+  }
+
+  /** Repeats {@code check} on the channel's thread until the channel closes. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public static void whileOpen(Channel channel, int everySeconds, Runnable check) {
+    var checks =
+        channel
+            .eventLoop()
+            .scheduleWithFixedDelay(check, everySeconds, everySeconds, TimeUnit.SECONDS);
+    channel.closeFuture().addListener(_ -> checks.cancel(false));
   }
 
   static ChannelFuture dial(
       EventLoop loop, Address address, @Nullable SslContext tls, Consumer<Channel> prepare) {
     return new Bootstrap()
         .group(loop)
-        .channel(NioSocketChannel.class)
+        .channel(CHANNEL_TYPE)
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
         .handler(initializer(tls, prepare))
         .connect(address.host(), address.port());

@@ -1,16 +1,20 @@
 package io.tallyhall.server.runtime;
 
 import static java.util.Objects.requireNonNull;
-import java.nio.ByteBuffer;
-import java.io.Closeable;
+
 import io.tallyhall.platform.Disk;
+import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
-
-import java.nio.channels.FileChannel;
-import java.nio.file.*;
-import java.io.EOFException;
 
 /** A data folder, locked against a second process for as long as this is open. */
 public final class FolderDisk implements Disk, Closeable {
@@ -29,7 +33,7 @@ public final class FolderDisk implements Disk, Closeable {
             folder.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lock.tryLock() == null) {
       lock.close();
-      throw new IOException("another node is using the data folder " + folder);
+      throw new IOException("another process is using " + folder);
     }
   }
 

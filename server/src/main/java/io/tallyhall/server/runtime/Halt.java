@@ -1,6 +1,5 @@
 package io.tallyhall.server.runtime;
 
-
 import org.slf4j.LoggerFactory;
 
 /** Ends the process as a crash would. After a broken invariant no further answer can be trusted. */

@@ -2,7 +2,9 @@ package io.tallyhall.server.runtime;
 
 import io.tallyhall.platform.Clock;
 
-/** The machine's clocks. {@link #nanos} starts near 0, so that deadlines compare without wrapping. */
+/**
+ * The machine's clocks. {@link #nanos} starts near 0, so that deadlines compare without wrapping.
+ */
 public final class SystemClock implements Clock {
   private final long originNanos = System.nanoTime();
   private volatile long skewMillis;

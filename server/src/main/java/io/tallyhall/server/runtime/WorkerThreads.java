@@ -1,16 +1,20 @@
 package io.tallyhall.server.runtime;
 
 import static java.util.Objects.requireNonNull;
-import java.util.function.Consumer;
+
+import io.tallyhall.platform.Workers;
 import java.io.IOException;
+import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import io.tallyhall.platform.Workers;
-
-import java.util.EnumMap;
-import java.util.concurrent.*;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A thread or a few for each lane, which exist only while there is work. */
 public final class WorkerThreads implements Workers {
@@ -19,8 +23,10 @@ public final class WorkerThreads implements Workers {
 
   private final Map<Lane, Executor> lanes = new EnumMap<>(Lane.class);
   private final Executor decisionThread;
+  private final LongConsumer logJobNanos;
 
-  public WorkerThreads(Executor decisionThread) {
+  public WorkerThreads(Executor decisionThread, LongConsumer logJobNanos) {
+    this.logJobNanos = logJobNanos;
     this.decisionThread = decisionThread;
     for (Lane lane : Lane.values()) {
       int threads = lane == Lane.READ ? READ_THREADS : 1;
@@ -33,7 +39,12 @@ public final class WorkerThreads implements Workers {
       // The logic bounds how many jobs it has outstanding, so the queue needs no bound.
       var pool =
           new ThreadPoolExecutor(
-              threads, threads, IDLE_SECONDS, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory);
+              threads,
+              threads,
+              IDLE_SECONDS,
+              TimeUnit.SECONDS,
+              new LinkedBlockingQueue<>(),
+              factory);
       pool.allowCoreThreadTimeOut(true);
       lanes.put(lane, pool);
     }
@@ -46,8 +57,12 @@ public final class WorkerThreads implements Workers {
         .execute(
             () -> {
               try {
+                long startNanos = System.nanoTime();
                 T result = job.run();
                 decisionThread.execute(() -> done.accept(result));
+                if (lane == Lane.LOG) {
+                  logJobNanos.accept(System.nanoTime() - startNanos);
+                }
               } catch (IOException e) {
                 decisionThread.execute(() -> failed.accept(e));
               }

@@ -1,14 +1,14 @@
 package io.tallyhall.server.security;
 
 import io.tallyhall.api.Answer;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** What one caller may do. Each check gives the answer that refuses the call, or null. */
 public sealed interface Access {

@@ -1,26 +1,40 @@
 package io.tallyhall.server.security;
 
-import java.math.BigInteger;
-import java.time.Duration;
 import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PrivateKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-
-import java.io.*;
-import java.nio.file.*;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.security.*;
-import java.security.spec.ECGenParameterSpec;
-import java.util.Date;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
-import org.bouncycastle.asn1.x509.*;
-import org.bouncycastle.cert.*;
-import org.bouncycastle.cert.jcajce.*;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.*;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
@@ -75,7 +89,8 @@ public final class CertificateAuthority {
     PrivateKey authorityKey =
         new JcaPEMKeyConverter().getPrivateKey(readPem(AUTHORITY_KEY, PrivateKeyInfo.class));
     KeyPair keys = newKeys();
-    var purposes = new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
+    var purposes =
+        new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     var certificate =
         certificate(authority.getSubject(), new X500Name("CN=Tallyhall node"), keys, NODE_LIFE)
             .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
@@ -91,7 +106,8 @@ public final class CertificateAuthority {
     Files.writeString(node.resolve(Credentials.AUTHORITY), pem(authority));
     keptToken(node.resolve(Credentials.FORWARDING_TOKEN));
     String adminToken = keptToken(folder.resolve(ADMIN_TOKEN));
-    Files.writeString(node.resolve(Credentials.ADMIN_TOKEN_HASH), StoredToken.hash(adminToken) + "\n");
+    Files.writeString(
+        node.resolve(Credentials.ADMIN_TOKEN_HASH), StoredToken.hash(adminToken) + "\n");
   }
 
   private void makeAuthority()
@@ -110,7 +126,12 @@ public final class CertificateAuthority {
       X500Name issuer, X500Name subject, KeyPair keys, Duration life)
       throws IOException, GeneralSecurityException {
     return new JcaX509v3CertificateBuilder(
-            issuer, serialNumber(), Date.from(start), Date.from(start.plus(life)), subject, keys.getPublic())
+            issuer,
+            serialNumber(),
+            Date.from(start),
+            Date.from(start.plus(life)),
+            subject,
+            keys.getPublic())
         .addExtension(
             Extension.subjectKeyIdentifier,
             false,
@@ -173,7 +194,8 @@ public final class CertificateAuthority {
 
   private static void writeSecret(Path file, String text) throws IOException {
     Files.deleteIfExists(file);
-    Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    Files.createFile(
+        file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     Files.writeString(file, text);
   }
 }

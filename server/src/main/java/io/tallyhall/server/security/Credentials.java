@@ -1,10 +1,12 @@
 package io.tallyhall.server.security;
 
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
-
-import io.netty.handler.ssl.*;
-import java.nio.file.*;
 
 /**
  * A node's copy of its cluster's credentials, as {@link CertificateAuthority} wrote them.

@@ -1,6 +1,5 @@
 package io.tallyhall.server.security;
 
-
 /** A kind of call that a token may make. */
 public enum Scope {
   /** The seven decision calls, and usage. */

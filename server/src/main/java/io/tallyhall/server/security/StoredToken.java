@@ -1,18 +1,17 @@
 package io.tallyhall.server.security;
 
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.stream.Collectors;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Objects;
-import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-
-import java.security.SecureRandom;
-import java.util.Base64;
 
 /**
  * A token as the cluster keeps it, in one replicated setting. Tokens are 256 random bits, so a fast
@@ -46,7 +45,8 @@ public record StoredToken(String name, String hash, Access.Granted access) {
   /** One field a line: a workspace cannot hold a line break, and is never empty. */
   public String settingValue() {
     String scopes = access.scopes().stream().map(Scope::name).collect(Collectors.joining(","));
-    return String.join("\n", FORMAT, hash, scopes, Objects.requireNonNullElse(access.workspace(), ""));
+    return String.join(
+        "\n", FORMAT, hash, scopes, Objects.requireNonNullElse(access.workspace(), ""));
   }
 
   /** The tokens among {@code settings}. One of a later format grants nothing on this node. */

@@ -1,12 +1,12 @@
 package io.tallyhall.server.security;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Status;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import io.tallyhall.api.Status;
 
 /** Recognises bearer tokens. Safe on any thread; a revocation binds the very next look-up. */
 public final class Tokens {
@@ -20,7 +20,10 @@ public final class Tokens {
   private static final Access NOT_KNOWN_YET =
       new Access.None(
           new Answer.Retry(
-              Status.BUSY, "busy, nothing charged by this attempt; this node is still joining", 200, null));
+              Status.BUSY,
+              "busy, nothing charged by this attempt; this node is still joining",
+              200,
+              null));
 
   private final @Nullable String adminHash;
   private final String forwardingToken;

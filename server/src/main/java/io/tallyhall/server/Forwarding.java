@@ -1,0 +1,39 @@
+package io.tallyhall.server;
+
+import io.netty.channel.EventLoop;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
+import io.tallyhall.client.ClientSettings;
+import io.tallyhall.client.LoopClient;
+import io.tallyhall.server.http.Forwarder;
+import io.tallyhall.server.net.Partition;
+import io.tallyhall.server.net.Sockets;
+import io.tallyhall.server.runtime.NodeLink;
+import java.util.function.Consumer;
+
+/** Forwards one I/O thread's HTTP requests, through the client library that callers use too. */
+final class Forwarding implements Forwarder {
+  /** Long enough to ride out a failover unseen, and short enough for a caller to wait. */
+  static final long TIMEOUT_MS = 2_000;
+
+  private final LoopClient client;
+  private final NodeLink link;
+  private final Partition partition;
+
+  /** The first seed in {@code settings} is this node. */
+  Forwarding(EventLoop loop, ClientSettings settings, NodeLink link, Partition partition) {
+    this.client = new LoopClient(loop, Sockets.CHANNEL_TYPE, settings);
+    this.link = link;
+    this.partition = partition;
+    client.linkLocally(settings.seeds().getFirst(), link);
+  }
+
+  @Override
+  public void send(Request request, Consumer<Answer> answer) {
+    if (partition.cutsServers()) {
+      link.attempt(request, request.position(), TIMEOUT_MS, answer);
+    } else {
+      client.resender().forward(request, request.position(), TIMEOUT_MS, answer);
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package io.tallyhall.server;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslContext;
+import io.tallyhall.client.ClientSettings;
+import io.tallyhall.node.Node;
+import io.tallyhall.node.NodeSettings;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Network;
+import io.tallyhall.platform.Timers;
+import io.tallyhall.server.binary.BinaryConnection;
+import io.tallyhall.server.http.Forwarder;
+import io.tallyhall.server.http.HttpApi;
+import io.tallyhall.server.metrics.Metrics;
+import io.tallyhall.server.net.Address;
+import io.tallyhall.server.net.Partition;
+import io.tallyhall.server.net.PeerNetwork;
+import io.tallyhall.server.net.PeerReceiver;
+import io.tallyhall.server.net.Quota;
+import io.tallyhall.server.net.Sockets;
+import io.tallyhall.server.runtime.DecisionThread;
+import io.tallyhall.server.runtime.FolderDisk;
+import io.tallyhall.server.runtime.NodeLink;
+import io.tallyhall.server.runtime.RunningNode;
+import io.tallyhall.server.runtime.SystemClock;
+import io.tallyhall.server.runtime.WorkerThreads;
+import io.tallyhall.server.security.Credentials;
+import io.tallyhall.server.security.Tokens;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Assembles a node's logic, threads, files and three ports. One process runs one. */
+public final class Server {
+  private static final Logger log = LoggerFactory.getLogger(Server.class);
+  private static final int MAX_FORWARDED_PER_THREAD = 65_536;
+  private static final long STOP_POLL_MS = 10;
+
+  private final ServerSettings settings;
+  private final @Nullable Credentials credentials;
+  private final SystemClock clock = new SystemClock();
+  private final Partition partition = new Partition();
+  private final Tokens tokens;
+  private final FolderDisk disk;
+  private final Metrics metrics;
+  private final Sockets clientSockets;
+  private final Sockets peerSockets;
+  private final RunningNode node;
+  private final HttpApi http;
+
+  /** Recovers from the data folder, and returns once the ports are open. */
+  public static Server start(ServerSettings settings) throws IOException {
+    Server server = new Server(settings);
+    server.listen();
+    return server;
+  }
+
+  private Server(ServerSettings settings) throws IOException {
+    this.settings = settings;
+    credentials = settings.credentials() == null ? null : Credentials.read(settings.credentials());
+    checkExposure(settings);
+    tokens = new Tokens(credentials);
+    disk = new FolderDisk(settings.data());
+    metrics = new Metrics(disk);
+    clientSockets = new Sockets("io", settings.ioThreads());
+    // Peers have their own thread, so that replication never waits behind clients.
+    peerSockets = new Sockets("peer", 1);
+    node = openNode();
+    http = new HttpApi(node, tokens, partition, metrics);
+    if (settings.node().testing()) {
+      http.addFaultControls(clock);
+      log.warn("Started for testing: callers can stall ranges, cut links and skew the clock");
+    }
+  }
+
+  /** Gives away leadership and lets calls under way end. The caller then ends the process. */
+  public void stop() throws InterruptedException {
+    log.info("Handing over leadership");
+    node.handOver().join();
+    long deadline = clock.nanos() + TimeUnit.MILLISECONDS.toNanos(Forwarding.TIMEOUT_MS);
+    clientSockets.stopListening();
+    do {
+      Thread.sleep(STOP_POLL_MS);
+    } while (http.callsUnderWay() > 0 && clock.nanos() < deadline);
+    log.info("Stopped");
+  }
+
+  private RunningNode openNode() throws IOException {
+    DecisionThread thread = new DecisionThread(clock);
+
+    Network network =
+        new PeerNetwork(
+            peerSockets,
+            tls(Credentials::toNodes),
+            partition,
+            address -> thread.execute(() -> node.connectionLost(address)));
+    Environment environment =
+        new Environment(
+            clock,
+            new Timers(clock),
+            new SplittableRandom(new SecureRandom().nextLong()),
+            network,
+            disk,
+            new WorkerThreads(thread, metrics::timeLogWrite));
+    return new RunningNode(Node.open(settings.node(), environment), thread);
+  }
+
+  private void listen() throws IOException {
+    NodeSettings self = settings.node();
+    ClientSettings forwarding =
+        ClientSettings.of(List.of(self.binary()))
+            .withToken(tokens.forwardingToken())
+            .withTls(tls(Credentials::toNodes))
+            .withMaxCalls(MAX_FORWARDED_PER_THREAD);
+    Map<EventLoop, NodeLink> links = new HashMap<>();
+    Map<EventLoop, Forwarder> forwarders = new HashMap<>();
+    for (EventLoop loop : clientSockets.loops()) {
+      NodeLink link = new NodeLink(node, loop, clock, metrics);
+      links.put(loop, link);
+      forwarders.put(loop, new Forwarding(loop, forwarding, link, partition));
+    }
+    peerSockets.listen(
+        bindAddress(settings, self.peer()),
+        tls(Credentials::forPeers),
+        channel -> PeerReceiver.serve(channel, partition, node::receive));
+    listenToClients(
+        "binary",
+        self.binary(),
+        (channel, admitted) ->
+            BinaryConnection.serve(
+                channel,
+                requireNonNull(links.get(channel.eventLoop())),
+                tokens,
+                partition,
+                admitted));
+    listenToClients(
+        "http",
+        self.http(),
+        (channel, admitted) ->
+            http.serve(channel, requireNonNull(forwarders.get(channel.eventLoop())), admitted));
+    node.start(tokens::update);
+    log.info(
+        "{} serves HTTP on {}, the binary protocol on {} and peers on {}, {} TLS",
+        self.name(),
+        self.http(),
+        self.binary(),
+        self.peer(),
+        credentials == null ? "without" : "with");
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void listenToClients(String port, String advertised, BiConsumer<Channel, Boolean> serve)
+      throws IOException {
+    Quota connections = new Quota(settings.maxConnections());
+    metrics.gauge(port + "_connections", "Open connections to this port", connections::taken);
+    clientSockets.listen(
+        bindAddress(settings, advertised),
+        tls(Credentials::forClients),
+        channel -> {
+          boolean admitted = connections.tryTake(1);
+          if (admitted) {
+            channel.closeFuture().addListener(_ -> connections.giveBack(1));
+          }
+          serve.accept(channel, admitted);
+        });
+  }
+
+  private @Nullable SslContext tls(Function<Credentials, SslContext> use) {
+    return credentials == null ? null : use.apply(credentials);
+  }
+
+  private static void checkExposure(ServerSettings settings) throws IOException {
+    NodeSettings self = settings.node();
+    for (String advertised : List.of(self.http(), self.binary(), self.peer())) {
+      InetSocketAddress address = bindAddress(settings, advertised);
+      if (settings.credentials() == null && !address.getAddress().isLoopbackAddress()) {
+        throw new IllegalArgumentException(
+            "listening on %s, beyond loopback, needs --credentials; `tallyhall credentials` makes them"
+                .formatted(address.getHostString()));
+      }
+    }
+  }
+
+  private static InetSocketAddress bindAddress(ServerSettings settings, String advertised)
+      throws IOException {
+    Address address = Address.parse(advertised);
+    return new Address(
+            Objects.requireNonNullElse(settings.bindHost(), address.host()), address.port())
+        .resolve();
+  }
+}

@@ -1,0 +1,20 @@
+package io.tallyhall.server;
+
+import io.tallyhall.node.NodeSettings;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that a node process is started with.
+ *
+ * @param bindHost where to listen, or null for the host of each advertised address
+ * @param credentials a {@code node} folder made by {@link CertificateAuthority}, or null for none
+ * @param maxConnections on each of the HTTP and binary ports
+ */
+public record ServerSettings(
+    NodeSettings node,
+    Path data,
+    @Nullable String bindHost,
+    @Nullable Path credentials,
+    int ioThreads,
+    int maxConnections) {}

@@ -1,0 +1,157 @@
+package io.tallyhall.server.binary;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.client.LocalNode;
+import io.tallyhall.server.net.Partition;
+import io.tallyhall.server.net.Sockets;
+import io.tallyhall.server.security.Access;
+import io.tallyhall.server.security.StoredToken;
+import io.tallyhall.server.security.Tokens;
+import io.tallyhall.wire.FrameWriter;
+import io.tallyhall.wire.Frames;
+import io.tallyhall.wire.Hello;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One connection: decodes, checks and hashes requests here, and answers many in one write. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
+    implements Frames.RequestHandler {
+  private static final Logger log = LoggerFactory.getLogger(BinaryConnection.class);
+  private static final int CHECK_SECONDS = 5;
+
+  /** Clients close an unused connection sooner, and ping on one that owes them answers. */
+  private static final int MAX_SECONDS_WITHOUT_FRAME = 60;
+
+  private static final Access NO_ROOM =
+      new Access.None(
+          new Answer.Retry(
+              Status.BUSY,
+              "busy, nothing charged by this attempt; this node has too many connections",
+              1_000,
+              null));
+
+  private final Channel channel;
+  private final LocalNode node;
+  private final Tokens tokens;
+  private final Partition partition;
+  private final boolean admitted;
+  private final FrameWriter answers = new FrameWriter();
+  private final Runnable flush = this::flush;
+  private boolean greeted;
+  private boolean fromNode;
+  private @Nullable String tokenHash;
+  private Access access = NO_ROOM;
+  private int silentSeconds;
+
+  private BinaryConnection(
+      Channel channel, LocalNode node, Tokens tokens, Partition partition, boolean admitted) {
+    this.channel = channel;
+    this.node = node;
+    this.tokens = tokens;
+    this.partition = partition;
+    this.admitted = admitted;
+  }
+
+  /** A connection that is not {@code admitted} is answered {@code busy}, and soon closed. */
+  public static void serve(
+      Channel channel, LocalNode node, Tokens tokens, Partition partition, boolean admitted) {
+    var connection = new BinaryConnection(channel, node, tokens, partition, admitted);
+    int length = Frames.LENGTH_BYTES;
+    channel
+        .pipeline()
+        .addLast(
+            new LengthFieldBasedFrameDecoder(
+                Frames.MAX_REQUEST_FRAME_BYTES + length, 0, length, 0, length),
+            connection);
+    Sockets.whileOpen(channel, CHECK_SECONDS, connection::checkProgress);
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    silentSeconds = 0;
+    byte[] body = ByteBufUtil.getBytes(frame);
+    if (!greeted) {
+      greet(Hello.read(body, 0, body.length));
+    } else if (!isCutOff()) {
+      access = admitted ? tokens.accessOf(tokenHash) : NO_ROOM;
+      Frames.readRequests(body, 0, body.length, this);
+    }
+  }
+
+  @Override
+  public void request(long id, long budgetMs, Request request) {
+    Answer refusal = access.refuse(request);
+    if (refusal == null) {
+      node.attempt(request, request.position(), budgetMs, answer -> answer(id, answer));
+    } else {
+      answer(id, refusal);
+    }
+  }
+
+  @Override
+  public void invalid(long id, Answer answer) {
+    answer(id, answer);
+  }
+
+  /** A caller that does not read its answers is not read from either. */
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    channel.config().setAutoRead(channel.isWritable());
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    log.debug("Closing the connection from {}", channel.remoteAddress(), cause);
+    channel.close();
+  }
+
+  private void greet(Hello hello) {
+    channel.writeAndFlush(Unpooled.wrappedBuffer(Hello.of("").toFrame()));
+    if (hello.version() != Hello.VERSION) {
+      throw new MalformedException("protocol version " + hello.version());
+    }
+    greeted = true;
+    tokenHash = hello.token().isEmpty() ? null : StoredToken.hash(hello.token());
+    fromNode = tokens.isForwarding(tokenHash);
+  }
+
+  private void answer(long id, Answer answer) {
+    if (answers.isEmpty()) {
+      channel.eventLoop().execute(flush);
+    }
+    answers.answer(id, answer);
+  }
+
+  private void flush() {
+    answers.drainTo(
+        (bytes, offset, length) -> {
+          if (channel.isActive() && !isCutOff()) {
+            ByteBuf frames = channel.alloc().ioBuffer(length).writeBytes(bytes, offset, length);
+            channel.writeAndFlush(frames, channel.voidPromise());
+          }
+        });
+  }
+
+  private boolean isCutOff() {
+    return fromNode ? partition.cutsServers() : partition.cutsClients();
+  }
+
+  private void checkProgress() {
+    silentSeconds += CHECK_SECONDS;
+    if (!greeted || !admitted || silentSeconds > MAX_SECONDS_WITHOUT_FRAME) {
+      channel.close();
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package io.tallyhall.server.metrics;
+
+import static java.util.Objects.requireNonNull;
+
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.platform.Disk;
+import io.tallyhall.server.runtime.NodeLink;
+import io.tallyhall.server.runtime.RunningNode;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A node's metrics. Any thread may count and scrape. */
+public final class Metrics implements NodeLink.Observer {
+  public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+
+  private static final int WAIT_SAMPLING = 16;
+  private static final double NANOS_PER_SECOND = 1e9;
+  private static final double[] SECONDS = {
+    0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 5
+  };
+  private static final Op[] OPS = Op.values();
+  private static final Status[] STATUSES = Status.values();
+
+  private final PrometheusRegistry registry = new PrometheusRegistry();
+
+  /** By call and status. The calls are the decisions, and then one row for all the others. */
+  private final LongAdder[][] attempts = new LongAdder[OPS.length + 1][STATUSES.length];
+
+  private final Histogram waits =
+      histogram("attempt_seconds", "From arrival to answer, for one attempt in " + WAIT_SAMPLING);
+  private final Histogram logWrites = histogram("log_write_seconds", "Writing and syncing the log");
+  private final Counter httpResponses =
+      Counter.builder()
+          .name("tallyhall_http_responses_total")
+          .help("HTTP responses")
+          .labelNames("code")
+          .withoutExemplars()
+          .register(registry);
+  private final CounterDataPoint httpSuccesses = httpResponses.labelValues("200");
+  private RunningNode.@Nullable State state;
+
+  public Metrics(Disk disk) {
+    for (LongAdder[] row : attempts) {
+      Arrays.setAll(row, _ -> new LongAdder());
+    }
+    CounterWithCallback.builder()
+        .name("tallyhall_attempts_total")
+        .help("Attempts that this node answered")
+        .labelNames("call", "status")
+        .callback(this::reportAttempts)
+        .register(registry);
+    addNodeGauges();
+    addProcessGauges();
+    gauge("disk_free_bytes", "Room left for the data folder", () -> freeBytes(disk));
+  }
+
+  @Override
+  public void answered(Request request, Answer answer, long waitedNanos) {
+    int call = request instanceof Request.Decide decide ? decide.op().ordinal() : OPS.length;
+    attempts[call][answer.status().ordinal()].increment();
+    if (ThreadLocalRandom.current().nextInt(WAIT_SAMPLING) == 0) {
+      waits.observe(waitedNanos / NANOS_PER_SECOND);
+    }
+  }
+
+  public void countHttpResponse(int code) {
+    (code == 200 ? httpSuccesses : httpResponses.labelValues(Integer.toString(code))).inc();
+  }
+
+  public void timeLogWrite(long nanos) {
+    logWrites.observe(nanos / NANOS_PER_SECOND);
+  }
+
+  public void gauge(String name, String help, DoubleSupplier value) {
+    GaugeWithCallback.builder()
+        .name("tallyhall_" + name)
+        .help(help)
+        .callback(report -> report.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  public synchronized byte[] scrape(RunningNode.State now) {
+    state = now;
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, registry.scrape());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return text.toByteArray();
+  }
+
+  private void addNodeGauges() {
+    gauge("ready", "1 if this node has caught up", () -> state().ready() ? 1 : 0);
+    gauge("replicas", "Replicas on this node", () -> state().stats().replicas());
+    gauge("leaders", "Ranges that this node leads", () -> state().stats().leaders());
+    gauge(
+        "leaderless_replicas",
+        "Replicas that know of no leader",
+        () -> state().stats().leaderless());
+    gauge(
+        "recovering_replicas",
+        "Replicas that may not vote yet",
+        () -> state().stats().recovering());
+    gauge("peers", "Nodes that this one talks to", () -> state().stats().peers());
+    gauge(
+        "clock_known",
+        "1 if most peers agree on the time",
+        () -> state().stats().clockKnown() ? 1 : 0);
+    gauge(
+        "clock_error_seconds",
+        "How far this machine's clock is ahead of the agreed time",
+        () -> state().stats().clockErrorMs() / 1e3);
+    gauge(
+        "waiting_requests",
+        "Requests queued for the decision thread",
+        () -> state().waitingRequests());
+    counter(
+        "tallyhall_decision_thread_busy_seconds_total",
+        "Time that the decision thread was not parked",
+        () -> state().busyNanos() / NANOS_PER_SECOND);
+  }
+
+  private void addProcessGauges() {
+    Runtime runtime = Runtime.getRuntime();
+    gauge(
+        "heap_used_bytes",
+        "Heap in use, garbage included",
+        () -> runtime.totalMemory() - runtime.freeMemory());
+    gauge("heap_max_bytes", "The most that the heap may grow to", runtime::maxMemory);
+    counter(
+        "process_cpu_seconds_total",
+        "CPU time of this process",
+        () ->
+            ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos()
+                / NANOS_PER_SECOND);
+    counter(
+        "tallyhall_gc_seconds_total",
+        "Time spent collecting garbage",
+        () ->
+            ManagementFactory.getGarbageCollectorMXBeans().stream()
+                    .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+                    .sum()
+                / 1e3);
+  }
+
+  private void reportAttempts(CounterWithCallback.Callback report) {
+    for (int call = 0; call < attempts.length; call++) {
+      for (Status status : STATUSES) {
+        long count = attempts[call][status.ordinal()].sum();
+        if (count > 0) {
+          report.call(
+              (double) count, call < OPS.length ? label(OPS[call]) : "other", label(status));
+        }
+      }
+    }
+  }
+
+  private void counter(String name, String help, DoubleSupplier value) {
+    CounterWithCallback.builder()
+        .name(name)
+        .help(help)
+        .callback(report -> report.call(value.getAsDouble()))
+        .register(registry);
+  }
+
+  private Histogram histogram(String name, String help) {
+    return Histogram.builder()
+        .name("tallyhall_" + name)
+        .help(help)
+        .classicOnly()
+        .classicUpperBounds(SECONDS)
+        .withoutExemplars()
+        .register(registry);
+  }
+
+  private RunningNode.State state() {
+    return requireNonNull(state);
+  }
+
+  private static String label(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static double freeBytes(Disk disk) {
+    try {
+      return (double) disk.freeBytes();
+    } catch (IOException e) {
+      return Double.NaN;
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.tallyhall.server.runtime;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.node.Node;
+import io.tallyhall.node.NodeStats;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** A node on its decision thread, as other threads may use it. */
+public final class RunningNode {
+  /** The node at one instant. */
+  public record State(boolean ready, NodeStats stats, int waitingRequests, long busyNanos) {}
+
+  private final Node node;
+  private final DecisionThread thread;
+  private final Consumer<byte[]> receiver;
+  private volatile boolean stopping;
+
+  public RunningNode(Node node, DecisionThread thread) {
+    this.node = node;
+    this.thread = thread;
+    this.receiver = node::receive;
+  }
+
+  /** {@code settingsListener} runs on the decision thread. */
+  public void start(Consumer<Map<String, String>> settingsListener) {
+    thread.execute(() -> node.watchSettings(settingsListener::accept));
+    thread.start(node::turn);
+  }
+
+  public void receive(byte[] frame) {
+    thread.offerFrame(frame, receiver);
+  }
+
+  public void connectionLost(String peerAddress) {
+    thread.execute(() -> node.connectionLost(peerAddress));
+  }
+
+  public void admin(AdminRequest request, Executor replyOn, Consumer<AdminReply> reply) {
+    thread.execute(
+        () -> node.admin(request, result -> replyOn.execute(() -> reply.accept(result))));
+  }
+
+  public void readState(Executor replyOn, Consumer<State> reply) {
+    thread.execute(
+        () -> {
+          State state =
+              new State(
+                  !stopping && node.isReady(),
+                  node.stats(),
+                  thread.waitingRequests(),
+                  thread.busyNanos());
+          replyOn.execute(() -> reply.accept(state));
+        });
+  }
+
+  /** Stops being ready, and completes once the node leads nothing. It goes on serving. */
+  public CompletableFuture<Void> handOver() {
+    stopping = true;
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    thread.execute(() -> node.handOver(() -> done.complete(null)));
+    return done;
+  }
+
+  public boolean isStopping() {
+    return stopping;
+  }
+
+  Node logic() {
+    return node;
+  }
+
+  DecisionThread thread() {
+    return thread;
+  }
+}

@@ -1,0 +1,212 @@
+package io.tallyhall.cli;
+
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.netty.handler.ssl.JdkSslContext;
+import io.tallyhall.server.runtime.FolderDisk;
+import io.tallyhall.server.security.Credentials;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.Proxy;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+
+/** The node processes of a local cluster. They end when it is closed or this JVM shuts down. */
+final class DevCluster implements AutoCloseable {
+  private static final String LISTING = "cluster.json";
+  private static final JsonMapper JSON = new JsonMapper();
+  private static final int POLL_MS = 50;
+  private static final int PROBE_TIMEOUT_MS = 2_000;
+  private static final long STOP_GRACE_MS = 1_500;
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** One entry of cluster.json. */
+  record Member(
+      String name,
+      String http,
+      String binary,
+      String peer,
+      long pid,
+      String data,
+      String log,
+      List<String> command) {}
+
+  private final DevLayout layout;
+  private final FolderDisk lock;
+  private final List<Process> processes = new CopyOnWriteArrayList<>();
+  private final List<Member> members = new ArrayList<>();
+  private volatile boolean closed;
+
+  private DevCluster(DevLayout layout) throws IOException {
+    this.layout = layout;
+    this.lock = new FolderDisk(layout.folder());
+  }
+
+  /** How many nodes the cluster in this folder has; 0 if there is none. */
+  static int sizeOf(Path folder) throws IOException {
+    Path listing = folder.resolve(LISTING);
+    return Files.exists(listing) ? JSON.readTree(listing.toFile()).path("nodes").size() : 0;
+  }
+
+  /** Returns once every node is ready. */
+  static DevCluster start(DevLayout layout) throws IOException, InterruptedException {
+    DevCluster cluster = new DevCluster(layout);
+    Runtime.getRuntime().addShutdownHook(new Thread(cluster::stopNodes, "stop"));
+    try {
+      cluster.launch();
+      cluster.awaitReady();
+      return cluster;
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      cluster.close();
+      throw e;
+    }
+  }
+
+  List<Member> members() {
+    return members;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  void reportDeaths(Consumer<String> report) {
+    for (int i = 0; i < members.size(); i++) {
+      Member member = members.get(i);
+      processes
+          .get(i)
+          .onExit()
+          .thenAccept(
+              process -> {
+                if (!closed) {
+                  report.accept(
+                      "%s ended with code %d; see %s"
+                          .formatted(member.name(), process.exitValue(), member.log()));
+                }
+              });
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    stopNodes();
+    lock.close();
+  }
+
+  private synchronized void launch() throws IOException {
+    // Otherwise another cluster on these ports would seem to be ours, and ready.
+    for (int port : layout.ports().toArray()) {
+      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getByName(DevLayout.HOST))) {
+        // Binding was the whole check.
+      } catch (BindException e) {
+        throw new IOException(
+            "cannot listen on port %d (%s); choose other ports with --port"
+                .formatted(port, e.getMessage()),
+            e);
+      }
+    }
+    for (int node = 1; node <= layout.nodes() && !closed; node++) {
+      List<String> command = layout.command(node);
+      Process process =
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(layout.log(node).toFile()))
+              .start();
+      processes.add(process);
+      members.add(
+          new Member(
+              layout.name(node),
+              layout.url(node),
+              layout.binary(node),
+              layout.peer(node),
+              process.pid(),
+              layout.data(node).toString(),
+              layout.log(node).toString(),
+              command));
+    }
+    Path draft = layout.folder().resolve(LISTING + ".new");
+    JSON.writerWithDefaultPrettyPrinter().writeValue(draft.toFile(), Map.of("nodes", members));
+    Files.move(draft, layout.folder().resolve(LISTING), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private void awaitReady() throws IOException, InterruptedException {
+    Path credentials = layout.credentials();
+    SSLSocketFactory tls =
+        credentials == null
+            ? null
+            : ((JdkSslContext) Credentials.read(credentials).toNodes())
+                .context()
+                .getSocketFactory();
+    Instant complainAt = Instant.now().plus(PATIENCE);
+    for (Member member : members) {
+      while (!isReady(member, tls)) {
+        checkAllAlive();
+        if (Instant.now().isAfter(complainAt)) {
+          System.err.println("still waiting for " + member.name() + "; see " + member.log());
+          complainAt = complainAt.plus(PATIENCE);
+        }
+        Thread.sleep(POLL_MS);
+      }
+    }
+  }
+
+  private void checkAllAlive() throws IOException {
+    for (int i = 0; i < members.size(); i++) {
+      if (!processes.get(i).isAlive()) {
+        Member member = members.get(i);
+        String log = new String(Files.readAllBytes(Path.of(member.log())), StandardCharsets.UTF_8);
+        List<String> lines = log.lines().toList();
+        throw new IOException(
+            "%s ended before it was ready. The end of %s:%n%s"
+                .formatted(
+                    member.name(),
+                    member.log(),
+                    String.join(
+                        "\n", lines.subList(Math.max(0, lines.size() - 10), lines.size()))));
+      }
+    }
+  }
+
+  private static boolean isReady(Member member, @Nullable SSLSocketFactory tls) {
+    try {
+      var probe =
+          (HttpURLConnection)
+              URI.create(member.http() + "/health/ready").toURL().openConnection(Proxy.NO_PROXY);
+      if (probe instanceof HttpsURLConnection secure) {
+        secure.setSSLSocketFactory(tls);
+      }
+      probe.setReadTimeout(PROBE_TIMEOUT_MS);
+      int code = probe.getResponseCode();
+      probe.disconnect();
+      return code == HttpURLConnection.HTTP_OK;
+    } catch (IOException notListeningYet) {
+      return false;
+    }
+  }
+
+  /** With all of them stopping there is nobody to hand over to, so they get little time. */
+  private synchronized void stopNodes() {
+    closed = true;
+    processes.forEach(Process::destroy);
+    CompletableFuture.allOf(
+            processes.stream().map(Process::onExit).toArray(CompletableFuture<?>[]::new))
+        .completeOnTimeout(null, STOP_GRACE_MS, TimeUnit.MILLISECONDS)
+        .join();
+    processes.forEach(Process::destroyForcibly);
+    processes.forEach(process -> process.onExit().join());
+  }
+}

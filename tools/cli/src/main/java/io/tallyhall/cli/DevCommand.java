@@ -1,0 +1,90 @@
+package io.tallyhall.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "dev",
+    description =
+        "Runs a cluster of node processes on loopback until it is sent SIGINT or SIGTERM.",
+    sortOptions = false)
+final class DevCommand implements Callable<Integer> {
+  private static final int DEFAULT_NODES = 3;
+  private static final int MAX_NODES = 1_000;
+
+  @Option(names = "--nodes", paramLabel = "N", description = "How many (3, or as many as DIR has).")
+  @Nullable Integer nodes;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Holds the data, the logs and cluster.json (${DEFAULT-VALUE}).")
+  Path dir = Path.of(".tallyhall", "dev");
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description = "The first of 3 x N ports: HTTP, then binary, then peer (${DEFAULT-VALUE}).")
+  int port = 7400;
+
+  @Option(names = "--testing", description = "Starts the nodes with their fault controls.")
+  boolean testing;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "A node folder made by `tallyhall credentials`, to try TLS and tokens.")
+  @Nullable Path credentials;
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "For each node's JVM; may be repeated.")
+  List<String> jvmOptions = new ArrayList<>();
+
+  @Parameters(
+      paramLabel = "NODE_OPTION",
+      description = "After --, further options for `tallyhall node`.")
+  List<String> nodeOptions = new ArrayList<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    try (DevCluster cluster = start()) {
+      List<String> urls = cluster.members().stream().map(DevCluster.Member::http).toList();
+      System.out.printf(
+          "ready: %s%nconsole: %s/console/%ndata and logs: %s%n",
+          String.join(" ", urls), urls.getFirst(), dir.toAbsolutePath());
+      cluster.reportDeaths(System.err::println);
+      Thread.currentThread().join();
+    }
+    return 0;
+  }
+
+  /** Returns once every node is ready. */
+  DevCluster start() throws IOException, InterruptedException {
+    Path folder = dir.toAbsolutePath().normalize();
+    int existing = DevCluster.sizeOf(folder);
+    int count = Objects.requireNonNullElse(nodes, existing > 0 ? existing : DEFAULT_NODES);
+    Options.checkRange("--nodes", count, 1, MAX_NODES);
+    Options.checkRange("--port", port, 1, 65_536 - 3 * count);
+    if (count < existing) {
+      throw new IllegalArgumentException(
+          folder + " holds a cluster of " + existing + " nodes, which cannot start with fewer");
+    }
+    List<String> options = new ArrayList<>(nodeOptions);
+    if (testing) {
+      options.add("--testing");
+    }
+    Path nodeCredentials = credentials == null ? null : credentials.toAbsolutePath();
+    return DevCluster.start(
+        new DevLayout(folder, count, port, nodeCredentials, jvmOptions, options));
+  }
+}

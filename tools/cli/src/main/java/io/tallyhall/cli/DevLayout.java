@@ -1,0 +1,98 @@
+package io.tallyhall.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The names, folders, ports and commands of a local cluster's nodes, which count from 1. */
+record DevLayout(
+    Path folder,
+    int nodes,
+    int port,
+    @Nullable Path credentials,
+    List<String> jvmOptions,
+    List<String> nodeOptions) {
+  static final String HOST = "127.0.0.1";
+
+  private static final int MAX_SEEDS = 3;
+
+  String name(int node) {
+    return "node" + node;
+  }
+
+  Path data(int node) {
+    return folder.resolve(name(node));
+  }
+
+  Path log(int node) {
+    return folder.resolve(name(node) + ".log");
+  }
+
+  String url(int node) {
+    return (credentials == null ? "http://" : "https://") + address(0, node);
+  }
+
+  String binary(int node) {
+    return address(1, node);
+  }
+
+  String peer(int node) {
+    return address(2, node);
+  }
+
+  IntStream ports() {
+    return IntStream.range(port, port + 3 * nodes);
+  }
+
+  /** It holds only absolute paths, and suits a data folder that is empty or used. */
+  List<String> command(int node) throws IOException {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(standardJvmOptions());
+    command.addAll(jvmOptions);
+    String seeds =
+        IntStream.rangeClosed(1, Math.min(nodes, MAX_SEEDS))
+            .mapToObj(this::peer)
+            .collect(Collectors.joining(","));
+    Collections.addAll(command, "-cp", classPath(), Main.class.getName(), "node");
+    Collections.addAll(command, "--name", name(node), "--data", data(node).toString());
+    Collections.addAll(command, "--http", address(0, node), "--binary", binary(node));
+    Collections.addAll(command, "--peer", peer(node), "--seeds", seeds);
+    Collections.addAll(command, "--founders", Integer.toString(nodes));
+    if (credentials != null) {
+      Collections.addAll(command, "--credentials", credentials.toString());
+    }
+    command.addAll(nodeOptions);
+    return command;
+  }
+
+  private String address(int block, int node) {
+    return HOST + ":" + (port + block * nodes + node - 1);
+  }
+
+  private static String classPath() {
+    return Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static List<String> standardJvmOptions() throws IOException {
+    try (InputStream file = requireNonNull(DevLayout.class.getResourceAsStream("node.options"))) {
+      return new String(file.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    }
+  }
+}

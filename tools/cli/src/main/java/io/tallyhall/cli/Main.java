@@ -1,0 +1,71 @@
+package io.tallyhall.cli;
+
+import io.tallyhall.bench.BenchCommand;
+import io.tallyhall.simulation.SimulateCommand;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code tallyhall} command. */
+@Command(
+    name = "tallyhall",
+    description = "Checks, charges and reserves usage against limits, exactly once.",
+    mixinStandardHelpOptions = true,
+    scope = ScopeType.INHERIT,
+    versionProvider = Main.Version.class,
+    subcommands = {
+      DevCommand.class,
+      NodeCommand.class,
+      CredentialsCommand.class,
+      BenchCommand.class,
+      SimulateCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    System.exit(commandLine().execute(arguments));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Main())
+        // A key or a workspace may begin with @.
+        .setExpandAtFiles(false)
+        .setParameterExceptionHandler(
+            (failure, _) -> {
+              CommandLine command = failure.getCommandLine();
+              String name = command.getCommandSpec().qualifiedName();
+              command
+                  .getErr()
+                  .printf("%s: %s%nSee `%s --help`.%n", name, failure.getMessage(), name);
+              return CommandLine.ExitCode.USAGE;
+            })
+        .setExecutionExceptionHandler((failure, command, _) -> report(failure, command));
+  }
+
+  /** What the user can put right gets one line; a bug keeps its stack trace. */
+  private static int report(Exception failure, CommandLine command) throws Exception {
+    if (!(failure instanceof IOException
+        || failure instanceof UncheckedIOException
+        || failure instanceof IllegalArgumentException)) {
+      throw failure;
+    }
+    // The message of a file system error is often just the path.
+    String message =
+        failure instanceof FileSystemException ? failure.toString() : failure.getMessage();
+    command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
+    return failure instanceof IllegalArgumentException
+        ? CommandLine.ExitCode.USAGE
+        : CommandLine.ExitCode.SOFTWARE;
+  }
+
+  static final class Version implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"tallyhall " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package io.tallyhall.cli;
+
+import io.tallyhall.node.NodeSettings;
+import io.tallyhall.server.Server;
+import io.tallyhall.server.ServerSettings;
+import io.tallyhall.server.net.Address;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = "Runs one node until it is sent SIGTERM or SIGINT.",
+    footer = {
+      "",
+      "An option such as --io-threads may also come from TALLYHALL_IO_THREADS, or from a line",
+      "io-threads=2 in the --config file. Flags come first, then the environment."
+    },
+    sortOptions = false,
+    defaultValueProvider = SettingSources.class)
+final class NodeCommand implements Callable<Integer> {
+  private static final Logger log = LoggerFactory.getLogger(NodeCommand.class);
+
+  @Option(
+      names = SettingSources.FILE_OPTION,
+      paramLabel = "FILE",
+      description = "A file of name=value lines.")
+  @Nullable String config;
+
+  @Option(
+      names = "--name",
+      required = true,
+      paramLabel = "NAME",
+      description = "Unique in the cluster.")
+  String name = "";
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "DIR",
+      description = "The data folder; made if missing.")
+  Path data = Path.of("");
+
+  @Option(
+      names = "--http",
+      paramLabel = "HOST:PORT",
+      description = "For HTTP callers (${DEFAULT-VALUE}).")
+  String http = "127.0.0.1:7400";
+
+  @Option(
+      names = "--binary",
+      paramLabel = "HOST:PORT",
+      description = "For binary clients and forwarding (${DEFAULT-VALUE}).")
+  String binary = "127.0.0.1:7401";
+
+  @Option(
+      names = "--peer",
+      paramLabel = "HOST:PORT",
+      description = "For other nodes (${DEFAULT-VALUE}).")
+  String peer = "127.0.0.1:7402";
+
+  @Option(
+      names = "--bind",
+      paramLabel = "HOST",
+      description = "Where to listen, if not on the hosts above; such as 0.0.0.0.")
+  @Nullable String bindHost;
+
+  @Option(
+      names = "--seeds",
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description =
+          "Peer addresses to found or join through. Without any, the node founds a cluster of one.")
+  List<String> seeds = new ArrayList<>();
+
+  @Option(
+      names = "--founders",
+      paramLabel = "N",
+      description =
+          "How many empty nodes, every seed among them, found a new cluster. Without it, a node with seeds only joins.")
+  @Nullable Integer founders;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description =
+          "The node folder made by `tallyhall credentials`. Turns on TLS and tokens; needed beyond loopback.")
+  @Nullable Path credentials;
+
+  @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description = "Replicas are spread over zones (${DEFAULT-VALUE}).")
+  String zone = "default";
+
+  @Option(
+      names = "--host",
+      paramLabel = "NAME",
+      description =
+          "Replicas are spread over hosts (the host of --peer; on loopback, the node's name).")
+  @Nullable String host;
+
+  @Option(
+      names = "--replicas",
+      paramLabel = "N",
+      description = "3 or 5; fixed when the cluster is founded (${DEFAULT-VALUE}).")
+  int replicas = 3;
+
+  @Option(
+      names = "--retention-hours",
+      paramLabel = "N",
+      description = "How long keys are remembered; 24 or more (${DEFAULT-VALUE}).")
+  int retentionHours = 24;
+
+  @Option(
+      names = "--io-threads",
+      paramLabel = "N",
+      description = "Threads for clients' connections (one for every 4 cores, up to 4).")
+  int ioThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+
+  @Option(
+      names = "--max-connections",
+      paramLabel = "N",
+      description = "On each of the HTTP and binary ports (${DEFAULT-VALUE}).")
+  int maxConnections = 10_000;
+
+  @Option(
+      names = "--testing",
+      description =
+          "Lets callers stall ranges, cut links and skew the clock. Never for production.")
+  boolean testing;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Server server = Server.start(settings());
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));
+    Thread.currentThread().join();
+    return 0;
+  }
+
+  ServerSettings settings() {
+    Options.checkRange("--io-threads", ioThreads, 1, 256);
+    Options.checkRange("--max-connections", maxConnections, 1, 1_000_000);
+    Options.checkRange("--retention-hours", retentionHours, 24, 24 * 3_650);
+    seeds.forEach(Address::parse);
+    String peerHost = Address.parse(peer).host();
+    for (String address : List.of(http, binary, peer)) {
+      if (Address.isWildcard(Address.parse(address).host())) {
+        throw new IllegalArgumentException(
+            address + " cannot be reached by others; give the wildcard as --bind");
+      }
+    }
+    NodeSettings node =
+        new NodeSettings(
+            name,
+            http,
+            binary,
+            peer,
+            zone,
+            Objects.requireNonNullElse(host, Address.isLoopback(peerHost) ? name : peerHost),
+            seeds,
+            Objects.requireNonNullElse(founders, seeds.isEmpty() ? 1 : 0),
+            replicas,
+            TimeUnit.HOURS.toMillis(retentionHours),
+            testing);
+    return new ServerSettings(node, data, bindHost, credentials, ioThreads, maxConnections);
+  }
+
+  /** Halts rather than returns, or the JVM would report the signal as a failure. */
+  private static void stop(Server server) {
+    try {
+      server.stop();
+      Runtime.getRuntime().halt(0);
+    } catch (InterruptedException e) {
+      log.warn("Stopping before leadership was handed over", e);
+    }
+  }
+}

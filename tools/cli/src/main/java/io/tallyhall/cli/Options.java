@@ -1,0 +1,12 @@
+package io.tallyhall.cli;
+
+/** Checks on the values of options. */
+final class Options {
+  private Options() {}
+
+  static void checkRange(String option, int value, int min, int max) {
+    if (value < min || value > max) {
+      throw new IllegalArgumentException(option + " must be from " + min + " to " + max);
+    }
+  }
+}
