@@ -110,7 +110,7 @@ final class DevCluster implements AutoCloseable {
   private synchronized void launch() throws IOException {
     // Otherwise another cluster on these ports would seem to be ours, and ready.
     for (int port : layout.ports().toArray()) {
-      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getByName(DevLayout.HOST))) {
+      try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.ofLiteral(DevLayout.HOST))) {
         // Binding was the whole check.
       } catch (BindException e) {
         throw new IOException(
