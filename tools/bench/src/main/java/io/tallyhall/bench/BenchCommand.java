@@ -1,14 +1,81 @@
 package io.tallyhall.bench;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.bench.cluster.Cluster;
+import io.tallyhall.bench.cluster.ClusterOptions;
+import io.tallyhall.bench.plan.Part;
+import io.tallyhall.bench.report.Merger;
+import io.tallyhall.bench.report.Outcome;
+import io.tallyhall.bench.report.Report;
+import io.tallyhall.bench.run.Run;
+import io.tallyhall.bench.run.RunOptions;
+import io.tallyhall.bench.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
 /** {@code tallyhall bench}. */
-@Command(name = "bench", description = "Runs a workload on a cluster and audits it.")
+@Command(
+    name = "bench",
+    sortOptions = false,
+    description =
+        "Runs a workload on a cluster and audits it. Fails if a promise broke or a part was skipped.",
+    subcommands = MergeCommand.class)
 public final class BenchCommand implements Callable<Integer> {
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "FILE",
+      description = "A workload; see workloads/FORMAT.md.")
+  private @Nullable Path file;
+
+  @Mixin private RunOptions runOptions = new RunOptions();
+  @Mixin private ReportOptions reportOptions = new ReportOptions();
+  @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
+
   @Override
-  public Integer call() {
-    System.err.println("bench cannot run workloads yet");
-    return 1;
+  public Integer call() throws IOException, InterruptedException {
+    if (file == null) {
+      throw new IllegalArgumentException(
+          "bench needs a workload file, such as workloads/hot-split.json");
+    }
+    Workload workload = Workload.read(file);
+    runOptions.check(clusterOptions);
+    reportOptions.check();
+    boolean whole = Part.parse(runOptions.part).of() == 1;
+    if (!whole && reportOptions.json == null) {
+      throw new IllegalArgumentException("--part needs --report");
+    }
+    try (Cluster cluster = Cluster.open(clusterOptions, Run.nodesFor(workload))) {
+      Outcome outcome =
+          new Run(workload, runOptions, cluster, System.out).perform(Run.Sideshow.NONE);
+      if (whole) {
+        return conclude(outcome, reportOptions, cluster);
+      }
+      outcome.write(requireNonNull(reportOptions.json));
+      outcome
+          .findings()
+          .examples
+          .forEach(violation -> System.out.println("VIOLATION " + violation));
+      System.out.println(
+          "wrote part " + runOptions.part + "; 'tallyhall bench merge' gives the verdict");
+      return outcome.skipped().isEmpty() && outcome.findings().violations() == 0 ? 0 : 1;
+    }
+  }
+
+  /** Reports a whole run. The nodes' data and logs outlive a violation. */
+  static int conclude(Outcome outcome, ReportOptions options, Cluster cluster) throws IOException {
+    Report report = new Merger(outcome).report();
+    int exitCode = options.publish(report);
+    if (report.violations() > 0) {
+      cluster
+          .keepData()
+          .ifPresent(dir -> System.out.println("the nodes' data and logs are in " + dir));
+    }
+    return exitCode;
   }
 }

@@ -1,0 +1,42 @@
+package io.tallyhall.bench;
+
+import io.tallyhall.bench.json.Json;
+import io.tallyhall.bench.report.Report;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** Where a report goes. */
+final class ReportOptions {
+  @Option(
+      names = "--report",
+      paramLabel = "OUT",
+      description = "Write the report as JSON; with --part, the part to merge.")
+  @Nullable Path json;
+
+  /** A long run should not end by finding that its report has nowhere to go. */
+  void check() {
+    Stream.of(json)
+        .filter(Objects::nonNull)
+        .map(Path::toAbsolutePath)
+        .filter(file -> Files.isDirectory(file) || !Files.isWritable(file.resolveSibling(".")))
+        .findFirst()
+        .ifPresent(
+            file -> {
+              throw new IllegalArgumentException("cannot write a report to " + file);
+            });
+  }
+
+  /** Prints and writes the report, and gives the exit code. */
+  int publish(Report report) throws IOException {
+    report.print(System.out);
+    if (json != null) {
+      Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(json.toFile(), report);
+    }
+    return report.passed() ? 0 : 1;
+  }
+}

@@ -1,0 +1,60 @@
+package io.tallyhall.bench.cluster;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags that say which cluster to use, or how to start one. */
+public final class ClusterOptions {
+  @Option(
+      names = "--cluster",
+      paramLabel = "URL|FILE",
+      description = "Use this cluster: any node's HTTP URL, or a dev cluster's cluster.json.")
+  public @Nullable String cluster;
+
+  @Option(
+      names = "--nodes",
+      description = "Nodes to start (default: 3, or 6 if the workload moves a shard).")
+  public @Nullable Integer nodes;
+
+  @Option(
+      names = "--dir",
+      description = "Keep the nodes' data and logs here (default: a temporary folder).")
+  public @Nullable Path dir;
+
+  @Option(names = "--port", description = "The first port of the nodes (default: free ones).")
+  public int port;
+
+  @Option(
+      names = "--jvm-option",
+      paramLabel = "OPTION",
+      description = "For each node's JVM; repeatable.")
+  public List<String> jvmOptions = new ArrayList<>();
+
+  @Option(
+      names = "--node-option",
+      paramLabel = "OPTION",
+      description = "For each node; repeatable.")
+  public List<String> nodeOptions = new ArrayList<>();
+
+  @Option(
+      names = "--launcher",
+      split = " ",
+      paramLabel = "COMMAND",
+      description = "Start the cluster through this, such as 'taskset -c 0-7'.")
+  public List<String> launcher = new ArrayList<>();
+
+  @Option(
+      names = "--token",
+      defaultValue = "${env:TALLYHALL_TOKEN:-}",
+      description = "A bearer token with the decide, read, billing and admin scopes.")
+  public String token = "";
+
+  @Option(
+      names = "--ca",
+      paramLabel = "FILE",
+      description = "Use TLS, trusting this PEM certificate.")
+  public @Nullable Path ca;
+}

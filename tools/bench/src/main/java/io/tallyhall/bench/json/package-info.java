@@ -1,0 +1,5 @@
+/** The one JSON dialect of workloads, reports and parts. */
+@NullMarked
+package io.tallyhall.bench.json;
+
+import org.jspecify.annotations.NullMarked;

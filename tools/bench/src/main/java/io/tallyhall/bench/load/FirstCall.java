@@ -1,0 +1,119 @@
+package io.tallyhall.bench.load;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Status;
+import io.tallyhall.bench.audit.KeyStory;
+import io.tallyhall.bench.plan.Tenant;
+import io.tallyhall.bench.stats.Traffic;
+import io.tallyhall.bench.workload.Client;
+import io.tallyhall.bench.workload.Group;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A first-time charge or reservation, and what follows it: resends, and a commit or release. */
+final class FirstCall extends KeyedCall {
+  /** A call to make some time after the decision. */
+  private record Sequel(Decide request, long delayNanos) {}
+
+  private List<Sequel> sequels = List.of();
+
+  private FirstCall(GroupLoad load, Decide request, KeyStory story, long startAt) {
+    super(load, Traffic.DECISIONS, request, request.position(), story, startAt);
+  }
+
+  /** Makes all the request's draws now, so that they do not depend on the order of answers. */
+  static void start(GroupLoad load, Tenant tenant, Group.@Nullable Holds holds, long startAt) {
+    RandomGenerator draws = load.draws;
+    long amount = load.plan.group.amount().draw(draws);
+    long asked = holds == null ? amount : amount + holds.extra().draw(draws);
+    Decide request = load.newRequest(tenant, holds, asked, startAt);
+    KeyStory story = load.lane.witness.newKey(tenant.account, request.key());
+    FirstCall call = new FirstCall(load, request, story, startAt);
+    if (holds != null) {
+      call.planSettlement(holds, amount);
+    }
+    List<Client.Resend> resends = load.client.resendList();
+    for (int i = 0; i < resends.size(); i++) {
+      if (draws.nextDouble() < resends.get(i).share()) {
+        call.planResend(resends.get(i), tenant, holds, asked, startAt);
+      }
+    }
+    call.start();
+  }
+
+  @Override
+  void decided(Answer answer, boolean afterRefusal, long now) {
+    Lane lane = load.lane;
+    load.stats.decisions.count(now);
+    load.stats.timedDecisions += now >= lane.warmupNanos && now < lane.endNanos ? 1 : 0;
+    if (afterRefusal) {
+      load.stats.lastRefusedDecidedAt = now;
+    }
+    for (int i = 0; i < sequels.size(); i++) {
+      Sequel sequel = sequels.get(i);
+      if (sequel.request().op() == decide.op()) {
+        resendAt(now + sequel.delayNanos(), sequel.request());
+      } else if (answer.status() == Status.ALLOWED) {
+        settleAt(now + sequel.delayNanos(), sequel.request());
+      }
+    }
+  }
+
+  private void planSettlement(Group.Holds holds, long amount) {
+    double fate = load.draws.nextDouble();
+    long delayNanos = Lane.nanos((double) holds.holdMs().draw(load.draws));
+    if (fate < holds.commit()) {
+      then(like(Op.COMMIT, load.plan.amounts(amount, 0), 0), delayNanos);
+    } else if (fate < holds.commit() + holds.release()) {
+      then(like(Op.RELEASE, Amounts.NONE, 0), delayNanos);
+    }
+  }
+
+  private void planResend(
+      Client.Resend resend, Tenant tenant, Group.@Nullable Holds holds, long asked, long startAt) {
+    long delayNanos = Lane.nanos((double) resend.delayMs().draw(load.draws));
+    long afterSending = load.lane.now() + delayNanos;
+    switch (resend.kind()) {
+      case BLIND -> then(decide, delayNanos);
+      case CHANGED ->
+          then(like(decide.op(), load.plan.amounts(asked, 1), decide.ttlMs()), delayNanos);
+      case FINISH_ONLY -> resendAt(afterSending, decide.asFinishOnly());
+      case ORPHAN -> {
+        Decide orphan = load.newRequest(tenant, holds, asked, startAt).asFinishOnly();
+        load.unlessOver(afterSending, () -> load.sendOrphan(tenant, orphan, afterSending));
+      }
+    }
+  }
+
+  private void resendAt(long at, Decide request) {
+    load.unlessOver(
+        at, () -> new KeyedCall(load, Traffic.RESENDS, request, position, story, at).start());
+  }
+
+  private void settleAt(long at, Decide request) {
+    load.lane.unfinished++;
+    load.lane.timers.at(
+        at,
+        () -> {
+          new KeyedCall(load, Traffic.SETTLEMENTS, request, position, story, at).start();
+          load.lane.unfinished--;
+        });
+  }
+
+  private Decide like(Op op, Amounts amounts, long ttlMs) {
+    return new Decide(
+        op, decide.workspace(), decide.key(), amounts, ttlMs, false, decide.firstSentAtMs());
+  }
+
+  private void then(Decide request, long delayNanos) {
+    if (sequels.isEmpty()) {
+      sequels = new ArrayList<>(2);
+    }
+    sequels.add(new Sequel(request, delayNanos));
+  }
+}

@@ -1,0 +1,235 @@
+package io.tallyhall.bench.load;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
+import io.tallyhall.bench.plan.GroupPlan;
+import io.tallyhall.bench.plan.Plan;
+import io.tallyhall.bench.plan.Tenant;
+import io.tallyhall.bench.stats.Calls;
+import io.tallyhall.bench.stats.GroupStats;
+import io.tallyhall.bench.stats.Traffic;
+import io.tallyhall.bench.stats.Waits;
+import io.tallyhall.client.LoopClient;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** All the lanes of one process, as seen from outside them. */
+public final class Generator implements AutoCloseable {
+  public static final int MAX_LANES = 256;
+
+  /** A selector sleeps in whole milliseconds, so a thread of its own paces the lanes. */
+  private static final long PACE_NANOS = 150_000;
+
+  private static final int ERRANDS_UNDER_WAY = 16_384;
+
+  private final Plan plan;
+  private final EventLoopGroup loops;
+  private final List<Lane> lanes = new ArrayList<>();
+  private volatile boolean closed;
+  private volatile long zeroNanos;
+
+  public Generator(Plan plan, LoadSettings settings) {
+    this.plan = plan;
+    loops =
+        new MultiThreadIoEventLoopGroup(
+            settings.lanes(), new DefaultThreadFactory("lane", true), NioIoHandler.newFactory());
+    for (int i = 0; i < settings.lanes(); i++) {
+      lanes.add(new Lane(i, loops.next(), plan, settings));
+    }
+    int[] laneCounts = shareOutLanes();
+    int nextLane = 0;
+    for (int g = 0; g < laneCounts.length; g++) {
+      GroupPlan group = plan.groups.get(g);
+      for (int i = 0; i < laneCounts[g]; i++) {
+        int own = (callers(group) + i) / laneCounts[g];
+        lanes.get(nextLane++ % lanes.size()).add(group, own, (double) own / callers(group));
+      }
+    }
+  }
+
+  /** Where there are enough, groups get lanes of their own, so that one's storm delays no other. */
+  private int[] shareOutLanes() {
+    int[] counts = new int[plan.groups.size()];
+    Arrays.fill(counts, 1);
+    for (int spare = lanes.size() - counts.length; spare > 0; spare--) {
+      IntStream.range(0, counts.length)
+          .filter(g -> counts[g] < mostLanes(plan.groups.get(g)))
+          .boxed()
+          .max(Comparator.comparingDouble(g -> plan.groups.get(g).group.rate().peak() / counts[g]))
+          .ifPresent(g -> counts[g]++);
+    }
+    return counts;
+  }
+
+  /** A hedge needs another caller on the same lane, since a key's story has one thread. */
+  private int mostLanes(GroupPlan group) {
+    return callers(group) / (group.group.client().hedge() == null ? 1 : 2);
+  }
+
+  private int callers(GroupPlan group) {
+    return (int) Math.ceilDiv(plan.scaled(group.group.client().callerCount()), plan.part.of());
+  }
+
+  public int laneCount() {
+    return lanes.size();
+  }
+
+  /** How many sets of connections the callers have. */
+  public int clients() {
+    return lanes.stream().mapToInt(lane -> lane.callers.size()).sum();
+  }
+
+  /** Runs each lane's errands, which it makes on its own thread, and waits for all. */
+  public void run(Function<Lane, Iterator<Errand>> errands) {
+    int window = ERRANDS_UNDER_WAY / lanes.size();
+    onLanes(
+            lane -> {
+              ErrandRunner runner = new ErrandRunner(lane, errands.apply(lane), window);
+              runner.fill();
+              return runner.done;
+            })
+        .forEach(Generator::await);
+  }
+
+  /** Has every caller learn routes and open connections, as one that was already running would. */
+  public void connect() {
+    onLanes(
+            lane ->
+                lane.groups.values().stream()
+                    .flatMap(load -> load.callers.stream().flatMap(it -> greet(it, load.plan)))
+                    .toList())
+        .forEach(greetings -> greetings.forEach(Generator::await));
+  }
+
+  /** Starts arrivals at that instant. */
+  public void start(long zeroMs) {
+    long ahead = Duration.between(Instant.now(), Instant.ofEpochMilli(zeroMs)).toNanos();
+    zeroNanos = System.nanoTime() + ahead;
+    var _ =
+        onLanes(
+            lane -> {
+              lane.setZero(zeroNanos, zeroMs);
+              return lane;
+            });
+    Thread.ofPlatform().name("pacer").daemon().start(this::pace);
+  }
+
+  public long now() {
+    return System.nanoTime() - zeroNanos;
+  }
+
+  public void sleepUntil(double timeS) throws InterruptedException {
+    TimeUnit.NANOSECONDS.sleep(Lane.nanos(timeS * 1_000) - now());
+  }
+
+  /** Whether arrivals are over and every call and hold has ended. */
+  public boolean isDrained() {
+    return !onLanes(Lane::isDrained).contains(false);
+  }
+
+  /** The first-time requests of a group's second, as far as they have got. */
+  public Calls peek(String group, int second) {
+    Calls sum = new Calls();
+    double warmupS = plan.workload.warmupS();
+    onLanes(
+            lane ->
+                Stream.ofNullable(lane.groups.get(group))
+                    .map(load -> load.stats.inSecond(Traffic.DECISIONS, second, warmupS))
+                    .toList())
+        .forEach(calls -> calls.forEach(sum::add));
+    return sum;
+  }
+
+  /** Call after {@link #close}. */
+  public Map<String, GroupStats> stats() {
+    Map<String, GroupStats> sums = new LinkedHashMap<>();
+    plan.groups.forEach(group -> sums.put(group.group.name(), new GroupStats()));
+    for (Lane lane : lanes) {
+      lane.groups.forEach((name, load) -> requireNonNull(sums.get(name)).add(load.finalStats()));
+    }
+    return sums;
+  }
+
+  /** Call after {@link #close}. */
+  public Waits lag() {
+    Waits sum = new Waits();
+    lanes.forEach(lane -> sum.add(lane.lag));
+    return sum;
+  }
+
+  /** Asks every lane something on its own thread. */
+  public <T> List<T> onLanes(Function<Lane, T> question) {
+    return lanes.stream()
+        .map(lane -> CompletableFuture.supplyAsync(() -> question.apply(lane), lane.loop))
+        .toList()
+        .stream()
+        .map(Generator::await)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    if (!closed) {
+      closed = true;
+      var _ =
+          onLanes(
+              lane -> {
+                lane.callers.forEach(LoopClient::close);
+                lane.errandClient.close();
+                return lane;
+              });
+      loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+  }
+
+  private void pace() {
+    while (!closed) {
+      lanes.forEach(Lane::nudge);
+      LockSupport.parkNanos(PACE_NANOS);
+    }
+  }
+
+  private static Stream<CompletableFuture<Answer>> greet(LoopClient caller, GroupPlan group) {
+    return IntStream.range(0, 32)
+        .mapToObj(
+            i -> {
+              Tenant tenant = group.tenants.get(i % group.tenants.size());
+              CompletableFuture<Answer> answer = new CompletableFuture<>();
+              caller
+                  .resender()
+                  .send(
+                      Request.Decide.lookup(tenant.workspace(), "hello " + i),
+                      10_000,
+                      answer::complete);
+              return answer;
+            });
+  }
+
+  private static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.tallyhall.bench.load;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.tallyhall.bench.audit.Witness;
+import io.tallyhall.bench.plan.GroupPlan;
+import io.tallyhall.bench.plan.Plan;
+import io.tallyhall.bench.stats.Waits;
+import io.tallyhall.bench.workload.Event;
+import io.tallyhall.bench.workload.RateCurve;
+import io.tallyhall.client.LoopClient;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** One event loop of the generator. Apart from {@link #nudge}, it is used only on that loop. */
+public final class Lane {
+  /** Key numbers start above any history's, and each lane of each part has a span of its own. */
+  private static final int KEY_NUMBER_BITS = 40;
+
+  public final int index;
+  public final Witness witness;
+
+  final EventLoop loop;
+  final LoadSettings settings;
+  final LoopClient errandClient;
+  final TimerWheel timers = new TimerWheel();
+  final RandomGenerator jitter;
+  final Map<String, GroupLoad> groups = new LinkedHashMap<>();
+  final Set<LoopClient> callers = new LinkedHashSet<>();
+
+  /** From intended start to first send, after the warm-up. */
+  final Waits lag = new Waits();
+
+  final long warmupNanos;
+  final long endNanos;
+
+  /** Calls under way, and holds that are yet to be settled. */
+  long unfinished;
+
+  private final Plan plan;
+  private final SplittableRandom seeds;
+  private final List<Arrivals> arrivals = new ArrayList<>();
+  private final AtomicBoolean nudged = new AtomicBoolean();
+  private final Runnable turn = this::turn;
+  private long zeroNanos = System.nanoTime();
+  private long zeroMs;
+  private long lastKeyNumber;
+
+  Lane(int index, EventLoop loop, Plan plan, LoadSettings settings) {
+    this.index = index;
+    this.loop = loop;
+    this.plan = plan;
+    this.settings = settings;
+    long stream = (long) plan.part.number() * Generator.MAX_LANES + index;
+    lastKeyNumber = stream << KEY_NUMBER_BITS;
+    seeds =
+        new SplittableRandom(new SplittableRandom(plan.workload.seed()).nextLong() + stream)
+            .split();
+    jitter = seeds.split();
+    witness = plan.audit.witness();
+    errandClient = newClient();
+    warmupNanos = nanos(plan.workload.warmupS() * 1_000);
+    endNanos = nanos(plan.workload.durationS() * 1_000);
+  }
+
+  static long nanos(double millis) {
+    return Math.round(Math.min(millis * 1e6, 1e17));
+  }
+
+  public long now() {
+    return System.nanoTime() - zeroNanos;
+  }
+
+  /** Takes on {@code callerCount} of a group's callers, who send that fraction of its traffic. */
+  void add(GroupPlan group, int callerCount, double fraction) {
+    List<LoopClient> own = new ArrayList<>();
+    if (settings.shareConnections()) {
+      own.add(callers.isEmpty() ? newClient() : callers.iterator().next());
+    } else {
+      Stream.generate(this::newClient).limit(callerCount).forEach(own::add);
+    }
+    callers.addAll(own);
+    GroupLoad load = new GroupLoad(this, group, own, seeds.split());
+    groups.put(group.group.name(), load);
+    double share = plan.scale * fraction;
+    double endS = plan.workload.durationS();
+    Double tickMs = group.group.tickMs();
+    arrivals.add(
+        new Arrivals(
+            group.group.rate(),
+            timeS -> share * group.share(timeS),
+            tickMs == null ? 1 : nanos(tickMs),
+            endS,
+            seeds.split(),
+            load::arrive));
+    for (Event.Replay replay : plan.workload.events(Event.Replay.class, group.group)) {
+      RateCurve pulse = RateCurve.pulse(replay.atS(), replay.atS() + replay.forS(), replay.rate());
+      arrivals.add(
+          new Arrivals(pulse, _ -> share / plan.part.of(), 1, endS, seeds.split(), load::replay));
+    }
+  }
+
+  void setZero(long nanos, long epochMs) {
+    zeroNanos = nanos;
+    zeroMs = epochMs;
+  }
+
+  /** From any thread: has the lane start what is due. */
+  void nudge() {
+    if (nudged.compareAndSet(false, true)) {
+      loop.execute(turn);
+    }
+  }
+
+  boolean isDrained() {
+    return now() > endNanos + nanos(2)
+        && unfinished == 0
+        && arrivals.stream().allMatch(Arrivals::isOver);
+  }
+
+  long epochMs(long nanos) {
+    return zeroMs + nanos / 1_000_000;
+  }
+
+  long nextKeyNumber() {
+    return ++lastKeyNumber;
+  }
+
+  void noteLag(long startAt) {
+    if (startAt >= warmupNanos) {
+      lag.record(now() - startAt);
+    }
+  }
+
+  private void turn() {
+    long now = now();
+    for (Arrivals stream : arrivals) {
+      stream.startDue(now);
+    }
+    timers.fireDue(now);
+    nudged.set(false);
+  }
+
+  private LoopClient newClient() {
+    return new LoopClient(loop, NioSocketChannel.class, settings.client());
+  }
+}

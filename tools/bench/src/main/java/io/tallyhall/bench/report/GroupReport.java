@@ -1,0 +1,160 @@
+package io.tallyhall.bench.report;
+
+import io.tallyhall.bench.audit.Findings;
+import io.tallyhall.bench.stats.Calls;
+import io.tallyhall.bench.stats.GroupStats;
+import io.tallyhall.bench.stats.Traffic;
+import io.tallyhall.bench.stats.Waits;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+
+/** One group's part of the report. Counts cover the whole run; waits leave out the warm-up. */
+public record GroupReport(
+    long decided,
+    long undecided,
+    long denied,
+    long wrongDenials,
+    long denialsThatAlwaysFitted,
+    long unspent,
+    double p50Ms,
+    double p99Ms,
+    double p999Ms,
+    double maxMs,
+    double worstSecondP99Ms,
+    double attemptsPerDecision,
+    long moving,
+    long busy,
+    long timeouts,
+    Storm storm,
+    Other reads,
+    Other resends,
+    Other settlements,
+    List<Double> p99MsBySecond,
+    BySecond bySecond,
+    ByTenth byTenthOfSecond) {
+
+  /** First-time requests that were turned away; with the library's resends, calls of any kind. */
+  public record Storm(long refused, double furtherAttemptsEach, double lastDecidedAtS) {}
+
+  /** Calls that are not first-time decisions. */
+  public record Other(
+      long answered,
+      long unanswered,
+      long refusals,
+      double p50Ms,
+      double p99Ms,
+      double p999Ms,
+      double maxMs,
+      List<Double> p99MsBySecond) {}
+
+  /**
+   * By second of intended start, except {@code unspent} and {@code spread}, at each second's end.
+   */
+  public record BySecond(
+      List<Long> decided,
+      List<Long> undecided,
+      List<Double> p50Ms,
+      List<Double> p999Ms,
+      List<Double> maxMs,
+      List<Double> attemptsPerDecision,
+      List<Long> refusals,
+      List<Long> denials,
+      List<Long> unspent,
+      List<Outcome.Spread> spread) {}
+
+  /** By when they happened. Refusals and retries are of all calls. */
+  public record ByTenth(List<Long> decisions, List<Long> refusals, List<Long> retries) {}
+
+  static GroupReport of(
+      GroupStats stats,
+      Findings.Tally tally,
+      List<Outcome.Spread> spread,
+      Outcome.Setting setting) {
+    Calls all = stats.total(Traffic.DECISIONS);
+    Waits timed = timed(stats, Traffic.DECISIONS, setting);
+    List<Calls> seconds = seconds(stats, Traffic.DECISIONS, setting);
+    long refused = setting.libraryResends() ? stats.libraryTurnedAway : all.refused;
+    long further = setting.libraryResends() ? stats.libraryResends : all.furtherAttemptsOfRefused;
+    return new GroupReport(
+        all.waits.decided(),
+        all.waits.undecided(),
+        all.denied,
+        tally.wrongDenials,
+        tally.denialsThatAlwaysFitted,
+        tally.unspent,
+        timed.percentileMs(50),
+        timed.percentileMs(99),
+        timed.percentileMs(99.9),
+        timed.percentileMs(100),
+        percentiles(stats.afterWarmup(Traffic.DECISIONS, setting.warmupS()), 99).stream()
+            .reduce(0.0, Math::max),
+        attemptsPerDecision(all),
+        all.moving,
+        all.busy,
+        all.timeouts,
+        new Storm(refused, ratio(further, refused), rounded(stats.lastRefusedDecidedAt / 1e9)),
+        other(stats, Traffic.READS, setting),
+        other(stats, Traffic.RESENDS, setting),
+        other(stats, Traffic.SETTLEMENTS, setting),
+        percentiles(seconds, 99),
+        new BySecond(
+            counts(seconds, it -> it.waits.decided()),
+            counts(seconds, it -> it.waits.undecided()),
+            percentiles(seconds, 50),
+            percentiles(seconds, 99.9),
+            percentiles(seconds, 100),
+            seconds.stream().map(GroupReport::attemptsPerDecision).toList(),
+            counts(seconds, it -> it.moving + it.busy),
+            counts(seconds, it -> it.denied),
+            tally.unspentBySecond,
+            spread),
+        new ByTenth(stats.decisions.counts, stats.refusals.counts, stats.retries.counts));
+  }
+
+  static double rounded(double value) {
+    return Math.round(value * 1_000) / 1e3;
+  }
+
+  private static Other other(GroupStats stats, Traffic kind, Outcome.Setting setting) {
+    Calls all = stats.total(kind);
+    Waits timed = timed(stats, kind, setting);
+    return new Other(
+        all.waits.decided(),
+        all.waits.undecided(),
+        all.moving + all.busy,
+        timed.percentileMs(50),
+        timed.percentileMs(99),
+        timed.percentileMs(99.9),
+        timed.percentileMs(100),
+        percentiles(seconds(stats, kind, setting), 99));
+  }
+
+  private static Waits timed(GroupStats stats, Traffic kind, Outcome.Setting setting) {
+    Waits sum = new Waits();
+    stats.afterWarmup(kind, setting.warmupS()).forEach(calls -> sum.add(calls.waits));
+    return sum;
+  }
+
+  private static List<Calls> seconds(GroupStats stats, Traffic kind, Outcome.Setting setting) {
+    return IntStream.range(0, (int) Math.ceil(setting.durationS()))
+        .mapToObj(second -> stats.inSecond(kind, second, setting.warmupS()))
+        .toList();
+  }
+
+  private static List<Double> percentiles(List<Calls> seconds, double percent) {
+    return seconds.stream().map(calls -> calls.waits.percentileMs(percent)).toList();
+  }
+
+  private static List<Long> counts(List<Calls> seconds, ToLongFunction<Calls> count) {
+    return seconds.stream().map(count::applyAsLong).toList();
+  }
+
+  private static double attemptsPerDecision(Calls calls) {
+    return ratio(calls.attempts, calls.waits.decided());
+  }
+
+  private static double ratio(long count, long per) {
+    return per == 0 ? 0 : rounded((double) count / per);
+  }
+}

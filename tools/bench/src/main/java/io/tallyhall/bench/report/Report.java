@@ -1,0 +1,103 @@
+package io.tallyhall.bench.report;
+
+import io.tallyhall.bench.audit.Violation;
+import io.tallyhall.bench.stats.Waits;
+import java.io.PrintStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** The report of a run; docs/bench.md explains each field. */
+public record Report(
+    String workload,
+    double scale,
+    boolean complete,
+    long violations,
+    long decisionsPerS,
+    double cpuUsPerDecision,
+    double nodeCoresBusy,
+    int nodes,
+    double durationS,
+    double warmupS,
+    String startedAt,
+    List<String> skipped,
+    AuditSummary audit,
+    GeneratorSummary generator,
+    List<Outcome.Happening> events,
+    Map<String, GroupReport> groups) {
+
+  public record AuditSummary(
+      long keys,
+      long keysInDoubt,
+      Map<Violation.Promise, Long> byPromise,
+      List<Violation> examples) {}
+
+  /** Lag runs from intended start to first send, and is part of every wait. */
+  public record GeneratorSummary(
+      int processes,
+      int clients,
+      boolean libraryResends,
+      double lagP50Ms,
+      double lagP99Ms,
+      double lagMaxMs) {}
+
+  public boolean passed() {
+    return complete && violations == 0;
+  }
+
+  public void print(PrintStream out) {
+    int width = groups.keySet().stream().mapToInt(String::length).reduce(5, Math::max);
+    String format = "%-" + width + "s %12s %9s %10s %8s %8s %9s %16s%n";
+    out.println();
+    out.printf(
+        format,
+        "group",
+        "decided",
+        "undecided",
+        "denied",
+        "p50 ms",
+        "p99 ms",
+        "p99.9 ms",
+        "worst second p99");
+    groups.forEach(
+        (name, group) ->
+            out.printf(
+                format,
+                name,
+                count(group.decided()),
+                count(group.undecided()),
+                count(group.denied()),
+                millis(group.p50Ms()),
+                millis(group.p99Ms()),
+                millis(group.p999Ms()),
+                millis(group.worstSecondP99Ms())));
+    out.printf(
+        Locale.ROOT,
+        "%,d decisions/s on %d nodes, %.1f us of CPU each; generator lag p99 %.2f ms%n",
+        decisionsPerS,
+        nodes,
+        cpuUsPerDecision,
+        generator.lagP99Ms());
+    audit.examples().forEach(violation -> out.println("VIOLATION " + violation));
+    skipped.forEach(why -> out.println("SKIPPED " + why));
+    out.println(verdict());
+  }
+
+  public String verdict() {
+    return String.format(
+        Locale.ROOT,
+        "audit of %,d keys: %,d violations, %,d wrong denials; the run is %s",
+        audit.keys(),
+        violations,
+        groups.values().stream().mapToLong(GroupReport::wrongDenials).sum(),
+        complete ? "complete" : "INCOMPLETE");
+  }
+
+  public static String count(long count) {
+    return String.format(Locale.ROOT, "%,d", count);
+  }
+
+  public static String millis(double millis) {
+    return millis == Waits.UNDECIDED_MS ? "undecided" : String.format(Locale.ROOT, "%.1f", millis);
+  }
+}

@@ -1,0 +1,92 @@
+package io.tallyhall.bench.run;
+
+import io.tallyhall.bench.cluster.Cluster;
+import io.tallyhall.bench.load.Generator;
+import io.tallyhall.bench.plan.GroupPlan;
+import io.tallyhall.bench.plan.Plan;
+import io.tallyhall.bench.report.Outcome;
+import io.tallyhall.bench.report.Report;
+import io.tallyhall.bench.stats.Calls;
+import io.tallyhall.bench.stats.Waits;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.LongStream;
+
+/** Prints a line a second for each group, and keeps track of how lone workspaces are spread. */
+final class Progress {
+  /** A second is shown this long after its end, by when nearly all of it should be decided. */
+  private static final double SETTLE_S = 0.3;
+
+  final Map<String, List<Outcome.Spread>> spreads = new ConcurrentHashMap<>();
+
+  private final Plan plan;
+  private final Cluster cluster;
+  private final Generator generator;
+  private final PrintStream out;
+
+  Progress(Plan plan, Cluster cluster, Generator generator, PrintStream out) {
+    this.plan = plan;
+    this.cluster = cluster;
+    this.generator = generator;
+    this.out = out;
+  }
+
+  void print() throws InterruptedException {
+    int width = plan.groups.stream().mapToInt(it -> it.group.name().length()).reduce(5, Math::max);
+    String format = "%6s  %-" + width + "s %10s %8s %8s %8s %8s %8s %7s%n";
+    out.printf(
+        format, "second", "group", "decided", "p50 ms", "p99 ms", "waiting", "refused", "denied",
+        "ranges");
+    for (int second = 0; second < plan.workload.seconds(); second++) {
+      generator.sleepUntil(second + 1 + SETTLE_S);
+      for (GroupPlan group : plan.groups) {
+        String name = group.group.name();
+        Calls calls = generator.peek(name, second);
+        long waiting = calls.offered - calls.waits.decided();
+        LongStream.range(calls.waits.undecided(), waiting)
+            .forEach(_ -> calls.waits.recordUndecided());
+        List<Outcome.Spread> spread = spreads.getOrDefault(name, List.of());
+        out.printf(
+            format,
+            second,
+            name,
+            Report.count(calls.waits.decided()),
+            millis(calls.waits.percentileMs(50)),
+            millis(calls.waits.percentileMs(99)),
+            Report.count(waiting),
+            Report.count(calls.moving + calls.busy),
+            Report.count(calls.denied),
+            spread.isEmpty() ? "" : spread.getLast().ranges());
+      }
+    }
+  }
+
+  void watchRanges() throws IOException, InterruptedException {
+    for (int second = 0; second < plan.workload.seconds(); second++) {
+      generator.sleepUntil(second + 0.95);
+      for (GroupPlan group : plan.groups) {
+        if (group.tenants.size() == 1) {
+          List<Cluster.Range> ranges = cluster.ranges(group.tenants.getFirst().workspace());
+          long leaders =
+              ranges.stream()
+                  .map(Cluster.Range::leader)
+                  .filter(it -> !it.isEmpty())
+                  .distinct()
+                  .count();
+          long holders = ranges.stream().flatMap(it -> it.replicas().stream()).distinct().count();
+          spreads
+              .computeIfAbsent(group.group.name(), _ -> new CopyOnWriteArrayList<>())
+              .add(new Outcome.Spread(ranges.size(), leaders, holders));
+        }
+      }
+    }
+  }
+
+  private static String millis(double millis) {
+    return millis == Waits.UNDECIDED_MS ? "..." : Report.millis(millis);
+  }
+}

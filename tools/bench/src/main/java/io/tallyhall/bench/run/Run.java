@@ -1,0 +1,205 @@
+package io.tallyhall.bench.run;
+
+import io.tallyhall.bench.audit.Audit;
+import io.tallyhall.bench.audit.AuditSettings;
+import io.tallyhall.bench.cluster.Cluster;
+import io.tallyhall.bench.load.Generator;
+import io.tallyhall.bench.load.LoadSettings;
+import io.tallyhall.bench.plan.Part;
+import io.tallyhall.bench.plan.Plan;
+import io.tallyhall.bench.report.Outcome;
+import io.tallyhall.bench.workload.Event;
+import io.tallyhall.bench.workload.Group;
+import io.tallyhall.bench.workload.Workload;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** One process's part in one run of a workload. */
+public final class Run {
+  /** Something done beside the workload's own events, for as long as the load lasts. */
+  public interface Sideshow {
+    Sideshow NONE = (_, _) -> {};
+
+    void run(Generator generator, Happenings happenings) throws IOException, InterruptedException;
+  }
+
+  /** Hourly periods must begin before set-up, yet outlast the run; parts agree on this lead. */
+  static final Duration LONGEST_SET_UP = Duration.ofMinutes(20);
+
+  private static final long LEAD_MS = 300;
+  private static final long TICK_NANOS = 50_000;
+
+  /** The second that the API allows for freeing an expired hold, and half as much for clocks. */
+  private static final long EXPIRY_SLACK_NANOS = 1_500_000_000;
+
+  private static final int REQUESTS_PER_S_PER_LANE = 15_000;
+  private static final Duration PATIENCE_FOR_EVENTS = Duration.ofMinutes(3);
+
+  private final Workload workload;
+  private final RunOptions options;
+  private final Cluster cluster;
+  private final PrintStream out;
+  private final Part part;
+  private final AuditSettings auditSettings;
+
+  public Run(Workload workload, RunOptions options, Cluster cluster, PrintStream out) {
+    this.workload = workload;
+    this.options = options;
+    this.cluster = cluster;
+    this.out = out;
+    part = Part.parse(options.part);
+    auditSettings =
+        new AuditSettings(
+            !options.libraryResends,
+            EXPIRY_SLACK_NANOS,
+            TICK_NANOS,
+            Math.round(options.clockErrorMs * 1e6));
+  }
+
+  /** A move takes a shard to other servers, so there must be some. */
+  public static int nodesFor(Workload workload) {
+    return workload.events().stream().anyMatch(Event.Move.class::isInstance) ? 6 : 3;
+  }
+
+  /** Where limits are anchored to time zero and set-up overruns it, all starts again, later. */
+  public Outcome perform(Sideshow sideshow) throws IOException, InterruptedException {
+    boolean given = options.startAt != 0;
+    long allowanceMs = 3_000 + workload.groups().stream().mapToLong(this::setUpMs).sum();
+    while (true) {
+      long beganMs = System.currentTimeMillis();
+      long zeroMs = given ? options.startAt * 1_000 : beganMs + allowanceMs;
+      long periodsBeginMs = (given ? zeroMs - LONGEST_SET_UP.toMillis() : beganMs) - 5_000;
+      String name = "b" + Long.toString(zeroMs, Character.MAX_RADIX);
+      Plan plan =
+          new Plan(
+              workload,
+              options.scale,
+              part,
+              name,
+              periodsBeginMs,
+              zeroMs,
+              new Audit(auditSettings));
+      LoadSettings settings =
+          new LoadSettings(
+              cluster.clientSettings(), lanes(), options.libraryResends, options.shareConnections);
+      try (Generator generator = new Generator(plan, settings)) {
+        new SetUp(plan, cluster, generator, out).run();
+        long earliestMs = System.currentTimeMillis() + LEAD_MS;
+        if (!given && !Plan.needsFixedZero(workload)) {
+          return load(plan, generator, earliestMs, sideshow);
+        } else if (earliestMs <= zeroMs) {
+          return load(plan, generator, zeroMs, sideshow);
+        } else if (given) {
+          throw new IOException(
+              "set-up ended " + (earliestMs - zeroMs) + " ms too late for --start-at");
+        }
+        allowanceMs = (earliestMs - beganMs) * 3 / 2;
+        out.println("set-up overran the start that its periods were anchored to; setting up again");
+      }
+    }
+  }
+
+  private Outcome load(Plan plan, Generator generator, long zeroMs, Sideshow sideshow)
+      throws InterruptedException {
+    Happenings happenings = new Happenings(generator, out);
+    Progress progress = new Progress(plan, cluster, generator, out);
+    plan.startsAt(zeroMs);
+    generator.start(zeroMs);
+    ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    Future<?> events =
+        threads.submit(new EventRunner(plan, cluster, generator, happenings, threads)::run);
+    Future<Double> cpu = threads.submit(() -> part.first() ? cpuAfterWarmup(generator) : 0);
+    threads.execute(() -> attempt(happenings, () -> sideshow.run(generator, happenings)));
+    if (part.first()) {
+      threads.execute(() -> attempt(happenings, progress::watchRanges));
+    }
+    progress.print();
+    out.println("arrivals are over; waiting for retries, holds and events");
+    while (!generator.isDrained() || !events.isDone()) {
+      Thread.sleep(50);
+    }
+    threads.shutdown();
+    if (!threads.awaitTermination(PATIENCE_FOR_EVENTS.toSeconds(), TimeUnit.SECONDS)) {
+      threads.shutdownNow();
+    }
+    threads.close();
+    WindUp windUp = new WindUp(plan, generator);
+    attempt(happenings, windUp::settleKeys);
+    Thread.sleep(part.of() == 1 ? 0 : (long) Math.ceil(3 * options.clockErrorMs));
+    attempt(happenings, windUp::readUsage);
+    generator.close();
+    out.println("auditing");
+    Audit.Verdict verdict = plan.audit.finish(workload.seconds());
+    Outcome.Setting setting =
+        new Outcome.Setting(
+            workload.name(),
+            options.scale,
+            workload.durationS(),
+            workload.warmupS(),
+            zeroMs,
+            part.of(),
+            options.libraryResends,
+            auditSettings);
+    return new Outcome(
+        Outcome.FORMAT,
+        setting,
+        part.number(),
+        cluster.servers.size(),
+        generator.clients(),
+        cpu.state() == Future.State.SUCCESS ? cpu.resultNow() : 0,
+        generator.lag(),
+        generator.stats(),
+        progress.spreads,
+        happenings.done,
+        happenings.skipped,
+        verdict.findings(),
+        verdict.shared());
+  }
+
+  private double cpuAfterWarmup(Generator generator) throws InterruptedException {
+    generator.sleepUntil(workload.warmupS());
+    Map<String, Double> before = cluster.cpuSeconds();
+    generator.sleepUntil(workload.durationS());
+    return cluster.cpuSeconds().entrySet().stream()
+        .mapToDouble(
+            node -> {
+              double used = node.getValue() - before.getOrDefault(node.getKey(), 0.0);
+              // A remote node that restarted counts from nothing again.
+              return used < 0 ? node.getValue() : used;
+            })
+        .sum();
+  }
+
+  private static void attempt(Happenings happenings, Happenings.Action action) {
+    try {
+      action.run();
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      happenings.skip(e.toString());
+    }
+  }
+
+  private int lanes() {
+    if (options.threads > 0) {
+      return options.threads;
+    }
+    double peak =
+        workload.groups().stream().mapToDouble(it -> it.rate().peak()).sum()
+            * options.scale
+            / part.of();
+    int wanted =
+        Math.max(workload.groups().size(), (int) Math.ceil(peak / REQUESTS_PER_S_PER_LANE));
+    return Math.min(
+        wanted, Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, Generator.MAX_LANES));
+  }
+
+  private long setUpMs(Group group) {
+    return group.count() * (group.limits().size() + 20L * group.shards()) / 10
+        + (long) (group.history() * options.scale / 200);
+  }
+}

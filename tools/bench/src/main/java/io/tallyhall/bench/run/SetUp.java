@@ -1,0 +1,217 @@
+package io.tallyhall.bench.run;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Status;
+import io.tallyhall.bench.audit.AuditSettings;
+import io.tallyhall.bench.cluster.Cluster;
+import io.tallyhall.bench.load.Errand;
+import io.tallyhall.bench.load.Generator;
+import io.tallyhall.bench.load.Lane;
+import io.tallyhall.bench.plan.GroupPlan;
+import io.tallyhall.bench.plan.Part;
+import io.tallyhall.bench.plan.Plan;
+import io.tallyhall.bench.plan.Tenant;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a plan's workspaces: limits, then shards, then what was spent beforehand. */
+final class SetUp {
+  private static final int SPLITS_AT_ONCE = 8;
+
+  private final Plan plan;
+  private final Cluster cluster;
+  private final Generator generator;
+  private final PrintStream out;
+  private final LongAdder historyCharged = new LongAdder();
+
+  SetUp(Plan plan, Cluster cluster, Generator generator, PrintStream out) {
+    this.plan = plan;
+    this.cluster = cluster;
+    this.generator = generator;
+    this.out = out;
+  }
+
+  void run() throws IOException, InterruptedException {
+    long began = System.nanoTime();
+    generator.run(lane -> onLane(plan, generator, lane, this::putLimits));
+    long limits =
+        plan.groups.stream().mapToLong(it -> (long) it.ours().size() * it.specs.size()).sum();
+    out.printf(
+        Locale.ROOT, "put %,d limits in %.1f s%n", limits, (System.nanoTime() - began) / 1e9);
+    for (GroupPlan group : plan.groups) {
+      if (group.group.shards() > 0) {
+        split(cluster, group, group.group.shards(), 0);
+      }
+    }
+    generator.run(
+        lane -> onLane(plan, generator, lane, (group, tenant) -> spend(lane, group, tenant)));
+    if (plan.groups.stream().anyMatch(group -> group.group.history() > 0)) {
+      chargeHistory();
+    }
+    generator.connect();
+  }
+
+  /** The errands for this lane's share of the workspaces. */
+  static Iterator<Errand> onLane(
+      Plan plan,
+      Generator generator,
+      Lane lane,
+      BiFunction<GroupPlan, Tenant, Stream<Errand>> errands) {
+    return plan.groups.stream()
+        .flatMap(
+            group -> {
+              List<Tenant> ours = group.ours();
+              return IntStream.iterate(
+                      lane.index, i -> i < ours.size(), i -> i + generator.laneCount())
+                  .mapToObj(ours::get)
+                  .flatMap(tenant -> errands.apply(group, tenant));
+            })
+        .iterator();
+  }
+
+  /** A spread that the file fixes is pinned, so that only events change it. */
+  static void split(Cluster cluster, GroupPlan group, int ways, double stallS)
+      throws IOException, InterruptedException {
+    List<Callable<Boolean>> splits = new ArrayList<>();
+    for (Tenant tenant : group.tenants.stream().filter(group::keeps).toList()) {
+      Map<String, Object> body =
+          new HashMap<>(Map.of("workspace", tenant.workspace(), "ways", ways));
+      if (group.group.shards() > 0) {
+        body.put("pin", true);
+      }
+      if (stallS > 0) {
+        body.put("stall_ms", Math.round(stallS * 1_000));
+      }
+      splits.add(
+          () -> {
+            cluster.post("/v1/admin/split", body);
+            return true;
+          });
+    }
+    int atOnce = stallS > 0 ? Math.max(1, splits.size()) : SPLITS_AT_ONCE;
+    try (ExecutorService threads =
+        Executors.newFixedThreadPool(atOnce, Thread.ofVirtual().factory())) {
+      for (Future<Boolean> split : threads.invokeAll(splits)) {
+        if (split.state() == Future.State.FAILED) {
+          throw new IOException(split.exceptionNow().getMessage(), split.exceptionNow());
+        }
+      }
+    }
+  }
+
+  /** Parts that share a workspace all send the same requests, which take effect once. */
+  private Stream<Errand> putLimits(GroupPlan group, Tenant tenant) {
+    return IntStream.range(0, group.specs.size())
+        .mapToObj(
+            i -> {
+              LimitSpec spec = group.specs.get(i);
+              tenant
+                  .account
+                  .put(spec.meter(), spec, tenant.sizes[i], -AuditSettings.NEVER)
+                  .acknowledge(-AuditSettings.NEVER);
+              Request put =
+                  new Request.PutLimit(
+                      tenant.workspace(), spec.meter(), spec, tenant.sizes[i], null, 1);
+              return Errand.expecting(Status.OK, put, (_, _, _) -> {});
+            });
+  }
+
+  private Stream<Errand> spend(Lane lane, GroupPlan group, Tenant tenant) {
+    Map<String, Long> spent = new TreeMap<>();
+    Map<String, Long> history = new TreeMap<>();
+    for (int i = 0; i < group.specs.size(); i++) {
+      String meter = group.specs.get(i).meter();
+      history.put(meter, group.historyAmounts.get(meter) * tenant.history);
+      if (tenant.spent[i] > 0) {
+        spent.put(meter, tenant.spent[i]);
+      }
+    }
+    if (group.keeps(tenant)) {
+      // Both fall in the period that is current now; the closing reads hold the cluster to that.
+      lane.witness.spentBefore(tenant.account, Amounts.of(history), System.currentTimeMillis());
+      lane.witness.spentBefore(tenant.account, Amounts.of(spent), System.currentTimeMillis());
+    }
+    if (spent.isEmpty()) {
+      return Stream.of();
+    }
+    Request charge = Decide.charge(tenant.workspace(), "spent beforehand", Amounts.of(spent));
+    return Stream.of(Errand.expecting(Status.ALLOWED, charge, (_, _, _) -> {}));
+  }
+
+  private void chargeHistory() {
+    long began = System.nanoTime();
+    try (var ticker = Executors.newSingleThreadScheduledExecutor()) {
+      Runnable report =
+          () ->
+              out.printf(
+                  Locale.ROOT,
+                  "charged %,d keys of history in %.1f s%n",
+                  historyCharged.sum(),
+                  (System.nanoTime() - began) / 1e9);
+      var _ = ticker.scheduleAtFixedRate(report, 5, 5, TimeUnit.SECONDS);
+      generator.run(HistoryCharges::new);
+      report.run();
+    }
+  }
+
+  /** One lane's share of every workspace's history, made one key at a time. */
+  private final class HistoryCharges implements Iterator<Errand> {
+    private final Lane lane;
+    private final Iterator<Map.Entry<GroupPlan, Tenant>> workspaces =
+        plan.groups.stream()
+            .flatMap(group -> group.ours().stream().map(tenant -> Map.entry(group, tenant)))
+            .iterator();
+    private Map.@Nullable Entry<GroupPlan, Tenant> current;
+    private long next;
+    private long step;
+    private long end;
+
+    HistoryCharges(Lane lane) {
+      this.lane = lane;
+    }
+
+    @Override
+    public boolean hasNext() {
+      while (next >= end && workspaces.hasNext()) {
+        current = workspaces.next();
+        Part part = current.getValue().sender == Tenant.Sender.ALL_PARTS ? plan.part : Part.WHOLE;
+        next = (long) lane.index * part.of() + part.number() - 1;
+        step = (long) generator.laneCount() * part.of();
+        end = current.getValue().history;
+      }
+      return next < end;
+    }
+
+    @Override
+    public Errand next() {
+      GroupPlan group = requireNonNull(current).getKey();
+      Tenant tenant = current.getValue();
+      Request charge =
+          Decide.charge(tenant.workspace(), group.historyKey(tenant, next), group.historyAmounts);
+      next += step;
+      return Errand.expecting(Status.ALLOWED, charge, (_, _, _) -> historyCharged.increment());
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.tallyhall.bench.stats;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** One group's figures, kept by one thread and then added to the others'. */
+public final class GroupStats {
+  /** By kind, then second of intended start. */
+  public final Map<Traffic, List<Calls>> bySecond = new java.util.EnumMap<>(Traffic.class);
+
+  /** Calls from the second in which the warm-up ends, but from before its end. */
+  public final Map<Traffic, Calls> lastOfWarmup = new java.util.EnumMap<>(Traffic.class);
+
+  /** These three are by when they happened, not by intended start. */
+  public Series decisions = new Series();
+
+  public Series refusals = new Series();
+  public Series retries = new Series();
+
+  /** First-time decisions heard between the end of the warm-up and the end of arrivals. */
+  public long timedDecisions;
+
+  /** When the last request that was ever refused got its decision. */
+  public long lastRefusedDecidedAt;
+
+  /** Calls of any kind that the client library saw turned away, and the resends that it made. */
+  public long libraryTurnedAway;
+
+  public long libraryResends;
+
+  /** Final answers that decide nothing, such as {@code unauthorized}, by status. */
+  public final Map<String, Long> unexpected = new TreeMap<>();
+
+  /** Where a call that was meant to start then is counted. */
+  public Calls of(Traffic kind, long startNanos, long warmupNanos) {
+    long second = startNanos / 1_000_000_000;
+    return startNanos < warmupNanos && second == warmupNanos / 1_000_000_000
+        ? lastOfWarmup.computeIfAbsent(kind, _ -> new Calls())
+        : slot(kind, (int) second);
+  }
+
+  /** All calls meant to start in that second. */
+  public Calls inSecond(Traffic kind, int second, double warmupS) {
+    Calls sum = new Calls();
+    sum.add(slot(kind, second));
+    if (second == (int) warmupS && lastOfWarmup.containsKey(kind)) {
+      sum.add(lastOfWarmup.get(kind));
+    }
+    return sum;
+  }
+
+  /** The calls from the end of the warm-up on, by second. */
+  public List<Calls> afterWarmup(Traffic kind, double warmupS) {
+    return bySecond.getOrDefault(kind, List.of()).stream().skip((int) warmupS).toList();
+  }
+
+  public Calls total(Traffic kind) {
+    Calls sum = new Calls();
+    bySecond.getOrDefault(kind, List.of()).forEach(sum::add);
+    sum.add(lastOfWarmup.getOrDefault(kind, new Calls()));
+    return sum;
+  }
+
+  public void add(GroupStats other) {
+    other.bySecond.forEach(
+        (kind, seconds) -> {
+          for (int second = 0; second < seconds.size(); second++) {
+            slot(kind, second).add(seconds.get(second));
+          }
+        });
+    other.lastOfWarmup.forEach(
+        (kind, calls) -> lastOfWarmup.computeIfAbsent(kind, _ -> new Calls()).add(calls));
+    decisions.add(other.decisions);
+    refusals.add(other.refusals);
+    retries.add(other.retries);
+    timedDecisions += other.timedDecisions;
+    libraryTurnedAway += other.libraryTurnedAway;
+    libraryResends += other.libraryResends;
+    lastRefusedDecidedAt = Math.max(lastRefusedDecidedAt, other.lastRefusedDecidedAt);
+    other.unexpected.forEach((status, count) -> unexpected.merge(status, count, Long::sum));
+  }
+
+  private Calls slot(Traffic kind, int second) {
+    List<Calls> seconds = bySecond.computeIfAbsent(kind, _ -> new ArrayList<>());
+    while (seconds.size() <= second) {
+      seconds.add(new Calls());
+    }
+    return seconds.get(second);
+  }
+}

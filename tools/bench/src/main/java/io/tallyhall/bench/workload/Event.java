@@ -1,0 +1,140 @@
+package io.tallyhall.bench.workload;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** Something done to the cluster or to a group while the load runs. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "do")
+@JsonSubTypes({
+  @Type(value = Event.Split.class, name = "split"),
+  @Type(value = Event.Move.class, name = "move"),
+  @Type(value = Event.SetLimit.class, name = "set_limit"),
+  @Type(value = Event.Rollover.class, name = "rollover"),
+  @Type(value = Event.Replay.class, name = "replay"),
+  @Type(value = Event.Kill.class, name = "kill"),
+  @Type(value = Event.Restart.class, name = "restart"),
+  @Type(value = Event.Wipe.class, name = "wipe"),
+  @Type(value = Event.Pause.class, name = "pause"),
+  @Type(value = Event.Partition.class, name = "partition"),
+  @Type(value = Event.Skew.class, name = "skew")
+})
+public sealed interface Event {
+  double atS();
+
+  sealed interface OnGroup extends Event {
+    String group();
+
+    default int limit() {
+      return 0;
+    }
+  }
+
+  sealed interface OnServer extends Event {
+    String server();
+  }
+
+  record Split(
+      @JsonProperty(required = true) double atS,
+      @JsonProperty(required = true) String group,
+      int limit,
+      @JsonProperty(required = true) int ways,
+      double stallS)
+      implements OnGroup {
+    public Split {
+      Checks.within("ways", ways, 1, 1_024);
+      Checks.within("stall_s", stallS, 0, 60);
+    }
+  }
+
+  record Move(
+      @JsonProperty(required = true) double atS,
+      @JsonProperty(required = true) String group,
+      int limit,
+      double stallS)
+      implements OnGroup {
+    public Move {
+      Checks.within("stall_s", stallS, 0, 60);
+    }
+  }
+
+  record SetLimit(
+      @JsonProperty(required = true) double atS,
+      @JsonProperty(required = true) String group,
+      int limit,
+      @JsonProperty(required = true) double factor)
+      implements OnGroup {
+    public SetLimit {
+      Checks.within("factor", factor, 0, 1e15);
+    }
+  }
+
+  record Rollover(
+      @JsonProperty(required = true) double atS,
+      @JsonProperty(required = true) String group,
+      int limit)
+      implements OnGroup {}
+
+  record Replay(
+      @JsonProperty(required = true) double atS,
+      @JsonProperty(required = true) String group,
+      @JsonProperty(required = true) double rate,
+      @JsonProperty(required = true) double forS)
+      implements OnGroup {
+    public Replay {
+      Checks.within("rate", rate, 0, 1e9);
+      Checks.within("for_s", forS, 0, Checks.MAX_SECONDS);
+    }
+  }
+
+  record Kill(
+      @JsonProperty(required = true) double atS, @JsonProperty(required = true) String server)
+      implements OnServer {}
+
+  record Restart(
+      @JsonProperty(required = true) double atS, @JsonProperty(required = true) String server)
+      implements OnServer {}
+
+  record Wipe(
+      @JsonProperty(required = true) double atS, @JsonProperty(required = true) String server)
+      implements OnServer {}
+
+  record Pause(
+      @JsonProperty(required = true) double atS,
+      @JsonProperty(required = true) String server,
+      @JsonProperty(required = true) double forS)
+      implements OnServer {
+    public Pause {
+      Checks.within("for_s", forS, 0, Checks.MAX_SECONDS);
+    }
+  }
+
+  enum CutFrom {
+    SERVERS,
+    CLIENTS,
+    ALL
+  }
+
+  record Partition(
+      @JsonProperty(required = true) double atS,
+      @JsonProperty(required = true) String server,
+      @JsonProperty(required = true) CutFrom from,
+      @JsonProperty(required = true) double forS)
+      implements OnServer {
+    public Partition {
+      Checks.within("for_s", forS, 0, Checks.MAX_SECONDS);
+    }
+  }
+
+  record Skew(
+      @JsonProperty(required = true) double atS,
+      @JsonProperty(required = true) String server,
+      @JsonProperty(required = true) long ms,
+      @JsonProperty(required = true) double forS)
+      implements OnServer {
+    public Skew {
+      Checks.within("for_s", forS, 0, Checks.MAX_SECONDS);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.tallyhall.bench.workload;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Rules;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Workspaces with like traffic. */
+public record Group(
+    @JsonProperty(required = true) String name,
+    @JsonProperty(required = true) int count,
+    double zipf,
+    @Nullable Double shiftEveryS,
+    @JsonProperty(required = true) RateCurve rate,
+    @Nullable Double tickMs,
+    @JsonProperty(required = true) Mix mix,
+    @JsonProperty(required = true) Distribution amount,
+    @JsonProperty(required = true) List<Limit> limits,
+    @Nullable Holds holds,
+    @JsonProperty(required = true) Keys keys,
+    @JsonProperty(required = true) Client client,
+    long history) {
+  public Group {
+    Rules.checkText("name", name);
+    Checks.that(name.length() <= 50, "name must have at most 50 characters");
+    Checks.within("count", count, 1, 10_000_000);
+    Checks.within("zipf", zipf, 0, 20);
+    Checks.within(
+        "shift_every_s", shiftEveryS == null ? 1 : shiftEveryS, 0.001, Checks.MAX_SECONDS);
+    Checks.within("tick_ms", tickMs == null ? 1 : tickMs, 0.001, Checks.MAX_MILLIS);
+    Checks.within("the number of limits", limits.size(), 1, 32);
+    Checks.within("history", history, 0, 1e11);
+    Checks.that(holds != null || mix.reserve() == 0, "holds is required with reserve");
+  }
+
+  public record Mix(double check, double charge, double reserve, double usage) {
+    public Mix {
+      Checks.shares("the shares of mix", check, charge, reserve, usage);
+    }
+  }
+
+  public enum Unit {
+    AMOUNT,
+    REQUEST
+  }
+
+  public record Limit(
+      @JsonProperty(required = true) PeriodKind period,
+      @Nullable Unit unit,
+      @Nullable Long size,
+      @Nullable Double cover,
+      double used,
+      @Nullable Integer shards) {
+    public Limit {
+      Checks.that(
+          List.of(PeriodKind.MINUTE, PeriodKind.HOUR, PeriodKind.DAY, PeriodKind.MONTH)
+              .contains(period),
+          "period must be minute, hour, day or month");
+      Checks.that((size == null) != (cover == null), "a limit has either size or cover");
+      Rules.checkAmount("size", size == null ? 0 : size);
+      Checks.within("cover", cover == null ? 0 : cover, 0, 1e12);
+      Checks.within("used", used, 0, 1);
+      Checks.that(cover == null || used < 1, "used must be below 1 with cover");
+      Checks.within("shards", shards == null ? 1 : shards, 1, 1_024);
+    }
+
+    public long cost(long amount) {
+      return unit == Unit.REQUEST ? 1 : amount;
+    }
+  }
+
+  public record Holds(
+      @JsonProperty(required = true) Distribution extra,
+      @JsonProperty(required = true) Distribution holdMs,
+      @JsonProperty(required = true) double ttlS,
+      double commit,
+      double release,
+      double abandon) {
+    public Holds {
+      Checks.within("ttl_s", ttlS, 0.001, Checks.MAX_SECONDS);
+      Checks.shares("commit, release and abandon", commit, release, abandon);
+    }
+  }
+
+  /** The spread that the file fixes, or 0 if the service decides. */
+  public int shards() {
+    return limits.stream().map(Limit::shards).filter(Objects::nonNull).reduce(0, Math::max);
+  }
+}

@@ -1,0 +1,131 @@
+package io.tallyhall.bench.workload;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import io.tallyhall.bench.json.Json;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A whole workload file. */
+public record Workload(
+    @JsonProperty(required = true) int format,
+    @JsonProperty(required = true) String name,
+    @Nullable String about,
+    @JsonProperty(required = true) long seed,
+    @JsonProperty(required = true) double durationS,
+    @JsonProperty(required = true) double warmupS,
+    @JsonProperty(required = true) List<Group> groups,
+    @JsonProperty(required = true) List<Event> events) {
+  private static final Pattern ROLE =
+      Pattern.compile("(?:leader|follower|receiver):(.+)|coordinator|any|last");
+
+  public Workload {
+    Checks.that(format == 1, "format must be 1");
+    Checks.within("duration_s", durationS, 0.001, Checks.MAX_SECONDS);
+    Checks.that(warmupS >= 0 && warmupS < durationS, "warmup_s must be from 0 to below duration_s");
+    Checks.that(!groups.isEmpty(), "groups must not be empty");
+    Map<String, Group> byName = new HashMap<>();
+    for (Group group : groups) {
+      Checks.that(byName.put(group.name(), group) == null, "two groups are named " + group.name());
+    }
+    events = events.stream().sorted(Comparator.comparingDouble(Event::atS)).toList();
+    for (Event event : events) {
+      Checks.within("at_s", event.atS(), 0, durationS);
+      check(event, byName);
+    }
+  }
+
+  /**
+   * @throws IllegalArgumentException naming the field that is wrong
+   */
+  public static Workload parse(String json) {
+    try {
+      Workload workload = Json.MAPPER.readValue(json, Workload.class);
+      Checks.that(workload != null, "a workload is a JSON object");
+      return workload;
+    } catch (JsonMappingException e) {
+      String path =
+          e.getPath().stream()
+              .map(
+                  it ->
+                      it.getFieldName() == null
+                          ? "[" + it.getIndex() + "]"
+                          : "." + it.getFieldName())
+              .collect(Collectors.joining());
+      throw new IllegalArgumentException("workload" + path + ": " + problem(e), e);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException("workload: " + e.getMessage(), e);
+    }
+  }
+
+  public static Workload read(Path file) throws IOException {
+    if (!Files.isRegularFile(file)) {
+      throw new IllegalArgumentException("there is no workload file " + file);
+    }
+    return parse(Files.readString(file));
+  }
+
+  /** The same traffic for another length of time, without the events that would come too late. */
+  public Workload lasting(double seconds, double warmupSeconds) {
+    List<Event> kept = events.stream().filter(event -> event.atS() <= seconds).toList();
+    return new Workload(format, name, about, seed, seconds, warmupSeconds, groups, kept);
+  }
+
+  public int seconds() {
+    return (int) Math.ceil(durationS);
+  }
+
+  public <T extends Event.OnGroup> List<T> events(Class<T> kind, Group group) {
+    return events.stream()
+        .filter(kind::isInstance)
+        .map(kind::cast)
+        .filter(event -> event.group().equals(group.name()))
+        .toList();
+  }
+
+  private static String problem(JsonMappingException e) {
+    if (e instanceof UnrecognizedPropertyException) {
+      return "unknown field";
+    }
+    return e.getCause() instanceof IllegalArgumentException cause
+        ? String.valueOf(cause.getMessage())
+        : e.getOriginalMessage();
+  }
+
+  private static void check(Event event, Map<String, Group> groups) {
+    switch (event) {
+      case Event.OnGroup onGroup -> {
+        Group group = named(onGroup.group(), groups);
+        Checks.within("an event's limit", onGroup.limit(), 0, group.limits().size() - 1);
+        Checks.that(
+            !(event instanceof Event.Replay) || group.history() > 0,
+            "replay needs a group with history");
+      }
+      case Event.OnServer onServer -> {
+        var role = ROLE.matcher(onServer.server());
+        Checks.that(role.matches(), "server must match " + ROLE);
+        if (role.group(1) != null) {
+          var _ = named(role.group(1), groups);
+        }
+      }
+    }
+  }
+
+  private static Group named(String name, Map<String, Group> groups) {
+    Group group = groups.get(name);
+    if (group == null) {
+      throw new IllegalArgumentException("an event names " + name + ", which is no group");
+    }
+    return group;
+  }
+}
