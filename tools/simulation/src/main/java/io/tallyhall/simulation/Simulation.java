@@ -1,0 +1,119 @@
+package io.tallyhall.simulation;
+
+import static io.tallyhall.simulation.world.World.MILLI;
+import static io.tallyhall.simulation.world.World.SECOND;
+
+import io.tallyhall.simulation.faults.Fault;
+import io.tallyhall.simulation.faults.Nemesis;
+import io.tallyhall.simulation.history.History;
+import io.tallyhall.simulation.history.Violation;
+import io.tallyhall.simulation.load.Workload;
+import io.tallyhall.simulation.watch.ReplicaWatch;
+import io.tallyhall.simulation.world.Cluster;
+import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.World;
+import java.time.Instant;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One seed's run: rounds of load under faults, each followed by healing and a demand for progress.
+ */
+final class Simulation {
+  private static final long START_MS = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
+  private static final long MAX_EVENTS = 20_000_000;
+  private static final long HOUR = 3_600 * SECOND;
+
+  /** A healed cluster gets this long for each step, after which an operator may vouch. */
+  private static final long PATIENCE = 30 * SECOND;
+
+  private final World world;
+  private final Dice dice;
+  private final Scenario scenario;
+  private final History history = new History();
+  private final Cluster cluster;
+  private final Workload workload;
+  private final Nemesis nemesis;
+
+  private Simulation(World world, Set<Fault> allowed) {
+    this.world = world;
+    dice = world.newDice();
+    scenario = Scenario.draw(dice, allowed);
+    world.trace(scenario::toString);
+    cluster =
+        new Cluster(
+            world,
+            scenario.nodes(),
+            scenario.replicas(),
+            scenario.latencyNanos(),
+            new SmallSizes(world.newDice(), new ReplicaWatch(world)));
+    workload = new Workload(world, cluster, history);
+    nemesis = new Nemesis(world, cluster, scenario.faults(), workload.workspaces());
+  }
+
+  static Outcome run(long seed, Set<Fault> allowed, @Nullable Consumer<String> trace) {
+    long startMs = START_MS + new SplittableRandom(seed).nextLong(24 * HOUR / MILLI);
+    World world = new World(seed, startMs, MAX_EVENTS, trace);
+    Violation found = null;
+    try {
+      new Simulation(world, allowed).run();
+    } catch (Violation violation) {
+      found = violation;
+    } catch (RuntimeException | AssertionError e) {
+      found = new Violation("crash", "outside any node: " + e, e);
+    }
+    return new Outcome(seed, world.digest(), world.paths(), found);
+  }
+
+  private void run() {
+    cluster.machines().forEach(m -> world.after(dice.between(0, 300 * MILLI), m::start));
+    demand("founding", cluster::isReady);
+    complete("putting limits", workload::putMissingLimits);
+    for (int round = 1; round <= scenario.rounds(); round++) {
+      runRound(round);
+    }
+    complete("spending the rest", workload::spendTheRest);
+    history.check();
+  }
+
+  private void runRound(int round) {
+    long duration = dice.between(2 * SECOND, 8 * SECOND);
+    nemesis.start((int) dice.scaleBetween(2, 25), duration);
+    if (round > 1) {
+      // Hours pass only once faults have begun, so that some nodes sleep through them.
+      world.runFor(duration / 8);
+      cluster.leap(dice.pickInt(1, 23, 25, 29, 60) * HOUR + dice.between(0, 59 * 60) * SECOND);
+    }
+    long startMs = world.epochMillis();
+    workload.start((int) dice.scaleBetween(60, 600) / scenario.rounds(), duration);
+    world.runFor(duration);
+    workload.stop();
+    world.trace(() -> "HEALING");
+    nemesis.heal();
+    demand("ending the calls under way", workload::isIdle);
+    complete("putting limits", workload::putMissingLimits);
+    complete("settling keys", workload::settleKeys);
+    complete("reading usage", () -> workload.auditSince(startMs));
+    demand("getting ready", cluster::isReady);
+  }
+
+  private void complete(String step, Runnable calls) {
+    calls.run();
+    demand(step, workload::isIdle);
+  }
+
+  private void demand(String step, BooleanSupplier done) {
+    if (world.runUntil(done, PATIENCE)) {
+      return;
+    }
+    world.reached("waited for an operator");
+    nemesis.vouchIfADiskWasLost();
+    if (!world.runUntil(done, PATIENCE)) {
+      throw new Violation(
+          "progress", "stuck at " + step + workload.describe() + cluster.describe());
+    }
+  }
+}

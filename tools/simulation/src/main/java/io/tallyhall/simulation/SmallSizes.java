@@ -1,0 +1,51 @@
+package io.tallyhall.simulation;
+
+import io.tallyhall.cluster.placement.PlacementSettings;
+import io.tallyhall.node.Tuning;
+import io.tallyhall.replication.ReplicaListener;
+import io.tallyhall.replication.ReplicationSettings;
+import io.tallyhall.simulation.watch.ReplicaWatch;
+import io.tallyhall.simulation.world.Cluster;
+import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.storage.StorageSettings;
+
+/** Sizes so small that a few hundred requests reach seals, merges, checkpoints and snapshots. */
+final class SmallSizes implements Cluster.Tuner {
+  private final StorageSettings storage;
+  private final ReplicationSettings replication;
+  private final PlacementSettings placement;
+  private final ReplicaWatch watch;
+
+  SmallSizes(Dice dice, ReplicaWatch watch) {
+    this.watch = watch;
+    StorageSettings tiny = StorageSettings.TINY;
+    storage =
+        new StorageSettings(
+            tiny.minSegmentBytes(),
+            tiny.maxSegmentBytes(),
+            dice.pickInt(16, 32, 256),
+            tiny.blockBytes(),
+            tiny.memoryBytes(),
+            tiny.reserveBytes());
+    replication =
+        new ReplicationSettings(
+            dice.scaleBetween(1 << 10, 64 << 10),
+            dice.scaleBetween(1 << 8, 64 << 10),
+            dice.scaleBetween(64 << 10, 4 << 20),
+            dice.pickInt(1, 2));
+    placement =
+        new PlacementSettings(
+            dice.pickInt(1, 1, 2),
+            dice.chance(0.2) ? 20 : PlacementSettings.DEFAULTS.minSplitRate(),
+            dice.chance(0.2) ? 4 << 10 : PlacementSettings.DEFAULTS.maxRangeBytes(),
+            dice.scaleBetween(2_000, 15_000),
+            dice.chance(0.7));
+  }
+
+  @Override
+  public Tuning tune(Machine machine, ReplicaListener listener) {
+    return new Tuning(
+        storage, replication, placement, ranges -> watch.watch(machine, ranges), listener);
+  }
+}

@@ -1,0 +1,89 @@
+package io.tallyhall.simulation.faults;
+
+import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.simulation.world.Cluster;
+import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Faults that lose what a node had acknowledged. No system survives those on a majority, so they
+ * fall only on a minority of a range's replicas, chosen once.
+ */
+final class DiskLoss {
+  private final Cluster cluster;
+  private final Dice dice;
+  private final List<Machine> unlucky = new ArrayList<>();
+  private final List<List<MemoryDisk>> backups = new ArrayList<>();
+  private final Set<String> restored = new TreeSet<>();
+  private boolean happened;
+
+  DiskLoss(World world, Cluster cluster) {
+    this.cluster = cluster;
+    this.dice = world.newDice();
+    List<Machine> others = new ArrayList<>(cluster.machines());
+    while (unlucky.size() < cluster.replicas() / 2) {
+      unlucky.add(dice.pick(others));
+      others.remove(unlucky.getLast());
+      backups.add(new ArrayList<>());
+    }
+  }
+
+  /** The machine aimed at if it is one of the minority, and otherwise one that is. */
+  Machine victim(Machine aimedAt) {
+    return unlucky.contains(aimedAt) ? aimedAt : dice.pick(unlucky);
+  }
+
+  boolean hasHappened() {
+    return happened;
+  }
+
+  /** Whether an operator could truthfully say that this disk is not an old copy. */
+  boolean canVouchFor(Machine machine) {
+    return !restored.contains(machine.name());
+  }
+
+  void takeBackup(Machine victim) {
+    backupsOf(victim).add(victim.disk().copy());
+  }
+
+  void restore(Machine victim) {
+    if (!backupsOf(victim).isEmpty()) {
+      restored.add(victim.name());
+      replaceDisk(victim, dice.pick(backupsOf(victim)).copy());
+    }
+  }
+
+  void wipe(Machine victim) {
+    replaceDisk(victim, new MemoryDisk(dice.random().split()));
+  }
+
+  /** Rot in the log's last write looks like a torn tail, which makes the disk an old copy. */
+  void rot(Machine victim) {
+    happened = true;
+    restored.add(victim.name());
+    victim.disk().rot("");
+  }
+
+  /** Only while enough machines remain for every range to be made whole again. */
+  void lose(Machine victim) {
+    if (cluster.machinesInService().size() > cluster.replicas()) {
+      happened = true;
+      victim.retire();
+    }
+  }
+
+  private void replaceDisk(Machine victim, MemoryDisk replacement) {
+    happened = true;
+    victim.kill();
+    victim.replaceDisk(replacement);
+  }
+
+  private List<MemoryDisk> backupsOf(Machine victim) {
+    return backups.get(unlucky.indexOf(victim));
+  }
+}

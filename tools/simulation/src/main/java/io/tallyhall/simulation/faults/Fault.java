@@ -1,0 +1,31 @@
+package io.tallyhall.simulation.faults;
+
+/** What can be done to a running cluster. Each seed draws its own subset. */
+public enum Fault {
+  SPLIT,
+  MOVE,
+  JOIN,
+  DRAIN,
+  GRACEFUL_RESTART,
+  LOSS,
+  DUPLICATION,
+  REORDERING,
+  CONNECTION_RESET,
+  PARTITION,
+  ONE_WAY_PARTITION,
+  PAUSE,
+  KILL,
+  POWER_CUT,
+  POWER_CUT_EVERYWHERE,
+  DEATH_IN_A_DISK_CALL,
+  SLOW_DISK,
+  FULL_DISK,
+  FAILED_SYNC,
+  BIT_ROT,
+  OLD_DISK,
+  EMPTY_DISK,
+  MACHINE_LOST,
+  CLOCK_JUMP,
+  /** Everything freezes for up to a few minutes, so periods end and holds expire. */
+  FREEZE_EVERYWHERE
+}

@@ -1,0 +1,239 @@
+package io.tallyhall.simulation.faults;
+
+import static io.tallyhall.simulation.world.World.MICRO;
+import static io.tallyhall.simulation.world.World.MILLI;
+import static io.tallyhall.simulation.world.World.SECOND;
+
+import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.simulation.world.Cluster;
+import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.Moment;
+import io.tallyhall.simulation.world.NodeProcess;
+import io.tallyhall.simulation.world.Wires;
+import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+
+/** Strikes at random times and at delicate moments, and undoes every fault when told to heal. */
+public final class Nemesis {
+  private static final Runnable NOTHING = () -> {};
+  private static final long TWO_DAYS_MS = 48 * 3_600_000L;
+
+  /** Keeps a round within the 40 periods of a per-minute limit that can still be read. */
+  private static final int MAX_FREEZES_PER_ROUND = 4;
+
+  private static final int MAX_AIMED_PER_ROUND = 8;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Dice dice;
+  private final List<Fault> faults;
+  private final List<Moment> aims;
+  private final Operator operator;
+  private final DiskLoss diskLoss;
+  private final Machine wrongClock;
+  private final Set<Runnable> undos = new LinkedHashSet<>();
+  private boolean active;
+  private int freezesLeft;
+  private int aimedLeft;
+
+  public Nemesis(World world, Cluster cluster, List<Fault> faults, List<String> workspaces) {
+    this.world = world;
+    this.cluster = cluster;
+    this.dice = world.newDice();
+    this.faults = faults;
+    this.aims = dice.some(List.of(Moment.values()), 0.4);
+    this.operator = new Operator(world, cluster, workspaces);
+    this.diskLoss = new DiskLoss(world, cluster);
+    this.wrongClock = dice.pick(cluster.machines());
+    cluster.onMoment(this::aim);
+  }
+
+  /** Plans that many strikes over the duration, apart from the aimed ones. */
+  public void start(int strikes, long durationNanos) {
+    if (faults.isEmpty()) {
+      return;
+    }
+    active = true;
+    freezesLeft = MAX_FREEZES_PER_ROUND;
+    aimedLeft = MAX_AIMED_PER_ROUND;
+    if (faults.contains(Fault.SPLIT)) {
+      world.after(dice.scaleBetween(MILLI, durationNanos), () -> strike(Fault.SPLIT, anyMachine()));
+    }
+    for (int i = 0; i < strikes; i++) {
+      world.after(dice.between(0, durationNanos), () -> strike(dice.pick(faults), anyMachine()));
+    }
+  }
+
+  public void heal() {
+    active = false;
+    List.copyOf(undos).forEach(this::undo);
+    cluster.machines().forEach(Machine::start);
+  }
+
+  /** After a lost disk a range may wait for an operator, who says only what is true. */
+  public void vouchIfADiskWasLost() {
+    if (diskLoss.hasHappened()) {
+      cluster.machinesInService().stream()
+          .filter(diskLoss::canVouchFor)
+          .forEach(operator::vouchFor);
+    }
+  }
+
+  private void aim(Moment moment, Machine machine) {
+    if (active && aimedLeft > 0 && aims.contains(moment) && dice.chance(0.1)) {
+      aimedLeft--;
+      world.reached("fault aimed at " + moment);
+      Machine target = dice.chance(0.6) ? machine : anyMachine();
+      world.after(dice.scaleBetween(MICRO, 10 * MILLI), () -> strike(dice.pick(faults), target));
+    }
+  }
+
+  private void strike(Fault fault, Machine target) {
+    if (!active) {
+      return;
+    }
+    world.reached("fault " + fault);
+    world.trace(() -> "FAULT " + fault + " at " + target.name());
+    Runnable repair = inflict(fault, target);
+    Runnable undo =
+        () -> {
+          world.trace(() -> "END OF " + fault + " at " + target.name());
+          repair.run();
+        };
+    undos.add(undo);
+    world.after(dice.scaleBetween(5 * MILLI, 6 * SECOND), () -> undo(undo));
+  }
+
+  private void undo(Runnable undo) {
+    if (undos.remove(undo)) {
+      undo.run();
+    }
+  }
+
+  /** Returns what ends the fault. */
+  private Runnable inflict(Fault fault, Machine target) {
+    Wires wires = cluster.wires();
+    Machine victim = diskLoss.victim(target);
+    return switch (fault) {
+      case SPLIT -> once(operator::split);
+      case MOVE -> once(operator::move);
+      case JOIN -> once(operator::join);
+      case DRAIN -> until(() -> operator.drain(target, false), () -> operator.drain(target, true));
+      case GRACEFUL_RESTART -> until(() -> stopGracefully(target), target::start);
+      case LOSS -> until(() -> wires.setLoss(rate()), () -> wires.setLoss(0));
+      case DUPLICATION -> until(() -> wires.setDuplication(rate()), () -> wires.setDuplication(0));
+      case REORDERING -> until(() -> wires.setReordering(rate()), () -> wires.setReordering(0));
+      case CONNECTION_RESET -> once(() -> cluster.machines().forEach(m -> wires.reset(m, target)));
+      case PARTITION -> partition(target, true, true);
+      case ONE_WAY_PARTITION ->
+          dice.chance(0.5) ? partition(target, true, false) : partition(target, false, true);
+      case PAUSE -> target.pause();
+      case KILL -> until(target::kill, target::start);
+      case POWER_CUT -> until(target::cutPower, target::start);
+      case POWER_CUT_EVERYWHERE ->
+          until(() -> cluster.machines().forEach(Machine::cutPower), this::startAll);
+      case DEATH_IN_A_DISK_CALL ->
+          until(() -> target.disk().crashAfter(dice.between(0, 12)), target::start);
+      case SLOW_DISK ->
+          until(
+              () -> target.setDiskSlowdown(dice.scaleBetween(5, 1_000)),
+              () -> target.setDiskSlowdown(1));
+      case FULL_DISK -> fillDisk(target.disk());
+      case FAILED_SYNC -> once(() -> failSync(target));
+      case BIT_ROT -> until(() -> diskLoss.rot(victim), () -> restartSometimes(victim));
+      case OLD_DISK -> until(() -> diskLoss.takeBackup(victim), () -> restore(victim));
+      case EMPTY_DISK -> until(() -> diskLoss.wipe(victim), victim::start);
+      case MACHINE_LOST -> once(() -> diskLoss.lose(victim));
+      case CLOCK_JUMP -> jumpClock();
+      case FREEZE_EVERYWHERE -> once(this::freeze);
+    };
+  }
+
+  private static Runnable once(Runnable fault) {
+    return until(fault, NOTHING);
+  }
+
+  private static Runnable until(Runnable fault, Runnable repair) {
+    fault.run();
+    return repair;
+  }
+
+  /** Cuts off the target and perhaps some others; a bridge may still reach both sides. */
+  private Runnable partition(Machine target, boolean outward, boolean inward) {
+    List<Machine> inside =
+        new ArrayList<>(dice.some(cluster.machines(), dice.chance(0.5) ? 0 : 0.3));
+    inside.add(target);
+    List<Runnable> repairs = new ArrayList<>();
+    for (Machine outsider : dice.some(cluster.machines(), dice.chance(0.7) ? 1 : 0.6)) {
+      for (Machine insider : inside.contains(outsider) ? List.<Machine>of() : inside) {
+        repairs.add(outward ? cluster.wires().cut(insider, outsider) : NOTHING);
+        repairs.add(inward ? cluster.wires().cut(outsider, insider) : NOTHING);
+      }
+    }
+    return () -> repairs.forEach(Runnable::run);
+  }
+
+  private void stopGracefully(Machine target) {
+    NodeProcess stopping = target.process();
+    Runnable exit =
+        () -> {
+          if (active && Objects.equals(stopping, target.process())) {
+            target.kill();
+            world.after(dice.scaleBetween(MILLI, SECOND), target::start);
+          }
+        };
+    target.input(node -> node.handOver(() -> world.after(0, exit)));
+  }
+
+  private void startAll() {
+    cluster.machines().forEach(m -> world.after(dice.scaleBetween(MILLI, SECOND), m::start));
+  }
+
+  private Runnable fillDisk(MemoryDisk disk) {
+    disk.setCapacity(disk.usedBytes() + dice.scaleBetween(1, 100_000) - 1);
+    return () -> disk.setCapacity(Long.MAX_VALUE);
+  }
+
+  private static void failSync(Machine target) {
+    target.expectDiskError();
+    target.disk().failNextSync();
+  }
+
+  private void restartSometimes(Machine victim) {
+    if (dice.chance(0.7)) {
+      victim.kill();
+      victim.start();
+    }
+  }
+
+  private void restore(Machine victim) {
+    diskLoss.restore(victim);
+    world.after(dice.scaleBetween(MILLI, SECOND), victim::start);
+  }
+
+  /** One clock only, since a majority of wrong clocks is the time. It may stay wrong for good. */
+  private Runnable jumpClock() {
+    long jumpMs = dice.chance(0.5) ? TWO_DAYS_MS : dice.scaleBetween(100, TWO_DAYS_MS);
+    wrongClock.setClockJump(dice.chance(0.7) ? jumpMs : -jumpMs);
+    return dice.chance(0.3) ? NOTHING : () -> wrongClock.setClockJump(0);
+  }
+
+  private void freeze() {
+    if (freezesLeft-- > 0) {
+      cluster.leap(dice.scaleBetween(SECOND, 150 * SECOND));
+    }
+  }
+
+  private double rate() {
+    return dice.scaleBetween(5, 500) / 1_000.0;
+  }
+
+  private Machine anyMachine() {
+    return dice.pick(cluster.machinesInService());
+  }
+}

@@ -1,0 +1,103 @@
+package io.tallyhall.simulation.faults;
+
+import static io.tallyhall.simulation.world.World.MILLI;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.simulation.world.Cluster;
+import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.World;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Makes admin calls, through any node, without waiting to see whether they succeed. */
+final class Operator {
+  private static final int MAX_JOINS = 2;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Dice dice;
+  private final List<String> workspaces;
+  private int joins;
+
+  Operator(World world, Cluster cluster, List<String> workspaces) {
+    this.world = world;
+    this.cluster = cluster;
+    this.dice = world.newDice();
+    this.workspaces = workspaces;
+  }
+
+  void split() {
+    ask(
+        new AdminRequest.Split(
+            dice.pick(workspaces), dice.pickInt(2, 2, 3, 4, 8), null, stallMs()));
+  }
+
+  void move() {
+    ask(
+        new AdminRequest.ListRanges(dice.pick(workspaces)),
+        reply -> {
+          if (reply instanceof AdminReply.Ranges listed && !listed.ranges().isEmpty()) {
+            move(dice.pick(listed.ranges()));
+          }
+        });
+  }
+
+  void join() {
+    if (joins++ < MAX_JOINS) {
+      cluster.addMachine().start();
+    }
+  }
+
+  void drain(Machine machine, boolean undo) {
+    ask(new AdminRequest.Drain(machine.name(), undo));
+  }
+
+  void vouchFor(Machine machine) {
+    ask(machine, new AdminRequest.Vouch(machine.name()), _ -> {});
+  }
+
+  private void move(AdminReply.RangeInfo range) {
+    boolean leaderOnly = dice.chance(0.3);
+    List<String> targets =
+        cluster.machinesInService().stream()
+            .map(Machine::name)
+            .filter(name -> range.replicas().contains(name) == leaderOnly)
+            .toList();
+    if (targets.isEmpty() || range.replicas().isEmpty()) {
+      return;
+    }
+    String from = dice.pick(range.replicas());
+    String to = dice.pick(targets);
+    if (!from.equals(to)) {
+      ask(new AdminRequest.Move(range.id(), from, to, stallMs(), leaderOnly));
+    }
+  }
+
+  private long stallMs() {
+    return dice.chance(0.1) ? dice.between(1, 300) : 0;
+  }
+
+  private void ask(AdminRequest request) {
+    ask(request, _ -> {});
+  }
+
+  private void ask(AdminRequest request, Consumer<AdminReply> then) {
+    ask(dice.pick(cluster.machinesInService()), request, then);
+  }
+
+  private void ask(Machine machine, AdminRequest request, Consumer<AdminReply> then) {
+    world.trace(() -> machine.name() + " is asked " + request);
+    machine.input(
+        node ->
+            node.admin(
+                request,
+                reply -> {
+                  world.trace(() -> machine.name() + " replies to " + request + " with " + reply);
+                  String outcome = reply instanceof AdminReply.Failed ? " failed" : " done";
+                  world.reached("admin " + request.getClass().getSimpleName() + outcome);
+                  world.after(MILLI, () -> then.accept(reply));
+                }));
+  }
+}

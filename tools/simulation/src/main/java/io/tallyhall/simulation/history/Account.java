@@ -1,0 +1,67 @@
+package io.tallyhall.simulation.history;
+
+import static io.tallyhall.simulation.history.Exchange.CLOCK_ERROR;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** One period of one limit: the least and the most that its figures can have been at any time. */
+final class Account {
+  /** A grant that was made between two instants. */
+  record TopUp(long amount, long askedAt, long seenAt) {}
+
+  final LimitStory limit;
+  final Period period;
+  final List<Spending> spendings = new ArrayList<>();
+  final List<TopUp> topUps = new ArrayList<>();
+
+  Account(LimitStory limit, Period period) {
+    this.limit = limit;
+    this.period = period;
+  }
+
+  long sum(ToLongFunction<Spending> part) {
+    long sum = 0;
+    for (Spending spending : spendings) {
+      sum += part.applyAsLong(spending);
+    }
+    return sum;
+  }
+
+  long leastTaken(long from, long to) {
+    return sum(spending -> spending.leastTaken(from, to));
+  }
+
+  long mostTaken(long from, long to) {
+    return sum(spending -> spending.mostTaken(from, to));
+  }
+
+  long leastLimit(long from, long to) {
+    long size = changes(from, to).mapToLong(LimitStory.Change::size).min().orElse(0);
+    return size + topUps.stream().filter(t -> t.seenAt < from).mapToLong(TopUp::amount).sum();
+  }
+
+  /** A cut stops at what was used or held while it was made. */
+  long mostLimit(long from, long to) {
+    long size =
+        changes(from, to)
+            .mapToLong(c -> Math.max(c.size(), c.cuts() ? mostTaken(c.askedAt(), c.seenAt()) : 0))
+            .max()
+            .orElse(0);
+    return size + topUps.stream().filter(t -> t.askedAt < to).mapToLong(TopUp::amount).sum();
+  }
+
+  /** A change made after the period's end need not touch it. */
+  private Stream<LimitStory.Change> changes(long from, long to) {
+    long end = Exchange.nanos(period.endMs()) - CLOCK_ERROR;
+    return limit.changesInForce(Math.min(from, end), to).stream();
+  }
+
+  @Override
+  public String toString() {
+    return limit.name + " from " + Instant.ofEpochMilli(period.startMs());
+  }
+}

@@ -1,0 +1,133 @@
+package io.tallyhall.simulation.history;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everything that was asked and answered in a run. Attempts are recorded where they reach a node,
+ * so that answers which the network then lost are judged too; calls are what callers saw.
+ *
+ * <p>Before {@link #check}, every key and change must have been followed to its outcome.
+ */
+public final class History {
+  private final Map<String, List<Exchange>> attemptsByWorkspace = new TreeMap<>();
+  private final List<Exchange> calls = new ArrayList<>();
+
+  public void addAttempt(Exchange attempt) {
+    if (attempt.request() instanceof Request.OnWorkspace request) {
+      attemptsByWorkspace.computeIfAbsent(request.workspace(), _ -> new ArrayList<>()).add(attempt);
+    }
+  }
+
+  public void addCall(Exchange call) {
+    calls.add(call);
+  }
+
+  /** Throws a {@link Violation} for the first broken promise. */
+  public void check() {
+    Map<String, List<Exchange>> callsByKey = group(calls, History::decisionKey);
+    for (List<Exchange> attempts : attemptsByWorkspace.values()) {
+      Collection<LimitStory> limits = limits(attempts);
+      BudgetCheck budget = new BudgetCheck(limits);
+      List<KeyStory> keys = new ArrayList<>();
+      group(attempts, History::decisionKey)
+          .forEach(
+              (name, ofKey) -> {
+                KeyStory key = new KeyStory(ofKey);
+                KeyCheck.check(key);
+                checkCalls(key, callsByKey.getOrDefault(name, List.of()));
+                budget.enter(key);
+                keys.add(key);
+              });
+      budget.checkNoLimitWasExceeded();
+      keys.forEach(budget::checkRefusals);
+      ReadCheck reads = new ReadCheck(limits);
+      for (Exchange attempt : attempts) {
+        switch (attempt.request()) {
+          case Request.Decide decide when decide.op() == Op.CHECK -> budget.checkVerdict(attempt);
+          case Request.ReadUsage _, Request.ListLimits _ -> reads.check(attempt);
+          default -> {}
+        }
+      }
+    }
+  }
+
+  /** A router passes on only what a node said, and never hides an attempt in doubt. */
+  private static void checkCalls(KeyStory key, List<Exchange> calls) {
+    boolean inDoubt = calls.isEmpty();
+    for (Exchange call : calls) {
+      Answer answer = call.answer();
+      call.require(
+          answer == null
+              || answer instanceof Answer.Retry
+              || key.attempts.stream().anyMatch(attempt -> answer.equals(attempt.answer())),
+          "router",
+          "no node gave this answer");
+      Op op = KeyStory.op(call);
+      inDoubt |=
+          (op == Op.CHARGE || op == Op.RESERVE)
+              && call.start() < key.askedAt
+              && !call.wasTurnedAway();
+    }
+    key.require(
+        inDoubt || key.decision != Status.ALLOWED,
+        "P6",
+        "charged, though every caller was told moving or busy");
+  }
+
+  private static Collection<LimitStory> limits(List<Exchange> attempts) {
+    Map<String, LimitStory> limits = new TreeMap<>();
+    for (List<Exchange> change : group(attempts, History::changeKey).values()) {
+      switch (change.getFirst().request()) {
+        case Request.PutLimit put ->
+            limits
+                .computeIfAbsent(put.name(), name -> new LimitStory(name, put.spec()))
+                .addChange(change);
+        case Request.DeleteLimit delete ->
+            requireNonNull(limits.get(delete.name())).addChange(change);
+        case Request.Grant grant -> requireNonNull(limits.get(grant.name())).addGrant(change);
+        default -> throw new AssertionError(change);
+      }
+    }
+    return limits.values();
+  }
+
+  private static @Nullable String decisionKey(Request request) {
+    return request instanceof Request.Decide decide && decide.op() != Op.CHECK
+        ? decide.workspace() + "\n" + decide.key()
+        : null;
+  }
+
+  private static @Nullable String changeKey(Request request) {
+    return switch (request) {
+      case Request.PutLimit put -> "change " + put.changeId();
+      case Request.DeleteLimit delete -> "change " + delete.changeId();
+      case Request.Grant grant -> "grant " + grant.name() + " " + grant.key();
+      default -> null;
+    };
+  }
+
+  private static Map<String, List<Exchange>> group(
+      List<Exchange> exchanges, Function<Request, @Nullable String> keyOf) {
+    Map<String, List<Exchange>> groups = new LinkedHashMap<>();
+    for (Exchange exchange : exchanges) {
+      String key = keyOf.apply(exchange.request());
+      if (key != null) {
+        groups.computeIfAbsent(key, _ -> new ArrayList<>()).add(exchange);
+      }
+    }
+    return groups;
+  }
+}

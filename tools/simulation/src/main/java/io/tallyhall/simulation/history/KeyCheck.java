@@ -1,0 +1,213 @@
+package io.tallyhall.simulation.history;
+
+import static io.tallyhall.simulation.history.Exchange.CLOCK_ERROR;
+import static io.tallyhall.simulation.history.Exchange.MILLI;
+import static io.tallyhall.simulation.history.Exchange.nanos;
+import static io.tallyhall.simulation.history.KeyStory.op;
+import static io.tallyhall.simulation.history.KeyStory.request;
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** The promises about one key: P1 to P4 and P6, and the life of its hold. */
+final class KeyCheck {
+  private static final long RETENTION = 24 * 3_600_000 * MILLI;
+
+  private final KeyStory key;
+
+  private KeyCheck(KeyStory key) {
+    this.key = key;
+  }
+
+  static void check(KeyStory key) {
+    KeyCheck check = new KeyCheck(key);
+    check.decisionHasACause();
+    check.firstAnswersAreGivenOnce();
+    key.attempts.forEach(check::answerFitsTheStory);
+    if (key.isHold()) {
+      check.endingHasACause();
+      key.attempts.forEach(check::holdIsShownAsItWas);
+    }
+  }
+
+  private void decisionHasACause() {
+    if (key.decision == null) {
+      return;
+    }
+    key.require(
+        key.askedAt < key.decisionSeenAt,
+        "P4 or P6",
+        "every attempt that could have made this decision was finish-only or turned away");
+    if (key.decidedAtMs != null) {
+      long at = nanos(key.decidedAtMs);
+      key.require(
+          key.askedAt - CLOCK_ERROR <= at && at - CLOCK_ERROR <= key.decisionSeenAt,
+          "P9",
+          "decided_at is not when the decision was made");
+    }
+  }
+
+  private void firstAnswersAreGivenOnce() {
+    int decisions = 0;
+    int commits = 0;
+    Set<String> denials = new TreeSet<>();
+    for (Exchange attempt : key.attempts) {
+      switch (attempt.answer()) {
+        case Answer.Allowed allowed -> decisions += allowed.replayed() ? 0 : 1;
+        case Answer.Committed committed -> commits += committed.replayed() ? 0 : 1;
+        case Answer.Denied denied -> {
+          decisions += denied.replayed() ? 0 : 1;
+          denials.add(denied.limit() + " " + denied.resetsAtMs());
+        }
+        case null, default -> {}
+      }
+    }
+    key.require(decisions <= 1 && commits <= 1, "P1", "two answers both claim to be the first");
+    key.require(denials.size() <= 1, "P3", "a replayed denial differs from the original");
+  }
+
+  private void answerFitsTheStory(Exchange attempt) {
+    Op op = op(attempt);
+    boolean admits = op == Op.CHARGE || op == Op.RESERVE;
+    boolean settles = op == Op.COMMIT || op == Op.EXTEND;
+    boolean granted = key.decision == Status.ALLOWED;
+    boolean clashes = clashes(request(attempt));
+    switch (attempt.status()) {
+      case MOVING, BUSY, UNKNOWN -> {}
+      case ALLOWED, DENIED, VOIDED -> require(admits && !clashes, "P3", attempt);
+      case COMMITTED -> {
+        require(op == Op.COMMIT && key.isHold() && !clashes, "P3", attempt);
+        commitAddsUp(attempt);
+      }
+      case RELEASED ->
+          require(
+              op == Op.RELEASE && (!granted || key.isHold()) && key.ending != HoldState.COMMITTED,
+              "P4",
+              attempt);
+      case EXTENDED -> require(op == Op.EXTEND && key.isHold(), "P3", attempt);
+      case EXPIRED -> require(settles && key.isHold(), "P3", attempt);
+      case CONFLICT -> require(conflicts(op), "P3", attempt);
+      case MISMATCH -> require(clashes, "P3", attempt);
+      case FOUND ->
+          require(
+              op == Op.LOOKUP
+                  && (key.decision == Status.VOIDED
+                      || (attempt.answer() instanceof Answer.Found found
+                          && found.amounts().equals(requireNonNull(key.admission).amounts()))),
+              "P3",
+              attempt);
+      case NO_LIMIT -> require(admits && mayBeUnknown(attempt), "P3", attempt);
+      case NOT_FOUND ->
+          require((settles || op == Op.LOOKUP) && mayBeUnknown(attempt), "P2", attempt);
+      case TOO_OLD ->
+          require(
+              mayBeUnknown(attempt)
+                  && attempt.end() + CLOCK_ERROR
+                      > nanos(request(attempt).firstSentAtMs()) + RETENTION,
+              "P3",
+              attempt);
+      default -> require(false, "contract", attempt);
+    }
+  }
+
+  /** Whether the key was used with another call or other amounts. */
+  private boolean clashes(Request.Decide request) {
+    Request.Decide first = key.admission;
+    return switch (request.op()) {
+      case CHARGE, RESERVE ->
+          request.op() != requireNonNull(first).op() || !request.amounts().equals(first.amounts());
+      case COMMIT, RELEASE, EXTEND ->
+          (first != null && first.op() == Op.CHARGE)
+              || (request.op() == Op.COMMIT
+                  && !request.amounts().equals(requireNonNull(key.commit).amounts()));
+      case CHECK, LOOKUP -> false;
+    };
+  }
+
+  private boolean conflicts(Op op) {
+    boolean neverGranted = key.decision != Status.ALLOWED;
+    return switch (op) {
+      case COMMIT -> neverGranted || key.ending == HoldState.RELEASED;
+      case RELEASE -> key.ending == HoldState.COMMITTED;
+      case EXTEND ->
+          neverGranted || key.ending == HoldState.RELEASED || key.ending == HoldState.COMMITTED;
+      default -> false;
+    };
+  }
+
+  /** Nothing was acknowledged before the attempt began, or it may have been forgotten since. */
+  private boolean mayBeUnknown(Exchange attempt) {
+    long endedAt = key.isHold() ? Math.max(key.askedAt, key.surelyOpenUntil()) : key.askedAt;
+    return attempt.start() < key.decisionSeenAt || attempt.end() - endedAt > RETENTION;
+  }
+
+  private void commitAddsUp(Exchange attempt) {
+    Answer.Committed answer = (Answer.Committed) requireNonNull(attempt.answer());
+    Amounts held = requireNonNull(key.admission).amounts();
+    Amounts asked = request(attempt).amounts().isEmpty() ? held : request(attempt).amounts();
+    for (String meter : held.toMap().keySet()) {
+      long charged = answer.amounts().get(meter);
+      key.require(
+          charged + answer.shortfall().get(meter) == asked.get(meter)
+              && charged >= Math.min(asked.get(meter), held.get(meter)),
+          "P1",
+          "a commit does not add up");
+    }
+  }
+
+  private void endingHasACause() {
+    if (key.ending == null) {
+      return;
+    }
+    long earliest =
+        switch (key.ending) {
+          case COMMITTED -> key.commitAskedAt;
+          case RELEASED -> key.firstStart(a -> op(a) == Op.RELEASE);
+          case EXPIRED, OPEN -> key.promisedExpiry(Exchange.NEVER) - CLOCK_ERROR;
+        };
+    key.require(
+        earliest < key.endingSeenAt,
+        key.ending == HoldState.EXPIRED ? "P9" : "P6",
+        "the hold was " + key.ending + " too early or without cause");
+    if (key.ending == HoldState.COMMITTED) {
+      key.require(key.commitAskedAt < unsettledExpiry(), "expiry", "an expired hold was committed");
+    }
+  }
+
+  /** When the hold would have run out had no commit come. */
+  private long unsettledExpiry() {
+    List<Exchange> before =
+        key.attempts.stream()
+            .filter(a -> op(a) != Op.COMMIT || a.start() < key.commitAskedAt)
+            .toList();
+    return new KeyStory(before).latestExpiry();
+  }
+
+  private void holdIsShownAsItWas(Exchange attempt) {
+    Sighting seen = Sighting.of(attempt.answer());
+    if (seen.hold() == HoldState.OPEN) {
+      require(attempt.start() < key.endingSeenAt, "P2", attempt);
+      require(attempt.start() < key.latestExpiry(), "expiry", attempt);
+    }
+    if (seen.expiresAtMs() != null) {
+      long expiry = nanos(seen.expiresAtMs());
+      require(expiry >= key.promisedExpiry(attempt.start()), "P2", attempt);
+      long asked = attempt.start() + request(attempt).ttlMs() * MILLI - CLOCK_ERROR;
+      require(op(attempt) != Op.EXTEND || expiry >= asked, "P2", attempt);
+    }
+  }
+
+  private void require(boolean condition, String rule, Exchange attempt) {
+    if (!condition) {
+      key.require(false, rule, "this answer contradicts the key's others\n  " + attempt);
+    }
+  }
+}

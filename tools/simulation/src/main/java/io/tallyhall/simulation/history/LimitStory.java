@@ -1,0 +1,108 @@
+package io.tallyhall.simulation.history;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One limit's changes, which the workload makes one at a time, and its periods' accounts. */
+final class LimitStory {
+  /**
+   * A put or delete that was made between two instants.
+   *
+   * @param cuts whether the limit was ever larger before
+   */
+  record Change(boolean exists, long size, boolean cuts, long askedAt, long seenAt) {}
+
+  final String name;
+  final LimitSpec spec;
+  private final List<Change> changes = new ArrayList<>();
+  private final Map<Period, Account> accounts = new LinkedHashMap<>();
+
+  LimitStory(String name, LimitSpec spec) {
+    this.name = name;
+    this.spec = spec;
+  }
+
+  /** Takes all the attempts of the next change. */
+  void addChange(List<Exchange> attempts) {
+    Exchange done = firstAnswered(attempts, Status.OK);
+    if (done == null) {
+      return;
+    }
+    boolean exists = done.request() instanceof Request.PutLimit;
+    long size =
+        done.request() instanceof Request.PutLimit put ? put.size() : changes.getLast().size();
+    boolean cuts = changes.stream().anyMatch(earlier -> earlier.size() > size);
+    changes.add(new Change(exists, size, cuts, attempts.getFirst().start(), done.end()));
+  }
+
+  /** Takes all the attempts of one grant key. */
+  void addGrant(List<Exchange> attempts) {
+    Exchange done = firstAnswered(attempts, Status.GRANTED);
+    if (done == null || !(done.answer() instanceof Answer.Granted first)) {
+      return;
+    }
+    for (Exchange attempt : attempts) {
+      if (attempt.answer() instanceof Answer.Granted again) {
+        attempt.require(
+            again.periodStartMs() == first.periodStartMs()
+                && again.amount() == ((Request.Grant) attempt.request()).amount(),
+            "P1",
+            "a grant was made twice, or for another amount");
+      }
+    }
+    account(Period.startingAt(spec, first.periodStartMs(), done))
+        .topUps
+        .add(new Account.TopUp(first.amount(), attempts.getFirst().start(), done.end()));
+  }
+
+  /** Every change that can have been the latest at some instant of the interval. */
+  List<Change> changesInForce(long from, long to) {
+    List<Change> inForce = new ArrayList<>();
+    for (int i = 0; i < changes.size() && changes.get(i).askedAt() < to; i++) {
+      if (i + 1 == changes.size() || changes.get(i + 1).seenAt() > from) {
+        inForce.add(changes.get(i));
+      }
+    }
+    return inForce;
+  }
+
+  boolean mayExist(long from, long to) {
+    return changesInForce(from, to).stream().anyMatch(Change::exists);
+  }
+
+  boolean mustExist(long from, long to) {
+    return wasPutBefore(from) && changesInForce(from, to).stream().allMatch(Change::exists);
+  }
+
+  boolean wasPutBefore(long instant) {
+    return !changes.isEmpty() && changes.getFirst().seenAt() < instant;
+  }
+
+  Account accountAt(long epochMs) {
+    return account(Period.of(spec, epochMs));
+  }
+
+  Account account(Period period) {
+    return accounts.computeIfAbsent(period, _ -> new Account(this, period));
+  }
+
+  Collection<Account> accounts() {
+    return accounts.values();
+  }
+
+  private static @Nullable Exchange firstAnswered(List<Exchange> attempts, Status status) {
+    return attempts.stream()
+        .filter(attempt -> attempt.status() == status)
+        .min(Comparator.comparingLong(Exchange::end))
+        .orElse(null);
+  }
+}

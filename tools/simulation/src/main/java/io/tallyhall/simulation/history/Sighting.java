@@ -1,0 +1,52 @@
+package io.tallyhall.simulation.history;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Status;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one answer reveals about its key; null where it says nothing.
+ *
+ * @param committed what a commit charged
+ */
+record Sighting(
+    @Nullable Status decision,
+    @Nullable Long decidedAtMs,
+    @Nullable HoldState hold,
+    @Nullable Long expiresAtMs,
+    @Nullable Amounts committed) {
+  private static final Sighting NOTHING = new Sighting(null, null, null, null, null);
+
+  static Sighting of(@Nullable Answer answer) {
+    return switch (answer) {
+      case Answer.Allowed a -> decided(Status.ALLOWED, a.decidedAtMs(), a.hold(), null);
+      case Answer.Denied d -> decided(Status.DENIED, d.decidedAtMs(), null, null);
+      case Answer.Found f -> decided(f.decision(), f.decidedAtMs(), f.hold(), f.committed());
+      case Answer.Committed c ->
+          new Sighting(Status.ALLOWED, null, HoldState.COMMITTED, null, c.amounts());
+      case Answer.Extended e ->
+          new Sighting(Status.ALLOWED, null, HoldState.OPEN, e.expiresAtMs(), null);
+      case Answer.Conflict c when c.hold() != null ->
+          new Sighting(Status.ALLOWED, null, c.hold(), null, null);
+      case Answer.Closed c when c.status() == Status.EXPIRED ->
+          new Sighting(Status.ALLOWED, null, HoldState.EXPIRED, null, null);
+      case Answer.Closed c when c.status() == Status.VOIDED ->
+          new Sighting(Status.VOIDED, null, null, null, null);
+      case null, default -> NOTHING;
+    };
+  }
+
+  private static Sighting decided(
+      Status decision, long atMs, Answer.@Nullable HoldView hold, @Nullable Amounts committed) {
+    return hold == null
+        ? new Sighting(decision, atMs, null, null, null)
+        : new Sighting(
+            decision,
+            atMs,
+            hold.state(),
+            hold.state() == HoldState.OPEN ? hold.expiresAtMs() : null,
+            hold.state() == HoldState.COMMITTED ? committed : null);
+  }
+}

@@ -1,0 +1,174 @@
+package io.tallyhall.simulation.load;
+
+import static io.tallyhall.simulation.world.World.MILLI;
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.routing.Resender;
+import io.tallyhall.routing.Router;
+import io.tallyhall.routing.Scheduler;
+import io.tallyhall.routing.Transport;
+import io.tallyhall.simulation.history.Exchange;
+import io.tallyhall.simulation.history.History;
+import io.tallyhall.simulation.history.Violation;
+import io.tallyhall.simulation.world.Cluster;
+import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.NodeProcess;
+import io.tallyhall.simulation.world.World;
+import io.tallyhall.wire.FrameWriter;
+import io.tallyhall.wire.Frames;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The production router and resender, speaking the production codec over simulated wires. */
+public final class Caller implements Transport, Scheduler {
+  private static final int MAX_CALLS = 100_000;
+
+  private final World world;
+  private final Cluster cluster;
+  private final History history;
+  private final Router router;
+  private final Resender resender;
+  private final Map<String, Connection> connections = new HashMap<>();
+
+  public Caller(World world, Cluster cluster, History history) {
+    this.world = world;
+    this.cluster = cluster;
+    this.history = history;
+    RandomGenerator random = world.newDice().random();
+    List<String> seeds = cluster.machines().stream().map(m -> m.settings().binary()).toList();
+    router = new Router(this, this, random, seeds, MAX_CALLS);
+    resender = new Resender(router, this, random, MAX_CALLS);
+  }
+
+  public void call(Request request, long timeoutMs, Consumer<Answer> done) {
+    Exchange call = new Exchange(request, world.stamp());
+    history.addCall(call);
+    resender.send(
+        request,
+        timeoutMs,
+        answer -> {
+          call.finish(answer, world.stamp());
+          done.accept(answer);
+        });
+  }
+
+  @Override
+  public void send(String address, long id, long budgetMs, Request request, Position position) {
+    Connection connection = connections.computeIfAbsent(address, Connection::new);
+    byte[] body = frame(writer -> writer.request(id, budgetMs, request));
+    cluster.wires().carry(() -> connection.arrive(body));
+  }
+
+  @Override
+  public long nanos() {
+    return world.nanos();
+  }
+
+  @Override
+  public long wallMillis() {
+    return world.epochMillis();
+  }
+
+  @Override
+  public void after(long delayNanos, Runnable task) {
+    world.after(delayNanos, task);
+  }
+
+  private byte[] frame(Consumer<FrameWriter> content) {
+    FrameWriter writer = new FrameWriter();
+    content.accept(writer);
+    ByteWriter body = new ByteWriter();
+    writer.drainTo(
+        (bytes, offset, length) ->
+            body.raw(bytes, offset + Frames.LENGTH_BYTES, length - Frames.LENGTH_BYTES));
+    byte[] bytes = body.toArray();
+    world.observe(bytes);
+    return bytes;
+  }
+
+  /** Belongs to the process that its first frame reaches, and ends with it. */
+  private final class Connection implements Frames.RequestHandler {
+    private final String address;
+    private final Machine machine;
+    private @Nullable NodeProcess process;
+    private boolean ended;
+
+    Connection(String address) {
+      this.address = address;
+      this.machine = cluster.at(address);
+    }
+
+    void arrive(byte[] body) {
+      if (process == null && !ended && machine.process() != null) {
+        process = machine.process();
+        requireNonNull(process).onExit(this::end);
+      }
+      if (process != null && process.isAlive()) {
+        Frames.readRequests(body, 0, body.length, this);
+      } else if (machine.refusesConnections() || machine.process() != null) {
+        end();
+      }
+    }
+
+    @Override
+    public void request(long id, long budgetMs, Request request) {
+      NodeProcess server = requireNonNull(process);
+      server.input(
+          node -> {
+            Exchange attempt = new Exchange(request, world.stamp());
+            history.addAttempt(attempt);
+            world.trace(() -> machine.name() + " gets " + request);
+            node.attempt(
+                request,
+                request.position(),
+                server.nanos() + budgetMs * MILLI,
+                answer -> {
+                  attempt.finish(answer, world.stamp());
+                  world.trace(() -> machine.name() + " answers " + attempt);
+                  reply(id, answer);
+                });
+          });
+    }
+
+    @Override
+    public void invalid(long id, Answer answer) {
+      throw new Violation("codec", "a valid request was decoded as " + answer);
+    }
+
+    private void reply(long id, Answer answer) {
+      byte[] body = frame(writer -> writer.answer(id, answer));
+      cluster.wires().carry(() -> Frames.readAnswers(body, 0, body.length, this::answered));
+    }
+
+    private void answered(long id, Answer answer) {
+      if (equals(connections.get(address))) {
+        router.answered(address, id, answer);
+      }
+    }
+
+    private void end() {
+      if (ended) {
+        return;
+      }
+      ended = true;
+      world.after(
+          cluster.wires().trip(),
+          () -> {
+            connections.remove(address);
+            if (process == null) {
+              router.unreachable(address, "connection refused");
+            } else {
+              router.broken(address);
+            }
+          });
+    }
+  }
+}

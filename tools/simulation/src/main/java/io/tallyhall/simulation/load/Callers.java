@@ -1,0 +1,116 @@
+package io.tallyhall.simulation.load;
+
+import static io.tallyhall.simulation.world.World.MILLI;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
+import io.tallyhall.simulation.history.History;
+import io.tallyhall.simulation.world.Cluster;
+import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Several independent callers, and the calls that they still owe an outcome. */
+final class Callers {
+  private static final int COUNT = 3;
+  private static final long PATIENT_MS = 3_000;
+
+  /** A call under way. */
+  private static final class Pending {
+    final Request request;
+    @Nullable Answer lastAnswer;
+
+    Pending(Request request) {
+      this.request = request;
+    }
+  }
+
+  private final World world;
+  private final Dice dice;
+  private final List<Caller> callers = new ArrayList<>();
+  private final Set<Pending> pending = new LinkedHashSet<>();
+
+  Callers(World world, Cluster cluster, History history) {
+    this.world = world;
+    this.dice = world.newDice();
+    for (int i = 0; i < COUNT; i++) {
+      callers.add(new Caller(world, cluster, history));
+    }
+  }
+
+  /** Gives up after a random time, which is sometimes shorter than a decision takes. */
+  void call(Request request, Consumer<Answer> done) {
+    send(new Pending(request), dice.scaleBetween(2, PATIENT_MS), _ -> true, done);
+  }
+
+  /** Resends for as long as it takes to get more than "try again". */
+  void insist(Request request, Consumer<Answer> done) {
+    insist(request, _ -> true, done);
+  }
+
+  /** The same, until the answer is also a wanted one. */
+  void insist(Request request, Predicate<Answer> wanted, Consumer<Answer> done) {
+    send(
+        new Pending(request),
+        PATIENT_MS,
+        a -> !(a instanceof Answer.Retry) && wanted.test(a),
+        done);
+  }
+
+  boolean areIdle() {
+    return pending.isEmpty();
+  }
+
+  String describe() {
+    return pending.stream()
+        .limit(5)
+        .map(
+            call ->
+                "\n  waiting: "
+                    + call.request
+                    + " at "
+                    + call.request.position()
+                    + " last got "
+                    + call.lastAnswer)
+        .collect(Collectors.joining());
+  }
+
+  private void send(Pending call, long timeoutMs, Predicate<Answer> ends, Consumer<Answer> done) {
+    pending.add(call);
+    dice.pick(callers)
+        .call(
+            call.request,
+            timeoutMs,
+            answer -> {
+              count(call.request, answer);
+              call.lastAnswer = answer;
+              if (ends.test(answer)) {
+                pending.remove(call);
+                done.accept(answer);
+              } else {
+                world.after(200 * MILLI, () -> send(call, timeoutMs, ends, done));
+              }
+            });
+  }
+
+  private void count(Request request, Answer answer) {
+    String call =
+        request instanceof Request.Decide decide
+            ? decide.op().toString()
+            : request.getClass().getSimpleName();
+    world.reached(
+        answer instanceof Answer.Retry
+            ? "call gave up " + answer.status()
+            : "answer " + call + " " + answer.status());
+    if (answer instanceof Answer.Committed committed && !committed.shortfall().isEmpty()) {
+      world.reached("answer COMMIT with a shortfall");
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package io.tallyhall.simulation.load;
+
+import static io.tallyhall.simulation.world.World.MICRO;
+import static io.tallyhall.simulation.world.World.MILLI;
+import static io.tallyhall.simulation.world.World.SECOND;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
+import io.tallyhall.simulation.history.History;
+import io.tallyhall.simulation.world.Cluster;
+import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A seeded mix of every call, with resends, hedges and settlements racing each other. */
+public final class Workload {
+  private final World world;
+  private final Dice dice;
+  private final Callers callers;
+  private final List<Workspace> workspaces = new ArrayList<>();
+  private final List<Key> keys = new ArrayList<>();
+  private final double reserveShare;
+  private final double changeShare;
+  private final double grantShare;
+  private int settledKeys;
+  private int keysMade;
+  private boolean running;
+
+  public Workload(World world, Cluster cluster, History history) {
+    this.world = world;
+    this.dice = world.newDice();
+    this.callers = new Callers(world, cluster, history);
+    for (int i = dice.pickInt(1, 2, 3); i > 0; i--) {
+      workspaces.add(new Workspace("w" + dice.between(100, 999) + "-" + i, world, callers));
+    }
+    reserveShare = dice.pickInt(0, 30, 60, 90) / 100.0;
+    changeShare = dice.pickInt(0, 1, 5) / 100.0;
+    grantShare = dice.pickInt(0, 1, 5) / 100.0;
+  }
+
+  public List<String> workspaces() {
+    return workspaces.stream().map(workspace -> workspace.name).toList();
+  }
+
+  public void putMissingLimits() {
+    workspaces.forEach(Workspace::putMissingLimits);
+  }
+
+  /** Makes about that many new keys, in bursts, spread over the duration. */
+  public void start(int newKeys, long durationNanos) {
+    running = true;
+    workspaces.forEach(Workspace::forgetGrants);
+    for (int left = newKeys; left > 0; ) {
+      long burstAt = dice.between(0, durationNanos);
+      long spread = dice.scaleBetween(100 * MICRO, 200 * MILLI);
+      for (long i = dice.scaleBetween(1, 40); i > 0; i--, left--) {
+        later(burstAt + dice.between(0, spread), this::arrive);
+      }
+    }
+  }
+
+  public void stop() {
+    running = false;
+  }
+
+  /** Follows every key since the last call to its outcome. */
+  public void settleKeys() {
+    keys.subList(settledKeys, keys.size()).forEach(Key::settle);
+    settledKeys = keys.size();
+  }
+
+  /** Reads every period from an instant until now. */
+  public void auditSince(long epochMs) {
+    for (Workspace workspace : workspaces) {
+      for (long at = world.epochMillis() - 1_000; at > epochMs - 60_000; at -= 60_000) {
+        workspace.audit(at);
+      }
+    }
+  }
+
+  public void spendTheRest() {
+    for (Workspace workspace : workspaces) {
+      workspace.spendTheRest(
+          (amounts, done) -> callers.insist(admission(workspace, Op.CHARGE, amounts, 0), done));
+    }
+  }
+
+  public boolean isIdle() {
+    return callers.areIdle();
+  }
+
+  public String describe() {
+    return callers.describe();
+  }
+
+  private void arrive() {
+    Workspace workspace = dice.chance(0.5) ? workspaces.getFirst() : dice.pick(workspaces);
+    newKey(workspace);
+    maybe(changeShare, workspace::changeALimit);
+    maybe(grantShare, workspace::grant);
+    maybe(0.12, workspace::read);
+    maybe(
+        0.06,
+        () -> callers.call(Request.Decide.check(workspace.name, workspace.someAmounts()), _ -> {}));
+    maybe(0.3, () -> dice.pick(keys).askAgain());
+  }
+
+  private void newKey(Workspace workspace) {
+    boolean reserves = dice.chance(reserveShare);
+    Amounts amounts = workspace.someAmounts();
+    long ttlMs = dice.chance(0.05) ? Rules.MAX_TTL_MS / 2 : dice.scaleBetween(5, 10_000);
+    Key key =
+        new Key(
+            callers,
+            dice,
+            reserves
+                ? admission(workspace, Op.RESERVE, amounts, ttlMs)
+                : admission(workspace, Op.CHARGE, amounts, 0),
+            commitOf(amounts));
+    keys.add(key);
+    key.admit();
+    while (dice.chance(reserves ? 0.65 : 0.3)) {
+      boolean racesExpiry = reserves && ttlMs < 10_000 && dice.chance(0.2);
+      later(
+          racesExpiry
+              ? ttlMs * MILLI + dice.between(-3 * MILLI, 3 * MILLI)
+              : dice.scaleBetween(20 * MICRO, 3 * SECOND),
+          key::followUp);
+    }
+  }
+
+  private Request.Decide admission(Workspace workspace, Op op, Amounts amounts, long ttlMs) {
+    return new Request.Decide(
+        op, workspace.name, "k" + ++keysMade, amounts, ttlMs, false, world.epochMillis());
+  }
+
+  /** The whole hold, or on each meter anything from nothing to three times as much. */
+  private Amounts commitOf(Amounts held) {
+    Map<String, Long> amounts = held.toMap();
+    amounts.replaceAll((_, amount) -> dice.between(0, dice.chance(0.5) ? amount : 3 * amount + 1));
+    return dice.chance(0.2) ? Amounts.NONE : Amounts.of(amounts);
+  }
+
+  private void maybe(double probability, Runnable action) {
+    if (dice.chance(probability)) {
+      action.run();
+    }
+  }
+
+  /** Dropped if this round of load has been stopped by then. */
+  private void later(long delayNanos, Runnable action) {
+    int round = settledKeys;
+    world.after(
+        delayNanos,
+        () -> {
+          if (running && round == settledKeys) {
+            action.run();
+          }
+        });
+  }
+}

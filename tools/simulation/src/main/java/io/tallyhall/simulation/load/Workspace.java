@@ -1,0 +1,198 @@
+package io.tallyhall.simulation.load;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.Status;
+import io.tallyhall.simulation.history.Violation;
+import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One workspace's limits, and the calls that change and read them. */
+final class Workspace {
+  private static final List<String> METERS = List.of("tokens", "requests");
+  private static final long FINAL_AFTER_MS = 2_000;
+
+  /** A limit as its one administrator knows it. */
+  private static final class Limit {
+    final String name;
+    final LimitSpec spec;
+    boolean exists;
+    long lastTaken;
+
+    Limit(String name, LimitSpec spec) {
+      this.name = name;
+      this.spec = spec;
+    }
+  }
+
+  final String name;
+  private final World world;
+  private final Callers callers;
+  private final Dice dice;
+  private final long typicalAmount;
+  private final List<Limit> limits = new ArrayList<>();
+  private final List<Request.Grant> grants = new ArrayList<>();
+  private boolean changing;
+  private int grantsMade;
+
+  Workspace(String name, World world, Callers callers) {
+    this.name = name;
+    this.world = world;
+    this.callers = callers;
+    this.dice = world.newDice();
+    this.typicalAmount = dice.pickInt(1, 3, 100, 1_000_000_000);
+    for (int i = dice.pickInt(1, 1, 2, 3); i > 0; i--) {
+      PeriodKind period =
+          dice.pick(
+              List.of(
+                  PeriodKind.MINUTE,
+                  PeriodKind.MINUTE,
+                  PeriodKind.HOUR,
+                  PeriodKind.DAY,
+                  PeriodKind.LIFETIME));
+      // An anchor a few seconds ahead makes a period end while the load runs.
+      Long anchorMs =
+          period != PeriodKind.LIFETIME && dice.chance(0.7)
+              ? Long.valueOf(world.epochMillis() + dice.between(1_000, 12_000))
+              : null;
+      limits.add(new Limit("limit" + i, new LimitSpec(dice.pick(METERS), period, "UTC", anchorMs)));
+    }
+  }
+
+  /** Puts every limit that does not exist. Only while no change is under way. */
+  void putMissingLimits() {
+    limits.stream().filter(limit -> !limit.exists).forEach(limit -> put(limit, null));
+  }
+
+  /** Mostly on meters that have a limit. */
+  Amounts someAmounts() {
+    Map<String, Long> amounts = new TreeMap<>();
+    do {
+      String meter = dice.chance(0.01) ? dice.pick(METERS) : dice.pick(limits).spec.meter();
+      long most = typicalAmount * (dice.chance(0.05) ? 50 : 2);
+      amounts.put(meter, dice.between(dice.chance(0.1) ? 0 : 1, most));
+    } while (dice.chance(0.5));
+    return Amounts.of(amounts);
+  }
+
+  void changeALimit() {
+    if (changing) {
+      return;
+    }
+    Limit limit = dice.pick(limits);
+    if (limit.exists && dice.chance(0.15)) {
+      change(limit, new Request.DeleteLimit(name, limit.name, null, dice.random().nextLong()));
+    } else {
+      put(limit, dice.chance(0.1) ? Long.valueOf(Rules.MAX_AMOUNT) : null);
+    }
+  }
+
+  /** A new grant, or an earlier one again. */
+  void grant() {
+    if (grants.isEmpty() || dice.chance(0.6)) {
+      long amount = dice.between(0, 20 * typicalAmount);
+      grants.add(new Request.Grant(name, dice.pick(limits).name, "grant" + ++grantsMade, amount));
+      callers.insist(grants.getLast(), _ -> {});
+    } else {
+      callers.insist(dice.pick(grants), _ -> {});
+    }
+  }
+
+  /** Grant keys last only as long as their period's usage, so old ones must not be sent again. */
+  void forgetGrants() {
+    grants.clear();
+  }
+
+  void read() {
+    if (dice.chance(0.2)) {
+      callers.call(new Request.ListLimits(name), _ -> {});
+    } else {
+      Long atMs =
+          dice.chance(0.2) ? Long.valueOf(world.epochMillis() - dice.between(1_000, 70_000)) : null;
+      callers.call(new Request.ReadUsage(name, atMs), this::noteUsage);
+    }
+  }
+
+  /** Reads the periods that hold an instant, until those that are over and settled are final. */
+  void audit(long atMs) {
+    long now = world.epochMillis();
+    callers.insist(
+        new Request.ReadUsage(name, atMs),
+        answer ->
+            figures(answer).stream()
+                .allMatch(
+                    u -> u.closed() || u.held() > 0 || u.periodEndMs() > now - FINAL_AFTER_MS),
+        _ -> {});
+  }
+
+  /** Whatever a usage read says remains must be spendable, in one piece. */
+  void spendTheRest(BiConsumer<Amounts, Consumer<Answer>> charge) {
+    callers.insist(
+        new Request.ReadUsage(name, null),
+        read -> {
+          Map<String, Long> remaining = new TreeMap<>();
+          figures(read).forEach(u -> remaining.merge(u.meter(), u.remaining(), Math::min));
+          charge.accept(Amounts.of(remaining), answer -> requireSpent(read, answer));
+        });
+  }
+
+  private static void requireSpent(Answer read, Answer answer) {
+    boolean periodEnded =
+        answer instanceof Answer.Denied denied
+            && figures(read).stream().anyMatch(u -> u.periodEndMs() <= denied.decidedAtMs());
+    if (answer.status() != Status.ALLOWED && !periodEnded) {
+      throw new Violation("P8", "charging what remained of " + read + " gave " + answer);
+    }
+  }
+
+  /** Sizes lie around what is taken, so that limits are often cut, exhausted or nearly so. */
+  private void put(Limit limit, @Nullable Long ifVersion) {
+    long room = dice.scaleBetween(1, 2_000) * typicalAmount;
+    long size =
+        dice.chance(0.25)
+            ? dice.between(0, limit.lastTaken + typicalAmount)
+            : limit.lastTaken + room;
+    change(
+        limit,
+        new Request.PutLimit(
+            name, limit.name, limit.spec, size, ifVersion, dice.random().nextLong()));
+  }
+
+  private void change(Limit limit, Request request) {
+    changing = true;
+    callers.insist(
+        request,
+        answer -> {
+          changing = false;
+          boolean doomed = request instanceof Request.PutLimit put && put.ifVersion() != null;
+          if (answer.status() != (doomed ? Status.CONFLICT : Status.OK)) {
+            throw new Violation("P2", request + " gave " + answer);
+          }
+          limit.exists = doomed ? limit.exists : request instanceof Request.PutLimit;
+        });
+  }
+
+  private void noteUsage(Answer answer) {
+    for (LimitUsage usage : figures(answer)) {
+      limits.stream()
+          .filter(limit -> limit.name.equals(usage.name()))
+          .forEach(limit -> limit.lastTaken = usage.used() + usage.held());
+    }
+  }
+
+  private static List<LimitUsage> figures(Answer answer) {
+    return answer instanceof Answer.Usage usage ? usage.limits() : List.of();
+  }
+}

@@ -1,0 +1,5 @@
+/** Callers and operators. */
+@NullMarked
+package io.tallyhall.simulation.load;
+
+import org.jspecify.annotations.NullMarked;

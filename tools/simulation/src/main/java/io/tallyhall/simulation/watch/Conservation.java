@@ -1,0 +1,68 @@
+package io.tallyhall.simulation.watch;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.range.RangeMachine.Balance;
+import io.tallyhall.simulation.history.Violation;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Sums over all ranges, for each period of each limit. Budget may move, and never appear or vanish.
+ */
+final class Conservation {
+  private record Account(String workspace, String ledger, long periodStartMs) {}
+
+  private static final class Totals {
+    long minted;
+    long atRest;
+    long held;
+    long inTransit;
+  }
+
+  private final Map<Account, Totals> totals = new HashMap<>();
+  private final Set<Account> changed = new LinkedHashSet<>();
+
+  /** Takes one range's change; true if it sent or received budget. */
+  boolean replace(List<Balance> before, List<Balance> after) {
+    long moved = 0;
+    for (Balance balance : before) {
+      add(balance, -1);
+      moved -= balance.sent() + balance.received();
+    }
+    for (Balance balance : after) {
+      if (balance.free() < 0 || balance.used() < 0) {
+        throw new Violation("conservation", "a negative figure in " + balance);
+      }
+      add(balance, 1);
+      moved += balance.sent() + balance.received();
+    }
+    return moved > 0;
+  }
+
+  void check() {
+    for (Account account : changed) {
+      Totals sum = requireNonNull(totals.get(account));
+      if (sum.held < 0 || sum.inTransit < 0 || sum.atRest + sum.inTransit != sum.minted) {
+        throw new Violation(
+            "conservation",
+            "%s has %d in ranges (%d held) and %d in transit, of a limit of %d"
+                .formatted(account, sum.atRest, sum.held, sum.inTransit, sum.minted));
+      }
+    }
+    changed.clear();
+  }
+
+  private void add(Balance balance, int sign) {
+    Account account = new Account(balance.workspace(), balance.ledger(), balance.periodStartMs());
+    Totals sum = totals.computeIfAbsent(account, _ -> new Totals());
+    sum.minted += sign * balance.minted();
+    sum.atRest += sign * (balance.free() + balance.held() + balance.used());
+    sum.held += sign * balance.held();
+    sum.inTransit += sign * (balance.sent() - balance.received());
+    changed.add(account);
+  }
+}

@@ -1,0 +1,93 @@
+package io.tallyhall.simulation.watch;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.range.RangeMachine.Balance;
+import io.tallyhall.replication.StateMachine;
+import io.tallyhall.simulation.history.Violation;
+import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.Moment;
+import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Sees every step that any replica of any range applies. The first replica to take a step defines
+ * it, and the others must agree. Those first steps together form one consistent state of the whole
+ * cluster, in which budget must be conserved.
+ */
+public final class ReplicaWatch {
+  /** A range's committed past: a digest for each step, and its budget after the last. */
+  private static final class Lineage {
+    final List<Integer> digests = new ArrayList<>();
+    List<Balance> balances = List.of();
+  }
+
+  private final World world;
+  private final Map<String, Lineage> lineages = new HashMap<>();
+  private final Conservation conservation = new Conservation();
+
+  public ReplicaWatch(World world) {
+    this.world = world;
+  }
+
+  /** Range machines that report here, for one process of a machine. */
+  public StateMachine.Factory watch(Machine host, StateMachine.Factory ranges) {
+    return new StateMachine.Factory() {
+      @Override
+      public StateMachine empty(Bounds bounds) {
+        return new WatchedRange(
+            ReplicaWatch.this, host, ranges.empty(bounds), bounds.toString(), 0);
+      }
+
+      @Override
+      public StateMachine restore(Bounds bounds, Iterator<byte[]> pieces) {
+        world.reached("range restored from an image");
+        ByteReader label = new ByteReader(pieces.next());
+        return new WatchedRange(
+            ReplicaWatch.this,
+            host,
+            ranges.restore(bounds, pieces),
+            label.string(),
+            (int) label.varint());
+      }
+    };
+  }
+
+  /** Returns whether this replica is the first to take the step. */
+  boolean stepped(Machine host, String lineage, int step, int digest) {
+    List<Integer> digests = lineage(lineage).digests;
+    if (step == digests.size()) {
+      return digests.add(digest);
+    }
+    if (digests.get(step) != digest) {
+      throw new Violation(
+          "agreement",
+          "%s differs from another replica at step %d of %s".formatted(host.name(), step, lineage));
+    }
+    return false;
+  }
+
+  /** Takes a range's budget after its newest step. */
+  void account(Machine host, String name, List<Balance> balances) {
+    Lineage lineage = lineage(name);
+    if (!balances.equals(lineage.balances)) {
+      world.trace(() -> host.name() + " holds " + balances);
+      if (conservation.replace(lineage.balances, balances)) {
+        host.reached(Moment.BUDGET_TRANSFER);
+      }
+      lineage.balances = balances;
+    }
+  }
+
+  void checkConservation() {
+    conservation.check();
+  }
+
+  private Lineage lineage(String name) {
+    return lineages.computeIfAbsent(name, _ -> new Lineage());
+  }
+}

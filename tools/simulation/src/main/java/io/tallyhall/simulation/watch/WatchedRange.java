@@ -1,0 +1,93 @@
+package io.tallyhall.simulation.watch;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.range.RangeMachine;
+import io.tallyhall.range.RangeMachine.Balance;
+import io.tallyhall.replication.Replica;
+import io.tallyhall.replication.StateMachine;
+import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.Moment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A range's machine that counts its steps, carries the count in its images, and reports them. */
+final class WatchedRange implements StateMachine {
+  /** Encoding the whole state is costly, so only some steps compare it. */
+  private static final int STEPS_PER_FULL_COMPARISON = 16;
+
+  private final ReplicaWatch watch;
+  private final Machine host;
+  private final RangeMachine range;
+
+  /** Names the range by its descent, which every replica works out alike. */
+  private final String lineage;
+
+  private int steps;
+
+  WatchedRange(ReplicaWatch watch, Machine host, StateMachine range, String lineage, int steps) {
+    this.watch = watch;
+    this.host = host;
+    this.range = (RangeMachine) range;
+    this.lineage = lineage;
+    this.steps = steps;
+  }
+
+  @Override
+  public void apply(byte[] command, @Nullable Object proposal) {
+    range.apply(command, proposal);
+    if (step(Arrays.hashCode(command))) {
+      watch.checkConservation();
+    }
+  }
+
+  @Override
+  public List<StateMachine> split(List<Bounds> bounds) {
+    List<WatchedRange> children = new ArrayList<>();
+    for (StateMachine child : range.split(bounds)) {
+      String name = lineage + "/" + steps + "." + children.size();
+      children.add(new WatchedRange(watch, host, child, name, 0));
+    }
+    children.forEach(child -> child.step(0));
+    step(bounds.hashCode());
+    watch.checkConservation();
+    host.reached(Moment.SPLIT);
+    return List.copyOf(children);
+  }
+
+  @Override
+  public Image freeze() {
+    host.reached(Moment.CHECKPOINT);
+    byte[] label = new ByteWriter().string(lineage).varint(steps).toArray();
+    Image image = range.freeze();
+    return pieces -> {
+      pieces.accept(label);
+      image.encode(pieces);
+    };
+  }
+
+  @Override
+  public void lead(Replica replica) {
+    range.lead(replica);
+  }
+
+  @Override
+  public void follow() {
+    range.follow();
+  }
+
+  private boolean step(int inputDigest) {
+    List<Balance> balances = range.balances();
+    int[] digest = {31 * inputDigest + balances.hashCode()};
+    if (steps % STEPS_PER_FULL_COMPARISON == 0) {
+      range.freeze().encode(piece -> digest[0] = 31 * digest[0] + Arrays.hashCode(piece));
+    }
+    boolean first = watch.stepped(host, lineage, steps++, digest[0]);
+    if (first) {
+      watch.account(host, lineage, balances);
+    }
+    return first;
+  }
+}

@@ -1,0 +1,206 @@
+package io.tallyhall.simulation.world;
+
+import static io.tallyhall.simulation.world.World.MICRO;
+import static io.tallyhall.simulation.world.World.MILLI;
+
+import io.tallyhall.node.Node;
+import io.tallyhall.node.NodeSettings;
+import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.simulation.history.Violation;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A disk, a clock and at most one node process, with the controls that faults use. */
+public final class Machine {
+  private final Cluster cluster;
+  private final World world;
+  private final Dice dice;
+  private final NodeSettings settings;
+  private final long usualClockErrorMs;
+  private final Map<Long, ReplicaView> replicas = new TreeMap<>();
+  private MemoryDisk disk;
+  private @Nullable NodeProcess process;
+  private boolean powered = true;
+  private boolean retired;
+  private boolean diskMayFail;
+  private long clockJumpMs;
+  private long diskSlowdown = 1;
+
+  Machine(Cluster cluster, World world, NodeSettings settings) {
+    this.cluster = cluster;
+    this.world = world;
+    this.dice = world.newDice();
+    this.settings = settings;
+    this.disk = new MemoryDisk(dice.random().split());
+    this.usualClockErrorMs = dice.between(-30, 30);
+  }
+
+  public String name() {
+    return settings.name();
+  }
+
+  public NodeSettings settings() {
+    return settings;
+  }
+
+  public MemoryDisk disk() {
+    return disk;
+  }
+
+  public @Nullable NodeProcess process() {
+    return process;
+  }
+
+  /** The running process's replicas, as it last reported them. */
+  public Collection<ReplicaView> replicas() {
+    return replicas.values();
+  }
+
+  public boolean isReady() {
+    return process != null && process.node().isReady();
+  }
+
+  public boolean isRetired() {
+    return retired;
+  }
+
+  /** A machine without power is silent; one without a process refuses. */
+  public boolean refusesConnections() {
+    return process == null && powered;
+  }
+
+  /** Lost if no process is running. */
+  public void input(Consumer<Node> input) {
+    if (process != null) {
+      process.input(input);
+    }
+  }
+
+  /** Does nothing if a process is running. */
+  public void start() {
+    if (process == null && !retired) {
+      world.trace(() -> name() + " starts");
+      powered = true;
+      process = new NodeProcess(world, this);
+      process.open(cluster.networkOf(this), cluster.tuningOf(this));
+      reached(Moment.RESTART);
+    }
+  }
+
+  public void kill() {
+    end(true);
+    disk.kill();
+  }
+
+  public void cutPower() {
+    end(false);
+    powered = false;
+    disk.powerCut();
+  }
+
+  /** The machine is never seen again. */
+  public void retire() {
+    cutPower();
+    retired = true;
+  }
+
+  /** Freezes the process, until the action returned is run. */
+  public Runnable pause() {
+    NodeProcess paused = process;
+    if (paused == null) {
+      return () -> {};
+    }
+    paused.pause();
+    return paused::resume;
+  }
+
+  /** Only while no process runs. */
+  public void replaceDisk(MemoryDisk replacement) {
+    disk = replacement;
+  }
+
+  /** The process may stop once with an I/O error, which is otherwise a bug. */
+  public void expectDiskError() {
+    diskMayFail = true;
+  }
+
+  public void setClockJump(long millis) {
+    clockJumpMs = millis;
+  }
+
+  public void setDiskSlowdown(long factor) {
+    diskSlowdown = factor;
+  }
+
+  public void reached(Moment moment) {
+    cluster.reached(moment, this);
+  }
+
+  long clockErrorMs() {
+    return usualClockErrorMs + clockJumpMs;
+  }
+
+  long diskDelay(Dice chance) {
+    return chance.between(50 * MICRO, 600 * MICRO) * diskSlowdown;
+  }
+
+  void replicaChanged(ReplicaView now) {
+    ReplicaView before = replicas.put(now.group(), now);
+    world.trace(() -> name() + " " + now);
+    if (before == null || now.waitsFor() != before.waitsFor()) {
+      world.reached("replica waits for " + now.waitsFor());
+    }
+    if (before != null && now.term() > before.term()) {
+      reached(Moment.ELECTION);
+    }
+    if (before != null
+        && !(now.voters().equals(before.voters()) && now.learners().equals(before.learners()))) {
+      reached(Moment.MEMBERSHIP_CHANGE);
+    }
+  }
+
+  void replicaDropped(ReplicaView last) {
+    replicas.remove(last.group());
+    world.trace(() -> name() + " drops " + last);
+    world.reached("replica dropped");
+  }
+
+  /** A supervisor starts a process again that a planted fault stopped. Any other stop is a bug. */
+  void stoppedBy(Throwable cause) {
+    if (cause instanceof Violation violation) {
+      throw violation;
+    }
+    boolean planted =
+        cause instanceof MemoryDisk.Crash
+            || (diskMayFail && cause.getCause() instanceof IOException);
+    if (!planted) {
+      throw new Violation("crash", name() + " stopped with " + cause, cause);
+    }
+    diskMayFail &= cause instanceof MemoryDisk.Crash;
+    world.trace(() -> name() + " stopped with " + cause);
+    world.reached(cause.getCause() == null ? "died in a disk call" : "stopped by a disk error");
+    if (dice.chance(0.7)) {
+      cutPower();
+    } else {
+      kill();
+    }
+    world.after(dice.scaleBetween(10 * MILLI, 1_000 * MILLI), this::start);
+  }
+
+  private void end(boolean closingConnections) {
+    if (process == null) {
+      return;
+    }
+    process.end(closingConnections);
+    process = null;
+    replicas.clear();
+    if (closingConnections) {
+      cluster.machines().forEach(peer -> cluster.wires().reset(peer, this));
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package io.tallyhall.simulation.world;
+
+/** A delicate step on some node, at which faults are aimed. */
+public enum Moment {
+  ELECTION,
+  SPLIT,
+  MEMBERSHIP_CHANGE,
+  SNAPSHOT,
+  CHECKPOINT,
+  BUDGET_TRANSFER,
+  RESTART
+}

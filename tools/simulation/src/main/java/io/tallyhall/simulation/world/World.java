@@ -1,0 +1,131 @@
+package io.tallyhall.simulation.world;
+
+import io.tallyhall.simulation.history.Violation;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One run's time, events and chance, with the counts and the digest of what has happened. */
+public final class World {
+  public static final long MICRO = 1_000;
+  public static final long MILLI = 1_000_000;
+  public static final long SECOND = 1_000_000_000;
+
+  private record Event(long due, long order, Runnable action) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return due != other.due ? Long.compare(due, other.due) : Long.compare(order, other.order);
+    }
+  }
+
+  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final Map<String, Long> paths = new TreeMap<>();
+  private final SplittableRandom random;
+  private final @Nullable Consumer<String> trace;
+  private final long maxEvents;
+  private long elapsed;
+  private long leapt;
+  private long lastStamp;
+  private long scheduled;
+  private long digest;
+  private final long startEpochNanos;
+
+  /**
+   * @param maxEvents a run that needs more than this is taken to be spinning
+   * @param trace takes a line for each thing that happens
+   */
+  public World(long seed, long startEpochMs, long maxEvents, @Nullable Consumer<String> trace) {
+    this.random = new SplittableRandom(seed);
+    this.startEpochNanos = startEpochMs * MILLI;
+    this.maxEvents = maxEvents;
+    this.trace = trace;
+  }
+
+  /** A stream of chance of its own, so that one part's draws do not shift another's. */
+  public Dice newDice() {
+    return new Dice(random.split());
+  }
+
+  /** Since the start, leaps included. */
+  public long nanos() {
+    return elapsed + leapt;
+  }
+
+  /** Since the start, without leaps: the time by which events are due. */
+  long elapsed() {
+    return elapsed;
+  }
+
+  public long epochMillis() {
+    return (startEpochNanos + nanos()) / MILLI;
+  }
+
+  /** The true time in nanoseconds since 1970, later at every call. */
+  public long stamp() {
+    lastStamp = Math.max(lastStamp + 1, startEpochNanos + nanos());
+    return lastStamp;
+  }
+
+  public void after(long delayNanos, Runnable action) {
+    if (++scheduled > maxEvents) {
+      throw new Violation("progress", "still running after " + maxEvents + " events");
+    }
+    events.add(new Event(elapsed + Math.max(0, delayNanos), scheduled, action));
+  }
+
+  public void runFor(long nanos) {
+    long end = elapsed + nanos;
+    while (!events.isEmpty() && events.element().due <= end) {
+      Event next = events.remove();
+      elapsed = next.due;
+      next.action.run();
+    }
+    elapsed = end;
+  }
+
+  /** Looks at the condition every 20 ms; false if it did not come true in time. */
+  public boolean runUntil(BooleanSupplier condition, long limitNanos) {
+    for (long end = elapsed + limitNanos; !condition.getAsBoolean(); runFor(20 * MILLI)) {
+      if (elapsed >= end) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Time passes with everything frozen: clocks move on, and events keep their distances. */
+  void leap(long nanos) {
+    leapt += nanos;
+  }
+
+  /** Counts one more arrival at a path worth reporting. */
+  public void reached(String path) {
+    paths.merge(path, 1L, Long::sum);
+  }
+
+  public Map<String, Long> paths() {
+    return paths;
+  }
+
+  /** Mixes bytes that the product made into the digest by which replays are compared. */
+  public void observe(byte[] bytes) {
+    digest = (digest * 31 + elapsed) * 0x9E3779B97F4A7C15L + Arrays.hashCode(bytes);
+  }
+
+  public long digest() {
+    return digest;
+  }
+
+  public void trace(Supplier<String> line) {
+    if (trace != null) {
+      trace.accept(Instant.EPOCH.plusNanos(startEpochNanos + nanos()) + " " + line.get());
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package io.tallyhall.simulation.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Shows that the judge accepts what the contract allows, and names each promise that is broken. */
+class HistoryTest {
+  private static final long START_MS = 1_800_000_000_000L;
+  private static final LimitSpec SPEC = LimitSpec.of("tokens", PeriodKind.LIFETIME);
+  private static final Answer BUSY = new Answer.Retry(Status.BUSY, "", 1, null);
+  private static final Answer NOT_FOUND = new Answer.Refused(Status.NOT_FOUND, "");
+
+  private final History history = new History();
+  private long nowMs = START_MS;
+
+  @BeforeEach
+  void putALimitOfTen() {
+    put(10);
+  }
+
+  @Test
+  void acceptsChargesReplaysSettlementsAndTrueDenials() {
+    Answer.Allowed first = allowed();
+    answer(charge("a", 4), first);
+    answer(charge("a", 4), new Answer.Allowed(first.decidedAtMs(), null, true));
+    answer(reserve("b", 6), held());
+    answer(charge("c", 1), denied());
+    answer(Request.Decide.commit("w", "b", tokens(9)), committed(6, 3));
+    answer(read(), usage(10, 10, 0));
+    history.check();
+  }
+
+  @Test
+  void acceptsADenialThatCountsHoldsWhichNeverOverlapped() {
+    Exchange slow = begin(charge("slow", 3));
+    Answer denial = denied();
+    for (String key : List.of("a", "b")) {
+      answer(reserve(key, 4), held());
+      answer(Request.Decide.release("w", key), new Answer.Closed(Status.RELEASED, false));
+    }
+    end(slow, denial);
+    history.check();
+  }
+
+  @Test
+  void catchesAKeyChargedTwice() {
+    answer(charge("a", 1), allowed());
+    answer(charge("a", 1), allowed());
+    assertBroken("P1");
+  }
+
+  @Test
+  void catchesALostDecision() {
+    answer(charge("a", 1), allowed());
+    answer(Request.Decide.lookup("w", "a"), NOT_FOUND);
+    assertBroken("P2");
+  }
+
+  @Test
+  void catchesAResendWithAnotherDecision() {
+    answer(charge("a", 11), denied());
+    answer(charge("a", 11), allowed());
+    assertBroken("P3");
+  }
+
+  @Test
+  void catchesAKeyForgottenWithinADay() {
+    Request.Decide charge = charge("a", 1).firstSentAt(nowMs);
+    answer(charge, allowed());
+    nowMs += Duration.ofHours(23).toMillis();
+    answer(charge, new Answer.Refused(Status.TOO_OLD, ""));
+    assertBroken("P3");
+  }
+
+  @Test
+  void catchesAFinishOnlyResendThatCharges() {
+    answer(charge("a", 1).asFinishOnly(), allowed());
+    assertBroken("P4 or P6");
+  }
+
+  @Test
+  void catchesAnExceededLimit() {
+    answer(charge("a", 6), allowed());
+    answer(reserve("b", 5), held());
+    assertBroken("P5");
+  }
+
+  @Test
+  void catchesAChargeAboveAnAcknowledgedCut() {
+    answer(charge("a", 4), allowed());
+    put(2);
+    answer(charge("b", 1), allowed());
+    assertBroken("P5");
+  }
+
+  @Test
+  void catchesABusyAttemptThatCharged() {
+    answer(charge("a", 1), BUSY);
+    answer(charge("a", 1).asFinishOnly(), new Answer.Allowed(nowMs, null, true));
+    assertBroken("P4 or P6");
+  }
+
+  @Test
+  void catchesARouterThatHidesAnAttemptInDoubt() {
+    Exchange call = new Exchange(charge("a", 1), tick());
+    history.addCall(call);
+    answer(charge("a", 1), allowed());
+    end(call, BUSY);
+    assertBroken("P6");
+  }
+
+  @Test
+  void catchesAStaleRead() {
+    answer(charge("a", 4), allowed());
+    answer(read(), usage(10, 0, 0));
+    assertBroken("P7");
+  }
+
+  @Test
+  void catchesAWrongDenial() {
+    answer(charge("a", 4), allowed());
+    answer(charge("b", 6), denied());
+    assertBroken("P8");
+  }
+
+  @Test
+  void catchesADenialThatIgnoresAGrant() {
+    answer(new Request.Grant("w", "tokens", "g", 5), new Answer.Granted(5, 0, false));
+    answer(charge("a", 15), denied());
+    assertBroken("P8");
+  }
+
+  @Test
+  void catchesAShortfallWithBudgetLeft() {
+    answer(reserve("a", 2), held());
+    answer(Request.Decide.commit("w", "a", tokens(12)), committed(9, 3));
+    assertBroken("P8");
+  }
+
+  @Test
+  void catchesAHoldThatExpiresEarly() {
+    answer(reserve("a", 2), held());
+    answer(Request.Decide.commit("w", "a", tokens(2)), new Answer.Closed(Status.EXPIRED, false));
+    assertBroken("P9");
+  }
+
+  private void assertBroken(String rule) {
+    assertThatThrownBy(history::check)
+        .isInstanceOfSatisfying(Violation.class, found -> assertThat(found.rule()).isEqualTo(rule));
+  }
+
+  private void put(long size) {
+    answer(
+        new Request.PutLimit("w", "tokens", SPEC, size, null, nowMs),
+        new Answer.Limit("tokens", SPEC, size, 1));
+  }
+
+  private void answer(Request request, Answer answer) {
+    end(begin(request), answer);
+  }
+
+  private Exchange begin(Request request) {
+    Exchange attempt = new Exchange(request, tick());
+    history.addAttempt(attempt);
+    return attempt;
+  }
+
+  private void end(Exchange exchange, Answer answer) {
+    exchange.finish(answer, tick());
+  }
+
+  private long tick() {
+    return Exchange.nanos(++nowMs);
+  }
+
+  private Answer.Allowed allowed() {
+    return new Answer.Allowed(nowMs, null, false);
+  }
+
+  private Answer held() {
+    return new Answer.Allowed(nowMs, new Answer.HoldView(HoldState.OPEN, nowMs + 60_000), false);
+  }
+
+  private Answer denied() {
+    return new Answer.Denied(nowMs, "tokens", Answer.NEVER, false);
+  }
+
+  private static Answer committed(long charged, long shortfall) {
+    return new Answer.Committed(tokens(charged), tokens(shortfall), false);
+  }
+
+  private static Answer usage(long limit, long used, long held) {
+    return new Answer.Usage(
+        List.of(
+            new LimitUsage("tokens", "tokens", limit, used, held, limit, 0, Answer.NEVER, false)));
+  }
+
+  private static Request read() {
+    return new Request.ReadUsage("w", null);
+  }
+
+  private static Request.Decide charge(String key, long amount) {
+    return Request.Decide.charge("w", key, tokens(amount));
+  }
+
+  private static Request.Decide reserve(String key, long amount) {
+    return Request.Decide.reserve("w", key, tokens(amount), 60_000);
+  }
+
+  private static Amounts tokens(long amount) {
+    return Amounts.of("tokens", amount);
+  }
+}
