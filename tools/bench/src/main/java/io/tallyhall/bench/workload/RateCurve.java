@@ -79,8 +79,8 @@ public final class RateCurve {
     return Double.POSITIVE_INFINITY;
   }
 
-  private double rate(int segment, double timeS) {
-    return rates[segment - 1] + slope(segment) * (timeS - times[segment - 1]);
+  private double rate(int segment, double atS) {
+    return rates[segment - 1] + slope(segment) * (atS - times[segment - 1]);
   }
 
   private double slope(int segment) {
