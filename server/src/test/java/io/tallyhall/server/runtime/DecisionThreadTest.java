@@ -1,0 +1,54 @@
+package io.tallyhall.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class DecisionThreadTest {
+  private final DecisionThread thread = new DecisionThread(new SystemClock());
+  private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
+
+  @Test
+  void peersAndWorkersGoBeforeClientsAndResultsLeaveAfterTheTurn() throws InterruptedException {
+    thread.offerRequests(
+        1,
+        () -> {
+          events.add("request");
+          thread.afterTurn(() -> events.add("answer"));
+        });
+    thread.offerFrame(new byte[1], _ -> events.add("frame"));
+    thread.execute(() -> events.add("callback"));
+    thread.start(
+        () -> {
+          events.add("turn");
+          return Long.MAX_VALUE;
+        });
+    for (String expected : List.of("frame", "callback", "request", "turn", "answer")) {
+      assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo(expected);
+    }
+  }
+
+  @Test
+  void aFullQueueRefusesClientsButNotPeers() throws InterruptedException {
+    assertThat(thread.offerRequests(DecisionThread.MAX_WAITING_REQUESTS, () -> {})).isTrue();
+    assertThat(thread.offerRequests(1, () -> events.add("refused"))).isFalse();
+    thread.offerFrame(new byte[1], _ -> thread.afterTurn(() -> events.add("frame")));
+    thread.start(() -> Long.MAX_VALUE);
+    assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo("frame");
+    assertThat(thread.offerRequests(1, () -> events.add("taken"))).isTrue();
+    assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo("taken");
+  }
+
+  @Test
+  void noWakeUpIsLost() throws InterruptedException {
+    thread.start(() -> Long.MAX_VALUE);
+    for (int i = 0; i < 20_000; i++) {
+      thread.execute(() -> events.add("ran"));
+      assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo("ran");
+    }
+  }
+}

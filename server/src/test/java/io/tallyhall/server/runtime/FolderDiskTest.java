@@ -1,0 +1,34 @@
+package io.tallyhall.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.platform.Disk;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FolderDiskTest {
+  @TempDir Path dir;
+
+  @Test
+  void aLargeFileReadsBackAfterItIsRenamedAndDeleted() throws IOException {
+    byte[] content = new byte[3_000_001];
+    new Random(1).nextBytes(content);
+    try (FolderDisk disk = new FolderDisk(dir.resolve("new/data"));
+        Disk.File file = disk.open("draft")) {
+      file.write(5, ByteBuffer.wrap(content));
+      disk.rename("draft", "final");
+      assertThat(disk.list()).containsExactly("final");
+      disk.delete("final");
+      ByteBuffer read = ByteBuffer.allocate(content.length);
+      file.read(5, read);
+      assertThat(read.array()).isEqualTo(content);
+      assertThatThrownBy(() -> file.read(6, read.clear())).isInstanceOf(EOFException.class);
+    }
+  }
+}

@@ -1,0 +1,127 @@
+package io.tallyhall.cli;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Dependencies point inward, and the logic touches the world only through what it is given. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.tallyhall");
+
+  private static final String[] LOGIC =
+      packages("api wire routing platform raft storage ledger replication range cluster node");
+
+  /** Calls whose result differs between two runs of one seed. */
+  private static final Pattern UNREPEATABLE =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|getenv|getProperty|identityHashCode)\\(.*",
+              "java\\.time\\.\\w+\\.(now|system\\w*)\\(.*",
+              "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)",
+              "java\\.util\\.random\\.RandomGenerator\\.(getDefault|of)\\(.*",
+              "java\\.util\\.Collections\\.shuffle\\(java\\.util\\.List\\)",
+              "java\\.lang\\.Math\\.random\\(\\)",
+              "java\\.util\\.UUID\\.randomUUID\\(\\)",
+              ".*\\.parallel(Stream)?\\(\\)"));
+
+  @ParameterizedTest
+  @CsvSource({
+    "api, ''",
+    "wire, api",
+    "routing, api",
+    "client, api wire routing",
+    "platform, api",
+    "raft, api",
+    "storage, api platform",
+    "ledger, api",
+    "replication, api platform raft storage",
+    "range, api platform raft storage ledger replication",
+    "cluster, api wire routing platform raft storage replication",
+    "node, api wire routing platform raft storage ledger replication range cluster",
+    "server, api wire routing client platform cluster node",
+    "bench, api wire routing client"
+  })
+  void aModuleUsesOnlyThoseInsideIt(String module, String inner) {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages(module))
+        .should()
+        .dependOnClassesThat(
+            JavaClass.Predicates.resideInAPackage("io.tallyhall..")
+                .and(
+                    JavaClass.Predicates.resideOutsideOfPackages(
+                        packages((module + " " + inner).strip()))))
+        .check(CLASSES);
+  }
+
+  @Test
+  void modulesFormNoCycle() {
+    slices().matching("io.tallyhall.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void theLogicHasNoSocketsFilesOrThreads() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(LOGIC)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(
+            String.join(
+                "|",
+                "(io\\.netty|java\\.net|javax\\.net|java\\.nio\\.file|java\\.nio\\.channels)\\..*",
+                "java\\.io\\.(File|RandomAccessFile).*",
+                "java\\.lang\\.(Thread|Process|ProcessBuilder)",
+                "java\\.util\\.Timer",
+                "java\\.util\\.concurrent\\.(.*Executor.*|ForkJoin.*|CompletableFuture|ThreadLocalRandom)",
+                "java\\.security\\.SecureRandom"))
+        .check(CLASSES);
+  }
+
+  @Test
+  void theLogicReadsNoSystemClockAndNoUnseededRandomness() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(LOGIC)
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "the result is unrepeatable",
+                access -> UNREPEATABLE.matcher(access.getTarget().getFullName()).matches()))
+        .check(CLASSES);
+  }
+
+  @Test
+  void theLogicHasNoStaticVariables() {
+    fields()
+        .that()
+        .areStatic()
+        .and()
+        .areDeclaredInClassesThat()
+        .resideInAnyPackage(LOGIC)
+        .should()
+        .beFinal()
+        .check(CLASSES);
+  }
+
+  private static String[] packages(String modules) {
+    return Stream.of(modules.split(" "))
+        .map(module -> "io.tallyhall." + module + "..")
+        .toArray(String[]::new);
+  }
+}

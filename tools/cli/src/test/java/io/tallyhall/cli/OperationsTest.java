@@ -1,0 +1,111 @@
+package io.tallyhall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an operator sees, and what a cluster of real processes lives through. */
+@ExtendWith(TestCluster.Shared.class)
+class OperationsTest {
+  @TempDir Path dir;
+
+  @Test
+  void nodesAndRangesAreListed(TestCluster cluster) {
+    Http http = cluster.http(1);
+    assertThat(http.get("/v1/admin/nodes").json().findValuesAsText("name"))
+        .containsExactly("node1", "node2", "node3");
+    assertThat(http.get("/v1/admin/ranges").json().get("ranges"))
+        .isNotEmpty()
+        .allMatch(range -> range.get("replicas").size() == 3);
+    http.get("/v1/admin/status").expect(200, "ok").with("/nodes", "3");
+  }
+
+  @Test
+  void metricsNameNoWorkspace(TestCluster cluster) {
+    String workspace = cluster.workspace(1);
+    cluster.http(0).charge(workspace, "k", 1);
+    String all =
+        IntStream.range(0, 3)
+            .mapToObj(node -> cluster.http(node).get("/metrics").body())
+            .collect(Collectors.joining());
+    assertThat(all)
+        .contains(
+            "tallyhall_attempts_total{call=\"charge\",status=\"allowed\"}",
+            "process_cpu_seconds_total")
+        .doesNotContain(workspace);
+  }
+
+  @Test
+  void decisionsSurviveTheDeathOfOneNodeAndOfAll() throws Exception {
+    int port = TestCluster.freePorts(9);
+    String workspace;
+    try (TestCluster cluster = new TestCluster(dir, 3, port)) {
+      workspace = cluster.workspace(100);
+      for (int node = 0; node < 3; node++) {
+        cluster.kill(node);
+        cluster.http((node + 1) % 3).charge(workspace, "k" + node, 10).expect(200, "allowed");
+        cluster.restart(node);
+        cluster.awaitReady(node);
+      }
+      IntStream.range(0, 3).forEach(cluster::kill);
+    }
+    try (TestCluster cluster = new TestCluster(dir, 3, port)) {
+      cluster.http(0).charge(workspace, "k2", 10).expect(200, "allowed").with("/replayed", "true");
+      cluster.http(1).usage(workspace).with("/usage/0/used", "30");
+    }
+  }
+
+  @Test
+  void aNodeThatIsCutOffPromisesNothingFalse() throws Exception {
+    try (TestCluster cluster = TestCluster.start(dir, 3, "--testing")) {
+      String workspace = cluster.workspace(100);
+      byte[] charge =
+          "{\"workspace\":\"%s\",\"key\":\"k\",\"amounts\":{\"tokens\":1}}"
+              .formatted(workspace)
+              .getBytes(StandardCharsets.UTF_8);
+      cluster.http(0).post("/v1/testing/partition", "{'from':'servers'}").expect(200, "ok");
+      Http.Response refused = cluster.http(0).once("POST", "/v1/charge", charge);
+      assertThat(refused.status()).isIn("moving", "busy", "unknown");
+      assertThat(refused.headers().firstValueAsLong("Retry-After").orElseThrow()).isPositive();
+      assertThat(refused.json().has("retry_after_ms")).isTrue();
+      cluster.http(1).charge(workspace, "k", 1).expect(200, "allowed").without("/replayed");
+      cluster.http(0).post("/v1/testing/partition", "{'from':'none'}").expect(200, "ok");
+      cluster.http(0).charge(workspace, "k", 1).expect(200, "allowed").with("/replayed", "true");
+
+      cluster.stop(2);
+      assertThat(dir.resolve("node3.log")).content().contains("Handing over leadership", "Stopped");
+      cluster.http(0).usage(workspace).with("/usage/0/used", "1");
+    }
+  }
+
+  @Test
+  void connectionsBeyondTheBoundAreRefused() throws Exception {
+    try (TestCluster cluster = TestCluster.start(dir, 1, "--", "--max-connections=2")) {
+      var address = URI.create(cluster.url(0));
+      String request = "GET /health/live HTTP/1.1\r\nConnection: close\r\n\r\n";
+      try (var _ = new Socket(address.getHost(), address.getPort());
+          var _ = new Socket(address.getHost(), address.getPort())) {
+        TestCluster.await(
+            "a third is refused", () -> raw(cluster, request).contains("too many connections"));
+      }
+      TestCluster.await("there is room again", () -> raw(cluster, request).contains("200 OK"));
+    }
+  }
+
+  private static String raw(TestCluster cluster, String request) {
+    try {
+      return cluster.http(0).raw(request);
+    } catch (IOException e) {
+      throw new AssertionError(e);
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package io.tallyhall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.ParameterContext;
+import org.junit.jupiter.api.extension.ParameterResolver;
+import picocli.CommandLine;
+
+/**
+ * Real node processes, started as {@code tallyhall dev} starts them. With {@code
+ * ExtendWith(TestCluster.Shared.class)} a parameter of this type is one three-node cluster that all
+ * tests share: such tests keep to workspaces of their own, and harm no node.
+ */
+public final class TestCluster implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  private final DevCluster cluster;
+  private final Map<Integer, Process> restarted = new HashMap<>();
+  private final AtomicInteger workspaces = new AtomicInteger();
+
+  /** {@code options} are further arguments of {@code dev}. */
+  public TestCluster(Path dir, int nodes, int port, String... options)
+      throws IOException, InterruptedException {
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "--dir=" + dir,
+                "--nodes=" + nodes,
+                "--port=" + port,
+                "--jvm-option=-XX:TieredStopAtLevel=1"));
+    arguments.addAll(List.of(options));
+    cluster =
+        CommandLine.populateCommand(new DevCommand(), arguments.toArray(String[]::new)).start();
+  }
+
+  public static TestCluster start(Path dir, int nodes, String... options)
+      throws IOException, InterruptedException {
+    return new TestCluster(dir, nodes, freePorts(3 * nodes), options);
+  }
+
+  /** The first of that many free ports, below those that the kernel hands out by itself. */
+  public static int freePorts(int count) {
+    while (true) {
+      int first = ThreadLocalRandom.current().nextInt(20_000, 30_000);
+      if (IntStream.range(first, first + count).allMatch(TestCluster::isFree)) {
+        return first;
+      }
+    }
+  }
+
+  /** Polls, for what a cluster does in its own time. */
+  public static void await(String what, BooleanSupplier condition) throws InterruptedException {
+    Instant deadline = Instant.now().plus(PATIENCE);
+    while (!condition.getAsBoolean()) {
+      assertThat(Instant.now()).as("waiting until " + what).isBefore(deadline);
+      Thread.sleep(50);
+    }
+  }
+
+  /** Nodes count from 0. */
+  public Http http(int node) {
+    return new Http(url(node));
+  }
+
+  public String url(int node) {
+    return member(node).http();
+  }
+
+  public String binary(int node) {
+    return member(node).binary();
+  }
+
+  public String peer(int node) {
+    return member(node).peer();
+  }
+
+  public String name(int node) {
+    return member(node).name();
+  }
+
+  /** A new workspace with a lifetime limit named {@code tokens}. */
+  public String workspace(long limit) {
+    String name = "workspace-" + workspaces.incrementAndGet();
+    http(0).putLimit(name, "tokens", limit);
+    return name;
+  }
+
+  public void kill(int node) {
+    ProcessHandle process = process(node);
+    process.destroyForcibly();
+    process.onExit().join();
+  }
+
+  /** SIGTERM. */
+  public void stop(int node) {
+    ProcessHandle process = process(node);
+    process.destroy();
+    process.onExit().join();
+  }
+
+  /** Runs the node's command from cluster.json, without waiting for it to be ready. */
+  public void restart(int node) throws IOException {
+    restarted.put(
+        node,
+        new ProcessBuilder(member(node).command())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(Path.of(member(node).log()).toFile()))
+            .start());
+  }
+
+  public void awaitReady(int node) throws InterruptedException {
+    await(name(node) + " is ready", () -> http(node).isReady());
+  }
+
+  @Override
+  public void close() throws IOException {
+    restarted.values().forEach(process -> process.destroyForcibly().onExit().join());
+    cluster.close();
+  }
+
+  private ProcessHandle process(int node) {
+    return restarted.containsKey(node)
+        ? restarted.get(node).toHandle()
+        : ProcessHandle.of(member(node).pid()).orElseThrow();
+  }
+
+  private DevCluster.Member member(int node) {
+    return cluster.members().get(node);
+  }
+
+  private static boolean isFree(int port) {
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  /** Starts the shared cluster on first use. Its logs stay under target/. */
+  public static final class Shared implements ParameterResolver {
+    @Override
+    public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
+      return parameter.getParameter().getType() == TestCluster.class;
+    }
+
+    @Override
+    public Object resolveParameter(ParameterContext parameter, ExtensionContext context) {
+      return context
+          .getRoot()
+          .getStore(ExtensionContext.Namespace.GLOBAL)
+          .getOrComputeIfAbsent(TestCluster.class, _ -> startShared());
+    }
+
+    private static TestCluster startShared() {
+      try {
+        Path dir = Path.of("target", "shared-cluster");
+        if (Files.exists(dir)) {
+          try (Stream<Path> old = Files.walk(dir)) {
+            for (Path path : old.sorted(Comparator.reverseOrder()).toList()) {
+              Files.delete(path);
+            }
+          }
+        }
+        return start(dir, 3);
+      } catch (IOException | InterruptedException e) {
+        throw new IllegalStateException("the shared cluster did not start", e);
+      }
+    }
+  }
+}
