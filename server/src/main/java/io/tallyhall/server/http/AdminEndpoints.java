@@ -67,12 +67,13 @@ final class AdminEndpoints {
   }
 
   private static AdminRequest move(JsonFields body) {
-    body.only("range", "from", "to", "stall_ms");
+    body.only("range", "from", "to", "stall_ms", "leader_only");
     return new AdminRequest.Move(
         body.whole("range", 0, Rules.MAX_AMOUNT),
         body.text("from"),
         body.text("to"),
-        stallMs(body));
+        stallMs(body),
+        body.flag("leader_only"));
   }
 
   /** Vouching for every node must be said, so that a forgotten field cannot do it. */
