@@ -61,7 +61,7 @@ final class Recovery {
     return isAsking() || index <= doubtfulThrough;
   }
 
-  /** A replica that is behind asks again, in case the best log's owner has since been removed. */
+  /** A replica that is behind asks again: the best log may since have been lost or removed. */
   void ask() {
     if (!isDone() && !log.isEmpty()) {
       List<Long> nodes = isAsking() ? unheard() : ahead();
@@ -71,7 +71,7 @@ final class Recovery {
 
   /** The caller has already taken on the report's term. */
   void hear(long from, Report report) {
-    reports.merge(from, report, (old, next) -> next.last().isBefore(old.last()) ? old : next);
+    reports.put(from, report);
     learnSettled(report.settled());
   }
 

@@ -1,0 +1,37 @@
+package io.tallyhall.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Run more with {@code -Draft.seeds=100000}, starting from {@code -Draft.firstSeed}. */
+class RandomFaultsTest {
+  private static final long FIRST_SEED = Long.getLong("raft.firstSeed", 1);
+  private static final long SEEDS = Long.getLong("raft.seeds", 500);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aGroupIsSafeUnderFaultsAndMakesProgressAfterThem(int voters) {
+    List<String> failures =
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
+            .parallel()
+            .mapToObj(seed -> failureOf(voters, seed))
+            .flatMap(Optional::stream)
+            .toList();
+
+    assertThat(failures).isEmpty();
+  }
+
+  private static Optional<String> failureOf(int voters, long seed) {
+    try {
+      new RandomFaults(voters, seed).run();
+      return Optional.empty();
+    } catch (AssertionError | RuntimeException failure) {
+      return Optional.of("\nseed " + seed + ": " + failure + " at " + failure.getStackTrace()[0]);
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package io.tallyhall.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/** One group on a seeded virtual clock and network. Nodes count from 1, and node 1 leads first. */
+final class TestGroup {
+  static final int NODES = 8;
+
+  record Envelope(long from, long to, Message message) {}
+
+  private record Event(long at, long order, Runnable action) {}
+
+  final long id;
+  final SplittableRandom random;
+  final Invariants invariants = new Invariants();
+  final List<TestNode> nodes = new ArrayList<>();
+  Predicate<Envelope> blocked = _ -> false;
+  Consumer<Envelope> onSend = _ -> {};
+  int jitterMillis;
+  int lossPercent;
+  int snapshotMillis = 20;
+
+  private final PriorityQueue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
+  private long now;
+  private long scheduled;
+
+  TestGroup(int voters) {
+    this(voters, 1);
+  }
+
+  TestGroup(int voters, long seed) {
+    id = seed;
+    random = new SplittableRandom(seed);
+    for (int node = 1; node <= NODES; node++) {
+      nodes.add(new TestNode(this, node));
+      tickLater(nodes.getLast(), random.nextInt(3), random.nextInt(Raft.TICK_MILLIS));
+    }
+    List<Long> founders = LongStream.rangeClosed(1, voters).boxed().toList();
+    founders.forEach(node -> node(node).found(RaftStart.founding(node, founders, 1)));
+    run(10);
+  }
+
+  TestNode node(long node) {
+    return nodes.get((int) node - 1);
+  }
+
+  Raft raft(long node) {
+    return node(node).raft();
+  }
+
+  /** The serving node with the highest term. */
+  Optional<TestNode> leader() {
+    return nodes.stream()
+        .filter(TestNode::isServing)
+        .max(Comparator.comparingLong(node -> node.raft().term()));
+  }
+
+  TestNode awaitLeader() {
+    await(() -> leader().isPresent());
+    return leader().orElseThrow();
+  }
+
+  /** Proposes on {@code node} and waits until it has applied the command. */
+  void commit(long node, String command) {
+    node(node).propose(command);
+    await(() -> node(node).applied.contains(command));
+  }
+
+  /** Retries as a host would, then waits for the commit. */
+  void change(long leader, Membership.Change change, long node) {
+    Raft raft = raft(leader);
+    await(() -> raft.changeMembership(change, node));
+    await(() -> raft.appliedMembership().equals(raft.membership()));
+  }
+
+  /** Cuts these nodes off from the rest, in place of any earlier cut. */
+  void isolate(long... side) {
+    List<Long> inside = LongStream.of(side).boxed().toList();
+    blocked = envelope -> inside.contains(envelope.from()) != inside.contains(envelope.to());
+  }
+
+  void heal() {
+    blocked = _ -> false;
+  }
+
+  /** Everything sent from now on. */
+  List<Envelope> record() {
+    List<Envelope> sent = new ArrayList<>();
+    onSend = sent::add;
+    return sent;
+  }
+
+  void deliver(Envelope envelope) {
+    node(envelope.to()).receive(envelope.from(), envelope.message());
+  }
+
+  void run(int millis) {
+    now += millis;
+    long until = now;
+    while (!events.isEmpty() && events.peek().at() <= until) {
+      Event event = events.remove();
+      now = event.at();
+      event.action().run();
+    }
+    now = until;
+  }
+
+  /** Returns how many virtual milliseconds it took, and fails after 30 virtual seconds. */
+  int await(BooleanSupplier condition) {
+    int waited = 0;
+    for (; !condition.getAsBoolean(); waited++) {
+      assertThat(waited).as(() -> "no progress:\n" + this).isLessThan(30_000);
+      run(1);
+    }
+    return waited;
+  }
+
+  void after(int millis, Runnable action) {
+    events.add(new Event(now + millis, scheduled++, action));
+  }
+
+  boolean connects(long from, long to) {
+    return !blocked.test(new Envelope(from, to, new Message.Question(0)));
+  }
+
+  /** Through the codec, so that every test checks it too. */
+  void send(long from, long to, Message message) {
+    var bytes = new ByteWriter();
+    message.write(bytes);
+    var envelope = new Envelope(from, to, Message.read(new ByteReader(bytes.toArray())));
+    onSend.accept(envelope);
+    if (blocked.test(envelope) || chance(lossPercent)) {
+      return;
+    }
+    after(1 + random.nextInt(jitterMillis + 1), () -> deliver(envelope));
+    if (chance(lossPercent)) {
+      after(random.nextInt(3_000), () -> deliver(envelope));
+    }
+  }
+
+  boolean chance(int percent) {
+    return random.nextInt(100) < percent;
+  }
+
+  @Override
+  public String toString() {
+    return nodes.stream()
+        .filter(TestNode::hasReplica)
+        .map(node -> node.id + ": " + describe(node.raft()))
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static String describe(Raft raft) {
+    return "%s leader=%d applied=%s last=%d %s %s"
+        .formatted(
+            raft.vote(),
+            raft.leader(),
+            raft.applied(),
+            raft.lastIndex(),
+            raft.membership(),
+            raft.recoveryWait());
+  }
+
+  private void tickLater(TestNode node, long number, int millis) {
+    after(
+        millis,
+        () -> {
+          node.act(raft -> raft.tick(number));
+          tickLater(node, number + 1, Raft.TICK_MILLIS);
+        });
+  }
+}

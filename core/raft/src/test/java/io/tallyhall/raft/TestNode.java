@@ -1,0 +1,223 @@
+package io.tallyhall.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.raft.TestDisk.Snapshot;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The smallest host that does all of a host's duties, for one group. */
+final class TestNode implements RaftHost {
+  final long id;
+  final List<String> applied = new ArrayList<>();
+  TestDisk disk = new TestDisk();
+  int syncMillis = 1;
+  int snapshotsShipped;
+
+  private final TestGroup group;
+  private @Nullable Raft raft;
+  private Membership removedBy = Membership.NONE;
+  private long digest;
+  private boolean up = true;
+  private boolean syncing;
+
+  /** Rises at each crash or drop, which cancels what was scheduled before. */
+  private int run;
+
+  TestNode(TestGroup group, long id) {
+    this.group = group;
+    this.id = id;
+  }
+
+  Raft raft() {
+    return requireNonNull(raft, () -> "node " + id + " has no replica");
+  }
+
+  boolean isUp() {
+    return up;
+  }
+
+  boolean hasReplica() {
+    return raft != null;
+  }
+
+  boolean isServing() {
+    return hasReplica() && raft().servingTerm() > 0;
+  }
+
+  void found(RaftStart start) {
+    disk.write(start.vote());
+    disk.write(new Snapshot(start.base(), start.membership(), 0));
+    disk.sync(disk.size());
+    open(start);
+  }
+
+  void crash() {
+    crash(0);
+  }
+
+  void crash(int unsyncedWritesSpared) {
+    disk.cut(unsyncedWritesSpared);
+    up = false;
+    close();
+  }
+
+  void restart() {
+    TestDisk.Contents contents = disk.read();
+    up = true;
+    digest = contents.digest();
+    removedBy = contents.removedBy();
+    applied.clear();
+    if (contents.start() != null) {
+      open(contents.start());
+    }
+  }
+
+  void restartFrom(TestDisk oldCopy) {
+    crash();
+    disk = oldCopy.copy();
+    restart();
+  }
+
+  long propose(String command) {
+    long index = raft().propose(Entry.FIRST_HOST_KIND, command.getBytes(StandardCharsets.UTF_8));
+    turn();
+    return index;
+  }
+
+  void checkpoint(long keepBytes) {
+    if (raft().applied().index() > 0) {
+      disk.write(snapshot());
+      raft().compact(raft().applied().index(), keepBytes);
+      turn();
+    }
+  }
+
+  /** Does nothing on a node without a replica. */
+  void act(Consumer<Raft> action) {
+    if (raft != null) {
+      action.accept(raft);
+      turn();
+    }
+  }
+
+  void receive(long from, Message message) {
+    if (up && raft == null) {
+      if (message instanceof Message.Question question && !removedBy.equals(Membership.NONE)) {
+        send(from, Message.Report.ofDropped(question, removedBy));
+      } else if (message instanceof Message.Question || message instanceof Message.Append) {
+        open(RaftStart.empty(Vote.NONE, removedBy));
+      }
+    }
+    act(replica -> replica.receive(from, message));
+  }
+
+  @Override
+  public void send(long node, Message message) {
+    group.send(id, node, message);
+  }
+
+  @Override
+  public long write(Entry entry) {
+    return disk.write(entry);
+  }
+
+  @Override
+  public long write(Vote vote) {
+    return disk.write(vote);
+  }
+
+  @Override
+  public long writeCommitted(long index) {
+    return disk.write(new TestDisk.Committed(index));
+  }
+
+  @Override
+  public void snapshotNeeded(long node) {
+    Snapshot snapshot = snapshot();
+    snapshotsShipped++;
+    later(
+        group.snapshotMillis,
+        () -> {
+          if (group.connects(id, node)) {
+            group.node(node).install(snapshot);
+          }
+          act(replica -> replica.snapshotEnded(node));
+        });
+  }
+
+  private void install(Snapshot snapshot) {
+    if (raft != null && raft.applied().index() < snapshot.last().index()) {
+      disk.write(snapshot);
+      disk.sync(disk.size());
+      digest = snapshot.digest();
+      raft.persisted(disk.size());
+      act(replica -> replica.install(snapshot.last(), snapshot.membership()));
+    }
+  }
+
+  private Snapshot snapshot() {
+    return new Snapshot(raft().applied(), raft().appliedMembership(), digest);
+  }
+
+  private void open(RaftStart start) {
+    raft = Raft.start(group.id, id, start, this, group.random);
+    turn();
+  }
+
+  private void close() {
+    raft = null;
+    syncing = false;
+    run++;
+  }
+
+  private void turn() {
+    Raft replica = raft();
+    for (Entry entry = replica.nextCommitted(); entry != null; entry = replica.nextCommitted()) {
+      digest = 31 * digest + Objects.hash(entry.id(), Arrays.hashCode(entry.command()));
+      group.invariants.applied(id, entry.index(), digest);
+      if (entry.kind() >= Entry.FIRST_HOST_KIND) {
+        applied.add(new String(entry.command(), StandardCharsets.UTF_8));
+      }
+    }
+    group.invariants.check(id, replica);
+    replica.flush();
+    Membership removal = replica.removedBy();
+    if (removal != null) {
+      removedBy = removal;
+      disk.write(new TestDisk.Dropped(removal));
+      disk.sync(disk.size());
+      close();
+    } else if (!syncing && disk.unsynced() > 0) {
+      startSync();
+    }
+  }
+
+  private void startSync() {
+    int through = disk.size();
+    syncing = true;
+    later(
+        syncMillis,
+        () -> {
+          syncing = false;
+          disk.sync(through);
+          act(replica -> replica.persisted(through));
+        });
+  }
+
+  private void later(int millis, Runnable action) {
+    int scheduledIn = run;
+    group.after(
+        millis,
+        () -> {
+          if (run == scheduledIn) {
+            action.run();
+          }
+        });
+  }
+}
