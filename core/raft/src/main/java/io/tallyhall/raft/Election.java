@@ -12,11 +12,12 @@ import java.util.random.RandomGenerator;
 /**
  * When to stand for leader, and whom to vote for.
  *
- * <p>When a leader's connections reset, all its followers stand in the same instant. They do not
+ * <p>When a leader's connections reset, all its followers stand in the same instant. They seldom
  * split the vote, because the pre-vote sorts them out: each backs one pre-candidate at a time,
  * starting with itself and yielding to a better log or, between equals, a better rank.
  */
 final class Election {
+
   private final Identity self;
   private final RaftLog log;
   private final Durability durability;
@@ -27,10 +28,20 @@ final class Election {
   private final Set<Long> votes = new TreeSet<>();
 
   private final Set<Long> preVotes = new TreeSet<>();
+
+  /** It started with a vote for itself. Standing first keeps leaders where they were placed. */
+  private final boolean wasChosen;
+
   private long leader = Raft.NOBODY;
   private long backed = Raft.NOBODY;
+
+  private LogId backedLog = LogId.NONE;
+
   private int backingTicksLeft;
+  private long lostLeader = Raft.NOBODY;
+  private int suspicionTicksLeft;
   private int quietTicks;
+
   private int patience;
 
   Election(
@@ -44,14 +55,21 @@ final class Election {
     this.durability = durability;
     this.recovery = recovery;
     this.random = random;
-    waitTicks(1, Ticks.BACKING);
+    wasChosen = durability.vote().votedFor() == self.node();
+    awaitFirstChance();
   }
 
   long leader() {
     return leader;
   }
 
+  /** A dead leader's last words may be read after the reset, and would upset the election. */
+  boolean ignores(long node) {
+    return node == lostLeader && suspicionTicksLeft > 0;
+  }
+
   void heardFrom(long node) {
+
     if (leader != node) {
       withdraw();
       leader = node;
@@ -63,6 +81,7 @@ final class Election {
   /** The term has moved on, or this replica has stopped leading. */
   void reset() {
     withdraw();
+    suspicionTicksLeft = 0;
     leader = Raft.NOBODY;
     waitTicks(Ticks.BALLOT, Ticks.JITTER);
   }
@@ -72,13 +91,18 @@ final class Election {
     if (backingTicksLeft > 0 && --backingTicksLeft == 0) {
       backed = Raft.NOBODY;
     }
-    if (durability.isVoteSynced() && ++quietTicks >= patience && !backsAnother()) {
+    suspicionTicksLeft = Math.max(suspicionTicksLeft - 1, 0);
+    if (leader == Raft.NOBODY && !mayStand()) {
+      awaitFirstChance();
+    } else if (durability.isVoteSynced() && ++quietTicks >= patience && !backsAnother()) {
       stand();
     }
   }
 
   void peerLost(long node) {
     if (node == leader) {
+      lostLeader = node;
+      suspicionTicksLeft = Ticks.HEARTBEAT;
       stand();
     }
   }
@@ -97,7 +121,15 @@ final class Election {
     long term = granted ? request.term() : durability.term();
     durability.sendAfterVote(
         from, new VoteReply(term, request.incarnation(), granted, request.preVote()));
-    if (!granted && request.preVote() && !preVotes.isEmpty() && outranks(from, request.last())) {
+    if (granted
+        || leader != Raft.NOBODY
+        || !isBetter(self.node(), log.last(), from, request.last())) {
+      return;
+    }
+    if (!request.preVote() && !backsAnother()) {
+      // This election may fail, and then the better replica should not be slow to stand.
+      waitTicks(Ticks.BACKING, 0);
+    } else if (!preVotes.isEmpty()) {
       // It may have refused this replica a moment ago, before it too lost the leader.
       durability.sendNow(from, request(true));
     }
@@ -149,7 +181,8 @@ final class Election {
     }
     if (hadLeader) {
       // Only in the first round: a replica that cannot win must not block the others for good.
-      back(self.node(), Ticks.BACKING);
+      back(self.node(), log.last(), Ticks.BACKING);
+      waitTicks(1, 0);
     }
     sendToVoters(request(true));
     countPreVote(self.node());
@@ -164,7 +197,7 @@ final class Election {
 
   private void campaign(long term) {
     reset();
-    back(self.node(), Ticks.BALLOT);
+    back(self.node(), log.last(), Ticks.BALLOT);
     durability.vote(term, self.node());
     votes.add(self.node());
     sendToVoters(request(false));
@@ -172,15 +205,15 @@ final class Election {
 
   private boolean grantPreVote(long from, VoteRequest request) {
     boolean loyal = leader != Raft.NOBODY && quietTicks < Ticks.LOYAL;
-    boolean yields = backed == self.node() && votes.isEmpty() && !outranks(from, request.last());
+    boolean switches = isBetter(from, request.last(), backed, backedLog);
     if (loyal
         || request.term() <= durability.term()
         || !isRecentEnough(request.last())
-        || !(backed == Raft.NOBODY || backed == from || yields)) {
+        || !(backed == Raft.NOBODY || backed == from || switches)) {
       return false;
     }
     if (backed != from) {
-      back(from, Ticks.BACKING);
+      back(from, request.last(), Ticks.BACKING);
     }
     preVotes.clear();
     return true;
@@ -195,7 +228,7 @@ final class Election {
     }
     durability.vote(request.term(), from);
     preVotes.clear();
-    back(from, Ticks.BALLOT);
+    back(from, request.last(), Ticks.BALLOT);
     return true;
   }
 
@@ -203,9 +236,9 @@ final class Election {
     return !theirs.isBefore(log.last()) && recovery.allowsVoteFor(theirs);
   }
 
-  private boolean outranks(long node, LogId theirs) {
-    int order = log.last().compareTo(theirs);
-    return order != 0 ? order > 0 : rank(self.node()) > rank(node);
+  private boolean isBetter(long node, LogId itsLog, long rival, LogId rivalsLog) {
+    int order = itsLog.compareTo(rivalsLog);
+    return order != 0 ? order > 0 : rank(node) > rank(rival);
   }
 
   /** Differs by group, so that a dead node's groups do not all pick the same successor. */
@@ -235,7 +268,8 @@ final class Election {
     return backed != Raft.NOBODY && backed != self.node();
   }
 
-  private void back(long node, int ticks) {
+  private void back(long node, LogId itsLog, int ticks) {
+    backedLog = itsLog;
     backed = node;
     backingTicksLeft = ticks;
   }
@@ -243,7 +277,15 @@ final class Election {
   private void withdraw() {
     votes.clear();
     preVotes.clear();
-    back(Raft.NOBODY, 0);
+    back(Raft.NOBODY, LogId.NONE, 0);
+  }
+
+  private void awaitFirstChance() {
+    if (wasChosen) {
+      waitTicks(1, 0);
+    } else {
+      waitTicks(Ticks.BALLOT, Ticks.JITTER);
+    }
   }
 
   private void waitTicks(int least, int jitter) {

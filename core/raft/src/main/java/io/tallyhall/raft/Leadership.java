@@ -138,7 +138,8 @@ final class Leadership {
   void advanceCommit() {
     Membership membership = log.membership();
     long best = majorityIndexAbove(log.committed(), membership);
-    if (best >= firstIndex) {
+    // A quorum must hold the membership that makes it one, or only this disk would know of it.
+    if (best >= Math.max(firstIndex, membership.since().index())) {
       durability.commit(best);
     }
   }

@@ -95,9 +95,11 @@ final class Progress {
   }
 
   void snapshotEnded() {
-    shipping = false;
-    catchUpTicksLeft = Ticks.CATCH_UP;
-    round++;
+    if (shipping) {
+      shipping = false;
+      catchUpTicksLeft = Ticks.CATCH_UP;
+      round++;
+    }
   }
 
   void lost() {

@@ -55,6 +55,11 @@ public interface Raft {
   /** Only while {@link #canPropose}. Returns the index; the entry's term is {@link #term}. */
   long propose(int kind, byte[] command);
 
+  /**
+   * The host knows from elsewhere that this entry is committed. Ignored unless the log holds it.
+   */
+  void learnCommitted(LogId id);
+
   /** Makes the next {@link #flush} tell followers the commit index, even with no entry to send. */
   void announceCommit();
 
@@ -84,7 +89,10 @@ public interface Raft {
    */
   void compact(long index, long keepBytes);
 
-  /** Ends {@link RaftHost#snapshotNeeded}, well or badly; it is asked for again if need be. */
+  /**
+   * Ends {@link RaftHost#snapshotNeeded}, well or badly; it is asked for again if need be. Harmless
+   * if none was asked for.
+   */
   void snapshotEnded(long node);
 
   /**

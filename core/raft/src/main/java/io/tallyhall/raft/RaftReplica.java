@@ -173,6 +173,13 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public void learnCommitted(LogId id) {
+    if (log.contains(id)) {
+      durability.commit(id.index());
+    }
+  }
+
+  @Override
   public void announceCommit() {
     if (leadership != null) {
       leadership.requestHeartbeats();
@@ -323,6 +330,9 @@ final class RaftReplica implements Raft {
     }
     if (leadership != null) {
       throw new AssertionError("%s and node %d both lead term %d".formatted(self, from, term()));
+    }
+    if (election.ignores(from)) {
+      return;
     }
     election.heardFrom(from);
     if (following == null || !following.isCurrent()) {

@@ -1,5 +1,7 @@
 package io.tallyhall.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Report;
 import io.tallyhall.raft.RecoveryWait.Reason;
@@ -18,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * its own is.
  */
 final class Recovery {
-  /** With fewer voters, a learner's promotion can commit without any other old voter knowing. */
-  private static final int VOTERS_THAT_WITNESS_A_PROMOTION = 3;
 
   private enum Stage {
     ASKING,
@@ -132,7 +132,7 @@ final class Recovery {
         .toList();
   }
 
-  /** Only voters' logs set the bar: nobody else could be elected to meet it. */
+  /** Only those who know that they are voters set the bar: nobody else would stand to meet it. */
   private List<Long> ahead() {
     return memberships()
         .flatMap(membership -> membership.voters().stream())
@@ -152,11 +152,18 @@ final class Recovery {
 
   private LogId logOf(long node) {
     Report report = reports.get(node);
-    return report == null ? LogId.NONE : report.last();
+    boolean stands =
+        report != null && (report.latest().isVoter(node) || report.settled().isVoter(node));
+    return stands ? requireNonNull(report).last() : LogId.NONE;
   }
 
+  /**
+   * Who must answer. Promoting a learner beside an even number of voters takes only half of them,
+   * and beside one takes only that one; if those forget it, the learner alone remembers.
+   */
   private static Stream<Long> witnesses(Membership membership) {
-    boolean votersSuffice = membership.voters().size() >= VOTERS_THAT_WITNESS_A_PROMOTION;
+    int voters = membership.voters().size();
+    boolean votersSuffice = voters > 1 && voters % 2 == 1;
     return (votersSuffice ? membership.voters() : membership.nodes()).stream();
   }
 

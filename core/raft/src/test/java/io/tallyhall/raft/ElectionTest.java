@@ -1,0 +1,128 @@
+package io.tallyhall.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.raft.Message.VoteReply;
+import io.tallyhall.raft.Message.VoteRequest;
+import io.tallyhall.raft.TestGroup.Envelope;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Times are virtual, with a millisecond for each hop and each sync. */
+class ElectionTest {
+  private static final int SEEDS = 300;
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void resetConnectionsGiveANewLeaderQuickly(int voters) {
+    int splitVotes = 0;
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      TestGroup group = withCrashedLeader(voters, seed);
+      for (TestNode node : group.nodes) {
+        group.after(group.random.nextInt(5), () -> node.act(raft -> raft.peerLost(1)));
+      }
+
+      assertThat(group.await(() -> group.leader().isPresent())).as("seed " + seed).isLessThan(300);
+      splitVotes += group.awaitLeader().raft().term() > 2 ? 1 : 0;
+    }
+    // Four survivors can tie when two pre-votes cross; the next round settles it.
+    assertThat(splitVotes).isLessThanOrEqualTo(voters == 3 ? 0 : SEEDS / 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void aSilentLeaderIsReplacedWithinASecondAndAHalf(int voters) {
+    for (int seed = 1; seed <= SEEDS; seed++) {
+      TestGroup group = withCrashedLeader(voters, seed);
+
+      assertThat(group.await(() -> group.leader().isPresent())).as("seed " + seed).isLessThan(1500);
+    }
+  }
+
+  @Test
+  void aFollowerThatAloneLostTheLeaderDoesNotDeposeIt() {
+    var group = new TestGroup(3);
+    group.blocked = envelope -> envelope.from() + envelope.to() == 1 + 3;
+    group.node(3).act(raft -> raft.peerLost(1));
+    group.run(5_000);
+
+    group.heal();
+    group.run(500);
+
+    assertThat(group.raft(1).servingTerm()).isEqualTo(1);
+    assertThat(group.raft(3).leader()).isEqualTo(1);
+  }
+
+  @Test
+  void aLeaderThatSendsButCannotHearStepsAside() {
+    var group = new TestGroup(3);
+    group.blocked = envelope -> envelope.to() == 1;
+
+    group.run(2_500);
+
+    assertThat(group.raft(1).servingTerm()).isZero();
+    assertThat(group.leader()).isPresent();
+  }
+
+  @Test
+  void disksSlowerThanAnElectionStillElect() {
+    TestGroup group = withCrashedLeader(3, 1);
+    group.nodes.forEach(node -> node.syncMillis = 700);
+
+    assertThat(group.awaitLeader().raft().term()).isEqualTo(2);
+  }
+
+  @Test
+  void aVoteLeavesOnlyOnceSynced() {
+    var group = new TestGroup(3);
+    group.isolate(2);
+    group.node(2).syncMillis = 40;
+    List<Envelope> sent = group.record();
+    var grant = new Envelope(2, 3, new VoteReply(2, 7, true, false));
+
+    group.node(2).receive(3, new VoteRequest(2, 7, LogId.FIRST, false));
+    group.run(39);
+    assertThat(sent).doesNotContain(grant);
+
+    group.run(1);
+    assertThat(sent).contains(grant);
+  }
+
+  @Test
+  void aHandoverDrainsFirstAndTakesAFewHops() {
+    var group = new TestGroup(3);
+    group.node(1).propose("in flight");
+
+    assertThat(group.raft(1).transferTo(2)).isTrue();
+    assertThat(group.raft(1).canPropose()).isFalse();
+    group.await(() -> !group.node(1).isServing());
+
+    assertThat(group.node(1).applied).containsExactly("in flight");
+    assertThat(group.raft(1).leader()).isEqualTo(2);
+    assertThat(group.await(group.node(2)::isServing)).as("3 hops, 3 syncs").isEqualTo(6);
+  }
+
+  @Test
+  void aHandoverToAVanishedNodeIsGivenUp() {
+    var group = new TestGroup(3);
+    group.node(2).crash();
+    group.node(1).propose("never reaches 2");
+    assertThat(group.raft(1).transferTo(2)).isTrue();
+
+    assertThat(group.await(group.raft(1)::canPropose)).isLessThanOrEqualTo(500);
+    assertThat(group.raft(1).servingTerm()).isEqualTo(1);
+  }
+
+  private static TestGroup withCrashedLeader(int voters, int seed) {
+    var group = new TestGroup(voters, seed);
+    group.jitterMillis = 2;
+    group.run(group.random.nextInt(200));
+    group.blocked = _ -> group.chance(30);
+    group.node(1).propose("reaches some");
+    group.heal();
+    group.node(1).crash();
+    return group;
+  }
+}

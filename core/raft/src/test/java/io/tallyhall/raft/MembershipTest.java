@@ -1,0 +1,102 @@
+package io.tallyhall.raft;
+
+import static io.tallyhall.raft.Membership.Change.ADD_LEARNER;
+import static io.tallyhall.raft.Membership.Change.PROMOTE;
+import static io.tallyhall.raft.Membership.Change.REMOVE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class MembershipTest {
+  private final TestGroup group = new TestGroup(3);
+
+  @Test
+  void aLeaderMovesItsOwnReplicaAndHandsOverAtOnce() {
+    group.commit(1, "before");
+    group.change(1, ADD_LEARNER, 4);
+    group.change(1, PROMOTE, 4);
+    group.change(1, REMOVE, 1);
+
+    int leaderless = group.await(() -> group.leader().isPresent());
+
+    assertThat(leaderless).isLessThan(20);
+    assertThat(group.node(1).hasReplica()).isFalse();
+    assertThat(group.awaitLeader().raft().membership().voters()).containsExactly(2L, 3L, 4L);
+  }
+
+  @Test
+  void aDeadVoterIsRemovedBeforeItsReplacementIsPromoted() {
+    group.node(3).crash();
+    group.change(1, ADD_LEARNER, 4);
+    group.run(1_000);
+    assertThat(group.raft(1).changeMembership(PROMOTE, 4)).isFalse();
+
+    group.change(1, REMOVE, 3);
+    group.change(1, PROMOTE, 4);
+
+    assertThat(group.raft(1).membership().voters()).containsExactly(1L, 2L, 4L);
+  }
+
+  @Test
+  void aChangeThatWouldLeaveNoLiveQuorumIsRefused() {
+    group.node(3).crash();
+    group.run(500);
+
+    assertThat(group.raft(1).changeMembership(REMOVE, 2)).isFalse();
+  }
+
+  @Test
+  void theLastVoterStays() {
+    assertThat(new TestGroup(1).raft(1).changeMembership(REMOVE, 1)).isFalse();
+  }
+
+  @Test
+  void aReplicaThatMissedItsRemovalFindsOutWithoutDisturbingTheLeader() {
+    group.isolate(3);
+    group.change(1, REMOVE, 3);
+    group.run(3_000);
+
+    group.heal();
+    group.await(() -> !group.node(3).hasReplica());
+
+    assertThat(group.raft(1).servingTerm()).isEqualTo(1);
+  }
+
+  @Test
+  void anUncommittedChangeIsUndoneWithItsEntry() {
+    group.isolate(1);
+    assertThat(group.raft(1).changeMembership(REMOVE, 2)).isTrue();
+    group.run(2_000);
+
+    group.heal();
+    group.await(() -> group.raft(1).applied().term() == 2);
+
+    assertThat(group.raft(1).membership().voters()).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void aLeaderWhoseRemovalIsUncommittedCanStillBeElected() {
+    var pair = new TestGroup(2);
+    pair.isolate(1);
+    assertThat(pair.raft(1).changeMembership(REMOVE, 1)).isTrue();
+    pair.run(2_000);
+
+    pair.heal();
+
+    pair.await(() -> pair.node(2).isServing());
+    assertThat(pair.raft(2).membership().voters()).containsExactly(2L);
+  }
+
+  @Test
+  void aGroupGrowsFromOneVoter() {
+    var grown = new TestGroup(1);
+    for (long node = 2; node <= 3; node++) {
+      grown.change(1, ADD_LEARNER, node);
+      grown.change(1, PROMOTE, node);
+    }
+
+    grown.node(1).crash();
+
+    assertThat(grown.awaitLeader().raft().membership().voters()).containsExactly(1L, 2L, 3L);
+  }
+}
