@@ -53,8 +53,9 @@ class LimitContractTest {
 
   @Test
   void aCutStopsAtWhatIsUsed() {
+    http.send("PUT", base + "/limits/annual", "{'limit':50,'period':'year','meter':'tokens'}");
     http.charge(workspace, "k", 40);
-    http.putLimit(workspace, "tokens", 10);
+    http.send("PUT", base + "/limits/annual", "{'limit':10,'period':'year','meter':'tokens'}");
     http.usage(workspace)
         .with("/usage/0/limit", "40")
         .with("/usage/0/remaining", "0")
