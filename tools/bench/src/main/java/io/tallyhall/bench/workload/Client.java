@@ -2,7 +2,6 @@ package io.tallyhall.bench.workload;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -36,8 +35,8 @@ public record Client(
 
   @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
   @JsonSubTypes({
-    @Type(value = Backoff.class, name = "backoff"),
-    @Type(value = Fixed.class, name = "fixed")
+    @JsonSubTypes.Type(value = Backoff.class, name = "backoff"),
+    @JsonSubTypes.Type(value = Fixed.class, name = "fixed")
   })
   public sealed interface Retry {
     /** When to try again, in milliseconds from time zero. */

@@ -2,23 +2,22 @@ package io.tallyhall.bench.workload;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 
 /** Something done to the cluster or to a group while the load runs. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "do")
 @JsonSubTypes({
-  @Type(value = Event.Split.class, name = "split"),
-  @Type(value = Event.Move.class, name = "move"),
-  @Type(value = Event.SetLimit.class, name = "set_limit"),
-  @Type(value = Event.Rollover.class, name = "rollover"),
-  @Type(value = Event.Replay.class, name = "replay"),
-  @Type(value = Event.Kill.class, name = "kill"),
-  @Type(value = Event.Restart.class, name = "restart"),
-  @Type(value = Event.Wipe.class, name = "wipe"),
-  @Type(value = Event.Pause.class, name = "pause"),
-  @Type(value = Event.Partition.class, name = "partition"),
-  @Type(value = Event.Skew.class, name = "skew")
+  @JsonSubTypes.Type(value = Event.Split.class, name = "split"),
+  @JsonSubTypes.Type(value = Event.Move.class, name = "move"),
+  @JsonSubTypes.Type(value = Event.SetLimit.class, name = "set_limit"),
+  @JsonSubTypes.Type(value = Event.Rollover.class, name = "rollover"),
+  @JsonSubTypes.Type(value = Event.Replay.class, name = "replay"),
+  @JsonSubTypes.Type(value = Event.Kill.class, name = "kill"),
+  @JsonSubTypes.Type(value = Event.Restart.class, name = "restart"),
+  @JsonSubTypes.Type(value = Event.Wipe.class, name = "wipe"),
+  @JsonSubTypes.Type(value = Event.Pause.class, name = "pause"),
+  @JsonSubTypes.Type(value = Event.Partition.class, name = "partition"),
+  @JsonSubTypes.Type(value = Event.Skew.class, name = "skew")
 })
 public sealed interface Event {
   double atS();

@@ -31,7 +31,7 @@ public record Group(
         "shift_every_s", shiftEveryS == null ? 1 : shiftEveryS, 0.001, Checks.MAX_SECONDS);
     Checks.within("tick_ms", tickMs == null ? 1 : tickMs, 0.001, Checks.MAX_MILLIS);
     Checks.within("the number of limits", limits.size(), 1, 32);
-    Checks.within("history", history, 0, 1e11);
+    Checks.within("history", (double) history, 0, 1e11);
     Checks.that(holds != null || mix.reserve() == 0, "holds is required with reserve");
   }
 
