@@ -1,0 +1,52 @@
+/** Calls to the node that served this page. The token lives only as long as the tab. */
+
+/** @typedef {Record<string, number>} Amounts */
+/** @typedef {{name: string, state: string, zone: string, host: string, replicas: number, leaders: number, requests_per_s: number}} NodeInfo */
+/** @typedef {{id: number, leader: string | null, replicas: string[], learners: string[], first: string, last: string, requests_per_s: number, bytes: number, pinned: boolean}} RangeInfo */
+
+/** @param {string} token */
+export function useToken(token) {
+  sessionStorage.setItem("token", token);
+}
+
+/**
+ * Throws with the server's message unless the call succeeds, or has the `tolerated` status.
+ * @param {string} path
+ * @param {{body?: object, tolerated?: string}} [options]
+ * @returns {Promise<any>}
+ */
+export async function call(path, { body, tolerated } = {}) {
+  const token = sessionStorage.getItem("token");
+  const response = await fetch(`/v1/${path}`, {
+    method: body ? "POST" : "GET",
+    headers: {
+      "content-type": "application/json",
+      ...(token ? { authorization: `Bearer ${token}` } : {}),
+    },
+    body: body && JSON.stringify(body),
+    signal: AbortSignal.timeout(15_000),
+  });
+  const answer = await response.json();
+  if (!response.ok && answer.status !== tolerated) {
+    throw new Error(`${answer.status}: ${answer.message}`);
+  }
+  return answer;
+}
+
+/**
+ * Follows a paged list until it has `most` items.
+ * @param {string} path
+ * @param {string} field
+ * @param {number} most
+ * @returns {Promise<{items: any[], more: boolean}>}
+ */
+export async function pages(path, field, most) {
+  const items = [];
+  let cursor = null;
+  do {
+    const page = await call(cursor ? `${path}?cursor=${cursor}` : path);
+    items.push(...page[field]);
+    cursor = page.next_cursor;
+  } while (cursor && items.length < most);
+  return { items: items.slice(0, most), more: Boolean(cursor) || items.length > most };
+}

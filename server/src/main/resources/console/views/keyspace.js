@@ -1,0 +1,128 @@
+import { call } from "../api.js";
+import { addressForm, count, element, filtered, heading, note, table } from "../widgets.js";
+import { rangeChanges } from "./range-changes.js";
+
+/** @typedef {import("../api.js").RangeInfo} RangeInfo */
+
+const MOST_BARS = 400;
+const MOST_CHANGES = 200;
+const MOST_IN_LEGEND = 16;
+
+/** @type {(parameters: URLSearchParams) => import("../widgets.js").View} */
+export const keyspaceView = (parameters) => {
+  const workspace = parameters.get("workspace");
+  const chart = element("div", {});
+  const changes = element("ul", { className: "changes" });
+  const list = filtered(
+    "Filter by range or node",
+    (/** @type {RangeInfo} */ range) => [range.id, ...range.replicas],
+    (ranges) =>
+      table(ranges, {
+        Range: (range) => `${range.id}${range.pinned ? " (pinned)" : ""}`,
+        From: (range) => `${range.first.slice(0, 8)} / ${range.first.slice(16, 20)}`,
+        Leader: (range) => range.leader ?? element("span", { className: "down" }, "none"),
+        Replicas: (range) =>
+          [...range.replicas, ...range.learners.map((name) => `${name} (copying)`)].join(", "),
+        MB: (range) => range.bytes / 1e6,
+        "Requests/s": (range) => range.requests_per_s,
+      }),
+  );
+  /** @type {RangeInfo[]} */
+  let before = [];
+  async function refresh() {
+    /** @type {{ranges: RangeInfo[]}} */
+    const { ranges } = await call(
+      workspace ? `admin/ranges?workspace=${encodeURIComponent(workspace)}` : "admin/ranges",
+    );
+    const time = new Date().toLocaleTimeString("en-GB");
+    changes.prepend(
+      ...rangeChanges(before, ranges)
+        .slice(0, MOST_CHANGES)
+        .map((change) => element("li", {}, `${time} ${change}`)),
+    );
+    changes.replaceChildren(...[...changes.children].slice(0, MOST_CHANGES));
+    before = ranges;
+    chart.replaceChildren(...loadChart(ranges));
+    list.show(ranges.toSorted((a, b) => b.requests_per_s - a.requests_per_s));
+  }
+  return {
+    root: element(
+      "section",
+      {},
+      addressForm("keyspace", parameters, ["workspace"]),
+      chart,
+      heading("Changes since this page opened"),
+      changes,
+      list.root,
+    ),
+    refresh,
+  };
+};
+
+/**
+ * One bar a range in key order; with too many ranges, the busiest of each run of neighbours.
+ * @param {RangeInfo[]} ranges
+ */
+function loadChart(ranges) {
+  const run = Math.max(1, Math.ceil(ranges.length / MOST_BARS));
+  const bars = Array.from({ length: Math.ceil(ranges.length / run) }, (_, i) =>
+    ranges
+      .slice(i * run, (i + 1) * run)
+      .reduce((a, b) => (b.requests_per_s > a.requests_per_s ? b : a)),
+  );
+  const peak = Math.max(1, ...bars.map((range) => range.requests_per_s));
+  const leaders = [...new Set(ranges.flatMap((range) => range.leader ?? []))].sort();
+  const colours = new Map(
+    leaders.map((name, i) => [name, `hsl(${(215 + i * 137.5) % 360} 55% 50%)`]),
+  );
+  const svg = shape("svg", {
+    viewBox: `0 0 ${bars.length} 100`,
+    preserveAspectRatio: "none",
+    role: "img",
+    "aria-label": "Load by range",
+  });
+  for (const [i, range] of bars.entries()) {
+    const height = 4 + (92 * range.requests_per_s) / peak;
+    const bar = shape("rect", {
+      x: i + 0.08,
+      y: 100 - height,
+      width: 0.84,
+      height,
+      fill: colours.get(range.leader ?? "") ?? "gray",
+    });
+    bar
+      .appendChild(shape("title", {}))
+      .append(
+        `Range ${range.id}, led by ${range.leader ?? "nobody"}: ${count(range.requests_per_s)} a second`,
+      );
+    svg.append(bar);
+  }
+  const legend =
+    leaders.length > MOST_IN_LEGEND
+      ? []
+      : [...colours].map(([name, colour]) => {
+          const swatch = element("span", {}, "■ ");
+          swatch.style.color = colour;
+          return element("span", {}, swatch, name);
+        });
+  return [
+    heading(`${count(ranges.length)} ranges in key order`),
+    svg,
+    element("div", { className: "legend" }, ...legend),
+    note(
+      `Colour is the leader and height is load; the tallest bar is ${count(peak)} requests a second.`,
+    ),
+  ];
+}
+
+/**
+ * @param {string} tag
+ * @param {Record<string, string | number>} attributes
+ */
+function shape(tag, attributes) {
+  const made = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  for (const [name, value] of Object.entries(attributes)) {
+    made.setAttribute(name, String(value));
+  }
+  return made;
+}

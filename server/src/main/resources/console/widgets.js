@@ -1,0 +1,159 @@
+/** Builds elements from text nodes only, so that a name or a key can never become markup. */
+
+/** @typedef {Node | string} Content */
+/** @typedef {{root: HTMLElement, refresh: () => Promise<void>}} View */
+
+const MOST_ROWS = 100;
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<HTMLElementTagNameMap[Tag]>} properties
+ * @param {...Content} children
+ * @returns {HTMLElementTagNameMap[Tag]}
+ */
+export function element(tag, properties, ...children) {
+  const made = Object.assign(document.createElement(tag), properties);
+  made.append(...children);
+  return made;
+}
+
+/** @param {number} value */
+export function count(value) {
+  return Math.round(value).toLocaleString("en");
+}
+
+/** @param {import("./api.js").Amounts} byMeter */
+export function amounts(byMeter) {
+  return Object.entries(byMeter)
+    .map(([meter, amount]) => `${count(amount)} ${meter}`)
+    .join(", ");
+}
+
+/** @param {string} text */
+export function note(text) {
+  return element("p", { className: "note" }, text);
+}
+
+/** @param {string} text */
+export function heading(text) {
+  return element("h2", {}, text);
+}
+
+/** @param {Record<string, string>} figures by label */
+export function tiles(figures) {
+  const each = Object.entries(figures).map(([label, figure]) =>
+    element("div", { className: "tile" }, element("b", {}, figure), label),
+  );
+  return element("div", { className: "tiles" }, ...each);
+}
+
+/**
+ * Shows the first rows only, which keeps a page quick however large the cluster.
+ * @template Row
+ * @param {Row[]} rows
+ * @param {Record<string, (row: Row) => Content | number>} columns by title
+ */
+export function table(rows, columns) {
+  const [sample] = rows;
+  if (sample === undefined) {
+    return note("None.");
+  }
+  const fields = Object.values(columns);
+  const aligned = fields.map((field) => ({
+    className: typeof field(sample) === "number" ? "number" : "",
+  }));
+  /** @param {Row} row */
+  const cells = (row) =>
+    fields
+      .map((field) => field(row))
+      .map((value, i) =>
+        element("td", { ...aligned[i] }, typeof value === "number" ? count(value) : value),
+      );
+  const grid = element(
+    "table",
+    {},
+    element(
+      "thead",
+      {},
+      element(
+        "tr",
+        {},
+        ...Object.keys(columns).map((title, i) => element("th", { ...aligned[i] }, title)),
+      ),
+    ),
+    element(
+      "tbody",
+      {},
+      ...rows.slice(0, MOST_ROWS).map((row) => element("tr", {}, ...cells(row))),
+    ),
+  );
+  return rows.length <= MOST_ROWS
+    ? grid
+    : element("div", {}, grid, note(`The first ${MOST_ROWS} of ${count(rows.length)}.`));
+}
+
+/**
+ * A search box above the rows that contain its text.
+ * @template Row
+ * @param {string} label
+ * @param {(row: Row) => unknown[]} searched
+ * @param {(rows: Row[]) => Content} draw
+ */
+export function filtered(label, searched, draw) {
+  /** @type {Row[]} */
+  let all = [];
+  const results = element("div", {});
+  const redraw = () =>
+    results.replaceChildren(
+      draw(all.filter((row) => searched(row).join(" ").includes(box.value.trim()))),
+    );
+  const box = element("input", {
+    type: "search",
+    placeholder: label,
+    ariaLabel: label,
+    oninput: redraw,
+  });
+  return {
+    root: element("div", {}, box, results),
+    /** @param {Row[]} rows */
+    show(rows) {
+      all = rows;
+      redraw();
+    },
+  };
+}
+
+/**
+ * @param {string} view
+ * @param {Record<string, string>} parameters
+ */
+export function address(view, parameters) {
+  return `#${view}?${new URLSearchParams(parameters)}`;
+}
+
+/**
+ * A form that keeps its fields in the page's address, so that a result can be linked to.
+ * @param {string} view
+ * @param {URLSearchParams} parameters
+ * @param {string[]} names
+ */
+export function addressForm(view, parameters, names) {
+  const inputs = names.map((name) =>
+    element("input", {
+      name,
+      placeholder: name,
+      ariaLabel: name,
+      value: parameters.get(name) ?? "",
+    }),
+  );
+  /** @param {Event} event */
+  const onsubmit = (event) => {
+    event.preventDefault();
+    location.hash = address(
+      view,
+      Object.fromEntries(inputs.map((input) => [input.name, input.value])),
+    );
+  };
+  return element("form", { onsubmit }, ...inputs, element("button", { type: "submit" }, "Show"));
+}
