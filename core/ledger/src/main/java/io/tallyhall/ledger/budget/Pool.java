@@ -26,7 +26,7 @@ public record Pool(long size, long cap, long owed, long cutVersion, Map<String, 
   }
 
   /** The cap that a limit of this size would have, with this period's grants. */
-  long capFor(long newSize) {
+  public long capFor(long newSize) {
     return grants.values().stream()
         .reduce(newSize, (sum, grant) -> Math.min(sum + grant, Rules.MAX_AMOUNT));
   }

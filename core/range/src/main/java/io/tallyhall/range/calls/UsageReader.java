@@ -50,7 +50,9 @@ final class UsageReader extends Reader {
       Limit limit = account.plan().limit(budget.limit());
       Period period = pool.period();
       long nextLimit =
-          period.isEndless() ? total.cap() : account.peek(limit.id(), period.endMs()).pool().cap();
+          period.isEndless()
+              ? Math.min(total.cap(), pool.pool().capFor(limit.size()))
+              : account.peek(limit.id(), period.endMs()).pool().cap();
       boolean closed = census.earliestMs() >= period.endMs() && total.sum().openHolds() == 0;
       usage.add(
           new LimitUsage(
