@@ -1,0 +1,186 @@
+package io.tallyhall.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.storage.DamagedException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import io.tallyhall.raft.Message;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.tallyhall.platform.Workers;
+
+import static io.tallyhall.replication.TestCluster.RANGE;
+
+class LyingDiskTest {
+  private final TestCluster cluster = new TestCluster();
+  private final TestNode a = cluster.node(1);
+  private final TestNode b = cluster.node(2);
+  private final TestNode c = cluster.node(3);
+
+  @Test
+  void anOldDiskDoesNotHelpALaggingReplicaToLoseWhatItHadAcknowledged() throws IOException {
+    cluster.add(0, 10);
+    Map<String, byte[]> backup = b.backUp();
+    cluster.isolate(c);
+    cluster.add(10, 20);
+    b.kill();
+    b.restore(backup);
+    assertBAndCWaitForA();
+  }
+
+  @Test
+  void aDiskFromBeforeTheFoundingDoesNotVoteEither() throws IOException {
+    cluster.isolate(c);
+    cluster.add(0, 20);
+    b.kill();
+    b.restore(Map.of());
+    assertBAndCWaitForA();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint", "log-"})
+  void damageMakesAReplicaRebuildAndNotVoteOnWhatItLost(String prefix) {
+    cluster.isolate(c);
+    cluster.add(0, 500);
+    damage(b, prefix);
+    assertBAndCWaitForA();
+    assertThat(b.host().vouch()).isFalse();
+  }
+
+  @Test
+  void whatIsAcknowledgedAfterDamageSurvivesTheNextRestart() {
+    cluster.add(0, 500);
+    damage(b, "log-");
+    b.start();
+    b.stalledLanes.add(Workers.Lane.FLUSH);
+    cluster.isolate(c);
+    Tally.Outcome outcome = cluster.leaderOf(500).orElseThrow().add(500);
+    boolean[] answered = {false};
+    cluster.loses =
+        packet -> {
+          answered[0] |=
+              packet.from() == b.id
+                  && RaftEnvelope.decode(packet.bytes()).message() instanceof Message.Report;
+          return packet.touches(c);
+        };
+    cluster.run(3_000);
+    assertThat(outcome.added || answered[0]).isFalse();
+
+    b.stalledLanes.clear();
+    cluster.heal();
+    cluster.assertFoundersComplete();
+  }
+
+  @Test
+  void aDamagedSnapshotFileIsFetchedAgain() {
+    cluster.add(0, 20);
+    TestNode d = cluster.node(4);
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, d.id));
+    cluster.await("the learner", () -> a.host().hasCaughtUp(RANGE, d.id));
+    cluster.add(20, 25);
+    damage(d, "snapshot-");
+    d.start();
+    assertThat(d.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.SNAPSHOT);
+    cluster.assertComplete(d);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void lostRecordsAreFetchedFromAPeerByLeaderAndFollower(long id) {
+    cluster.add(0, 500);
+    cluster.split(RANGE, 250);
+    TestNode node = cluster.node(id);
+    node.machine.workers().runAll();
+    rotAll(node, "records-");
+    assertThat(cluster.acknowledged.stream().allMatch(node::hasRecord)).isFalse();
+
+    for (int second = 0; second < 5; second++) {
+      cluster.run(1_000);
+      cluster.acknowledged.forEach(node::hasRecord);
+    }
+    cluster.assertComplete(node);
+  }
+
+  @Test
+  void theOnlyReplicaRefusesToStartFromADamagedDisk() {
+    TestNode alone = cluster.node(5);
+    alone.host().found(99, Bounds.ALL, List.of(alone.id), true);
+    for (long key = 0; key < 20; key++) {
+      cluster.run(2);
+      alone.owners(key).findFirst().orElseThrow().add(key);
+    }
+    cluster.run(2);
+    alone.kill();
+    alone.machine.disk().rot(alone.machine.disk().list().getFirst(), 300);
+    assertThatThrownBy(alone::start).hasCauseInstanceOf(DamagedException.class);
+  }
+
+  @Test
+  void aRestartBesideADeadVoterWaitsAndSaysSoUntilItIsVouchedFor() {
+    cluster.add(0, 10);
+    a.kill();
+    b.kill();
+    b.start();
+    cluster.run(5_000);
+    assertThat(cluster.serving(RANGE)).isEmpty();
+    assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.PEERS);
+    assertThat(b.view(RANGE).unheard()).containsExactly(a.id);
+    assertThat(b.host().isCaughtUp()).isFalse();
+
+    assertThat(b.host().vouch()).isTrue();
+    cluster.add(10, 20);
+    cluster.assertComplete(b);
+    cluster.await("recovery", () -> b.host().isCaughtUp());
+  }
+
+  @Test
+  void aSplitAppliedWhileRecoveringMakesRecoveringChildren() {
+    b.kill();
+    long child = cluster.split(RANGE, 100);
+    cluster.loses = packet -> packet.touches(b) && packet.touches(c);
+    b.start();
+    cluster.await("the split", () -> b.host().view(child) != null);
+    assertThat(b.view(child).waitsFor()).isEqualTo(ReplicaView.Wait.PEERS);
+  }
+
+  @Test
+  void aResetConnectionElectsANewLeaderAtOnce() {
+    cluster.add(0, 10);
+    a.kill();
+    List.of(b, c).forEach(node -> node.host().peerLost(a.id));
+    assertThat(cluster.await("a leader", () -> cluster.serving(RANGE).isPresent())).isLessThan(20);
+  }
+
+  /** Only A has all that was acknowledged, and it is down when B returns. */
+  private void assertBAndCWaitForA() {
+    a.kill();
+    cluster.heal();
+    b.start();
+    TestCluster.found(b, false);
+    cluster.run(5_000);
+    assertThat(cluster.serving(RANGE)).isEmpty();
+
+    a.start();
+    cluster.assertFoundersComplete();
+  }
+
+  private static void damage(TestNode node, String prefix) {
+    node.kill();
+    rotAll(node, prefix);
+  }
+
+  private static void rotAll(TestNode node, String prefix) {
+    var disk = node.machine.disk();
+    List<String> names = disk.list().stream().filter(name -> name.startsWith(prefix)).toList();
+    assertThat(names).isNotEmpty();
+    for (String name : names) {
+      for (int offset = 40; offset < disk.size(name); offset += 997) {
+        disk.rot(name, offset);
+      }
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package io.tallyhall.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.List;
+import io.tallyhall.raft.Message;
+import io.tallyhall.platform.Peers;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import io.tallyhall.platform.Workers;
+
+import static io.tallyhall.replication.TestCluster.RANGE;
+
+class MoveTest {
+  private final TestCluster cluster = new TestCluster();
+  private final TestNode a = cluster.node(1);
+  private final TestNode c = cluster.node(3);
+  private final TestNode d = cluster.node(4);
+
+  @Test
+  void aMoveCarriesEveryRecordAndDropsTheOldReplica() {
+    cluster.add(0, 210);
+    move(a, d);
+    cluster.add(210, 220);
+
+    cluster.assertComplete(d);
+    assertThat(d.view(RANGE).voters()).containsExactly(2L, 3L, 4L);
+    assertThat(d.view(RANGE).generation()).isEqualTo(4);
+    a.cutPower();
+    a.start();
+    cluster.run(3_000);
+    assertThat(a.host().views()).isEmpty();
+  }
+
+  @Test
+  void aRemovedReplicaCanComeBack() {
+    cluster.add(0, 50);
+    move(c, d);
+    cluster.add(50, 100);
+    move(d, c);
+    cluster.assertComplete(c);
+  }
+
+  @Test
+  void aReplicaRemovedWhileDownFindsOutAndIsNotFoundedAgain() {
+    c.kill();
+    cluster.lead(RANGE, host -> host.remove(RANGE, c.id));
+    cluster.run(100);
+    c.start();
+    cluster.await("the drop", () -> c.dropped.contains(RANGE));
+    TestCluster.found(c, false);
+    assertThat(c.host().views()).isEmpty();
+  }
+
+  @Test
+  void aSnapshotIsAcknowledgedOnlyOnceItAndItsUnsealedRecordsWouldSurviveAPowerCut() {
+    cluster.add(0, 45);
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, d.id));
+    boolean[] acknowledged = {false};
+    cluster.loses =
+        packet -> {
+          acknowledged[0] |=
+              packet.from() == d.id
+                  && packet.isRaftOf(RANGE)
+                  && RaftEnvelope.decode(packet.bytes()).message() instanceof Message.Accepted;
+          return false;
+        };
+    cluster.await("the first chunks", () -> d.machine.disk().list().toString().contains("snap"));
+    d.stalledLanes.add(Workers.Lane.LOG);
+    cluster.run(500);
+    assertThat(acknowledged[0]).isFalse();
+
+    d.stalledLanes.clear();
+    cluster.await("the acknowledgement", () -> acknowledged[0]);
+    cluster.isolate(d);
+    d.cutPower();
+    d.start();
+    cluster.assertComplete(d);
+  }
+
+  @Test
+  void aSnapshotSurvivesLossAndTheDeathOfEitherSide() {
+    cluster.add(0, 1_000);
+    SplittableRandom random = new SplittableRandom(1);
+    int[] chunks = {0};
+    cluster.loses =
+        packet -> {
+          chunks[0] += packet.isSnapshot(SnapshotMessage.Kind.RECORDS) ? 1 : 0;
+          return packet.topic() == Peers.Topic.SNAPSHOT && random.nextInt(10) == 0;
+        };
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, d.id));
+    for (TestNode victim : List.of(d, a)) {
+      chunks[0] = 0;
+      cluster.await("some records", () -> chunks[0] > 0);
+      assertThat(d.view(RANGE).bounds()).isNull();
+      victim.cutPower();
+      victim.start();
+      cluster.run(2);
+    }
+    cluster.assertComplete(d);
+  }
+
+  @Test
+  void snapshotsKeepToTheirRateWhileTheRangeServes() {
+    TestCluster slow = new TestCluster(1, new ReplicationSettings(8 << 10, 8 << 10, 4_000, 2));
+    slow.add(0, 1_000);
+    long[] bytes = {0};
+    slow.loses =
+        packet -> {
+          bytes[0] += packet.topic() == Peers.Topic.SNAPSHOT ? packet.bytes().length : 0;
+          return false;
+        };
+    slow.lead(RANGE, host -> host.addLearner(RANGE, 4));
+    slow.add(1_000, 1_200);
+    assertThat(slow.node(4).view(RANGE).bounds()).isNull();
+
+    int millis = slow.await("the snapshot", () -> slow.node(4).view(RANGE).bounds() != null);
+    assertThat(millis).isGreaterThan(2_000);
+    slow.assertComplete(slow.node(4));
+  }
+
+  private void move(TestNode from, TestNode to) {
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, to.id));
+    cluster.lead(RANGE, host -> host.promote(RANGE, to.id));
+    if (cluster.awaitLeader(RANGE).id == from.id) {
+      cluster.lead(RANGE, host -> host.transferLeadership(RANGE, to.id));
+    }
+    cluster.lead(RANGE, host -> host.remove(RANGE, from.id));
+    cluster.await("the drop", () -> from.host().view(RANGE) == null);
+  }
+}

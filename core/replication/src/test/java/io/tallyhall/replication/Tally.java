@@ -1,0 +1,114 @@
+package io.tallyhall.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.util.Iterator;
+import io.tallyhall.storage.KeyRecords;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.api.Position;
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.stream.Gatherers;
+
+/** A toy machine: the set of keys that were added, each of which also gets a record. */
+final class Tally implements StateMachine {
+  /** Key {@code n} lies at the first position of workspace {@code n}. */
+  static Position position(long key) {
+    return new Position(key, 0, 0);
+  }
+
+  /** What became of one proposal. */
+  static final class Outcome {
+    boolean added;
+    boolean moved;
+  }
+
+  record Maker(KeyRecords records) implements Factory {
+    @Override
+    public StateMachine empty(Bounds bounds) {
+      return new Tally(bounds, records, new TreeSet<>());
+    }
+
+    @Override
+    public StateMachine restore(Bounds bounds, Iterator<byte[]> pieces) {
+      TreeSet<Long> keys = new TreeSet<>();
+      pieces.forEachRemaining(piece -> keys.addAll(new ByteReader(piece).list(ByteReader::varint)));
+      return new Tally(bounds, records, keys);
+    }
+  }
+
+  final NavigableSet<Long> keys;
+  Bounds bounds;
+  @Nullable Replica leading;
+  private final KeyRecords records;
+
+  private Tally(Bounds bounds, KeyRecords records, NavigableSet<Long> keys) {
+    this.bounds = bounds;
+    this.records = records;
+    this.keys = keys;
+  }
+
+  boolean canAdd() {
+    return leading != null && leading.canPropose();
+  }
+
+  Outcome add(long key) {
+    Outcome outcome = new Outcome();
+    requireNonNull(leading).propose(new ByteWriter().varint(key).toArray(), outcome);
+    return outcome;
+  }
+
+  @Override
+  public void apply(byte[] command, @Nullable Object proposal) {
+    long key = new ByteReader(command).varint();
+    boolean owned = bounds.contains(position(key));
+    if (owned) {
+      assertThat(keys.add(key)).as("key %d is applied once", key).isTrue();
+      records.put(position(key), TestCluster.RECORD_TIME_MS, command, command.length);
+    }
+    if (proposal instanceof Outcome outcome) {
+      outcome.added = owned;
+      outcome.moved = !owned;
+    }
+  }
+
+  @Override
+  public List<StateMachine> split(List<Bounds> children) {
+    List<StateMachine> machines = new ArrayList<>();
+    for (Bounds child : children) {
+      TreeSet<Long> handed = new TreeSet<>(keys);
+      handed.removeIf(key -> !child.contains(position(key)));
+      keys.removeAll(handed);
+      machines.add(new Tally(child, records, handed));
+    }
+    bounds = new Bounds(bounds.first(), children.getFirst().first().previous());
+    return machines;
+  }
+
+  @Override
+  public Image freeze() {
+    List<Long> frozen = List.copyOf(keys);
+    return pieces -> {
+      for (List<Long> some : frozen.stream().gather(Gatherers.windowFixed(32)).toList()) {
+        pieces.accept(new ByteWriter().list(some, (key, out) -> out.varint(key)).toArray());
+      }
+    };
+  }
+
+  @Override
+  public void lead(Replica replica) {
+    assertThat(leading).isNull();
+    leading = replica;
+  }
+
+  @Override
+  public void follow() {
+    assertThat(leading).isNotNull();
+    leading = null;
+  }
+}

@@ -1,0 +1,178 @@
+package io.tallyhall.replication;
+
+import static java.util.Objects.requireNonNull;
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import io.tallyhall.platform.Disk;
+import io.tallyhall.platform.Environment;
+import java.io.IOException;
+import io.tallyhall.storage.KeyRecords;
+import java.util.List;
+import java.util.Map;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import io.tallyhall.platform.fake.MemoryDisk;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.storage.records.RecordStore;
+import java.util.Set;
+import io.tallyhall.storage.StorageSettings;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.io.UncheckedIOException;
+import io.tallyhall.platform.Workers;
+
+import io.tallyhall.platform.fake.FakeMachine;
+
+/** One host on a fake machine. */
+final class TestNode implements Peers, ReplicaListener {
+  final long id;
+  final FakeMachine machine;
+  final List<Long> dropped = new ArrayList<>();
+  final Set<Workers.Lane> stalledLanes = EnumSet.noneOf(Workers.Lane.class);
+  private final TestCluster cluster;
+  private final Map<Topic, Listener> listeners = new EnumMap<>(Topic.class);
+  private @Nullable ReplicaHost host;
+  private @Nullable RecordStore records;
+
+  TestNode(TestCluster cluster, long id, long seed) {
+    this.cluster = cluster;
+    this.id = id;
+    this.machine = new FakeMachine(seed);
+  }
+
+  void start() {
+    try {
+      Environment environment = machine.environment();
+      records = RecordStore.open(environment, StorageSettings.TINY, machine.clock(), 86_400_000);
+      var maker = new Tally.Maker(records);
+      host =
+          ReplicaHost.open(
+              environment, this, records, StorageSettings.TINY, maker, maker, cluster.settings);
+      host.listen(this);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  void kill() {
+    host = null;
+    stalledLanes.clear();
+    machine.kill();
+  }
+
+  void cutPower() {
+    kill();
+    machine.powerCut();
+  }
+
+  /** Every file's content, as a backup would hold it. */
+  Map<String, byte[]> backUp() throws IOException {
+    Map<String, byte[]> files = new TreeMap<>();
+    for (String name : machine.disk().list()) {
+      try (Disk.File file = machine.disk().open(name)) {
+        byte[] content = new byte[(int) file.size()];
+        file.read(0, ByteBuffer.wrap(content));
+        files.put(name, content);
+      }
+    }
+    return files;
+  }
+
+  void restore(Map<String, byte[]> files) throws IOException {
+    machine.disk().list().forEach(machine.disk()::delete);
+    for (var saved : files.entrySet()) {
+      try (Disk.File file = machine.disk().open(saved.getKey())) {
+        file.write(0, ByteBuffer.wrap(saved.getValue()));
+        file.sync();
+      }
+    }
+    machine.disk().syncNames();
+  }
+
+  boolean isUp() {
+    return host != null;
+  }
+
+  ReplicaHost host() {
+    return requireNonNull(host, "the node is down");
+  }
+
+  ReplicaView view(long group) {
+    return requireNonNull(host().view(group), "no such replica");
+  }
+
+  /** The machines here that own the key. */
+  Stream<Tally> owners(long key) {
+    return host().views().stream()
+        .map(view -> (Tally) host().machine(view.group()))
+        .filter(tally -> tally != null && tally.bounds.contains(Tally.position(key)));
+  }
+
+  boolean hasRecord(long key) {
+    boolean[] found = {false};
+    requireNonNull(records)
+        .find(
+            Tally.position(key),
+            new KeyRecords.Lookup() {
+              @Override
+              public void found(KeyRecords.Stored record) {
+                found[0] = true;
+              }
+
+              @Override
+              public void absent() {}
+
+              @Override
+              public void unavailable() {}
+            });
+    while (machine.workers().runOne(Workers.Lane.READ)) {}
+    return found[0];
+  }
+
+  /** One turn, then the work that it started. A planned crash of the disk cuts the power. */
+  void turn() {
+    try {
+      machine.environment().timers().runDue();
+      host().flush();
+      for (Workers.Lane lane : Workers.Lane.values()) {
+        if (!stalledLanes.contains(lane)) {
+          machine.workers().runOne(lane);
+        }
+      }
+    } catch (MemoryDisk.Crash _) {
+      cutPower();
+    }
+  }
+
+  void deliver(TestCluster.Packet packet) {
+    requireNonNull(listeners.get(packet.topic())).receive(packet.from(), packet.bytes());
+  }
+
+  @Override
+  public long self() {
+    return id;
+  }
+
+  @Override
+  public void send(long node, Topic topic, byte[] message) {
+    cluster.send(new TestCluster.Packet(id, node, topic, message));
+  }
+
+  @Override
+  public void listen(Topic topic, Listener listener) {
+    listeners.put(topic, listener);
+  }
+
+  @Override
+  public void changed(ReplicaView replica) {
+    if (replica.serving()) {
+      cluster.noteLeader(replica.group(), replica.term(), id);
+    }
+  }
+
+  @Override
+  public void dropped(ReplicaView last) {
+    dropped.add(last.group());
+  }
+}
