@@ -180,7 +180,7 @@ final class LocalReplica implements Replica, RaftHost {
     if (!children.isEmpty()) {
       owner.splitApplied(this, entry, children);
     }
-    if (leadingTerm != 0 && (!children.isEmpty() || entry.kind() == Entry.MEMBERSHIP)) {
+    if (entry.kind() != AppliedState.COMMAND) {
       raft.announceCommit();
     }
   }

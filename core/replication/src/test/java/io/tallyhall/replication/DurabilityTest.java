@@ -1,17 +1,17 @@
 package io.tallyhall.replication;
 
+import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.platform.Workers;
 import java.io.IOException;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
-import io.tallyhall.api.Position;
-import org.junit.jupiter.api.Test;
 import java.util.TreeMap;
-import io.tallyhall.platform.Workers;
-
-import static io.tallyhall.replication.TestCluster.RANGE;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 
 class DurabilityTest {
   private final TestCluster cluster = new TestCluster();

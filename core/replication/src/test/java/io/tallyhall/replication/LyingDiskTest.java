@@ -1,19 +1,19 @@
 package io.tallyhall.replication;
 
+import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tallyhall.api.Bounds;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.raft.Message;
 import io.tallyhall.storage.DamagedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import io.tallyhall.raft.Message;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import io.tallyhall.platform.Workers;
-
-import static io.tallyhall.replication.TestCluster.RANGE;
 
 class LyingDiskTest {
   private final TestCluster cluster = new TestCluster();

@@ -1,14 +1,14 @@
 package io.tallyhall.replication;
 
+import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.List;
-import io.tallyhall.raft.Message;
+
 import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.raft.Message;
+import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import io.tallyhall.platform.Workers;
-
-import static io.tallyhall.replication.TestCluster.RANGE;
 
 class MoveTest {
   private final TestCluster cluster = new TestCluster();

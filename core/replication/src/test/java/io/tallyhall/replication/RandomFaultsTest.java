@@ -1,16 +1,19 @@
 package io.tallyhall.replication;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** Splits, moves and crashes in seeded disorder; afterwards every acknowledged key is everywhere. */
+/**
+ * Splits, moves and crashes in seeded disorder; afterwards every acknowledged key is everywhere.
+ */
 class RandomFaultsTest {
   private static final int KEYS = 1 << 20;
 

@@ -1,14 +1,14 @@
 package io.tallyhall.replication;
 
+import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.Workers;
 import java.util.List;
 import java.util.stream.LongStream;
-import io.tallyhall.platform.Peers;
-import io.tallyhall.api.Position;
 import org.junit.jupiter.api.Test;
-import io.tallyhall.platform.Workers;
-
-import static io.tallyhall.replication.TestCluster.RANGE;
 
 class SplitTest {
   private final TestCluster cluster = new TestCluster();
@@ -134,8 +134,7 @@ class SplitTest {
   @Test
   void aSplitFillsAnEmptyChildAndKeepsItsTerm() {
     cluster.add(100, 110);
-    cluster.loses =
-        p -> p.touches(c) && (p.isRaftOf(RANGE) || p.topic() == Peers.Topic.SNAPSHOT);
+    cluster.loses = p -> p.touches(c) && (p.isRaftOf(RANGE) || p.topic() == Peers.Topic.SNAPSHOT);
     long child = cluster.split(RANGE, 100);
     cluster.lead(child, host -> host.transferLeadership(child, b.id));
     cluster.await("an empty child", () -> c.host().view(child) != null);
@@ -192,7 +191,8 @@ class SplitTest {
     node.start();
 
     assertThat(node.view(grandchild).generation()).isEqualTo(3);
-    assertThat(LongStream.range(200, 219)).allMatch(node::hasRecord);
+    assertThat(LongStream.range(200, 210)).as("before any peer is heard").allMatch(node::hasRecord);
+roomy.assertComplete(node);
   }
 
   @Test

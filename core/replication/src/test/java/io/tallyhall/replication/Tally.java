@@ -1,19 +1,20 @@
 package io.tallyhall.replication;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import java.util.Iterator;
 import io.tallyhall.storage.KeyRecords;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.api.Position;
-import java.util.TreeSet;
 import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** A toy machine: the set of keys that were added, each of which also gets a record. */
 final class Tally implements StateMachine {

@@ -1,20 +1,21 @@
 package io.tallyhall.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
+
 import io.tallyhall.api.Bounds;
-import java.util.stream.Collectors;
+import io.tallyhall.platform.Peers;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.stream.LongStream;
 import java.util.Map;
 import java.util.Optional;
-import io.tallyhall.platform.Peers;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** Hosts on one thread. A step is a millisecond: one hop, one turn and one job in each lane. */
 final class TestCluster {

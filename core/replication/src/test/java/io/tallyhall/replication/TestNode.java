@@ -1,28 +1,28 @@
 package io.tallyhall.replication;
 
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
-import java.io.IOException;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.platform.fake.FakeMachine;
+import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.storage.KeyRecords;
-import java.util.List;
-import java.util.Map;
+import io.tallyhall.storage.StorageSettings;
+import io.tallyhall.storage.records.RecordStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import io.tallyhall.platform.fake.MemoryDisk;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.platform.Peers;
-import io.tallyhall.storage.records.RecordStore;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import io.tallyhall.storage.StorageSettings;
-import java.util.stream.Stream;
 import java.util.TreeMap;
-import java.io.UncheckedIOException;
-import io.tallyhall.platform.Workers;
-
-import io.tallyhall.platform.fake.FakeMachine;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One host on a fake machine. */
 final class TestNode implements Peers, ReplicaListener {
