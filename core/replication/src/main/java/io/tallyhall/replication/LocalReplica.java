@@ -211,6 +211,7 @@ final class LocalReplica implements Replica, RaftHost {
   boolean install(long snapshot, SnapshotHeader header, AppliedState restored) {
     // A split that is only in this log may be its children's last copy: apply it, do not skip it.
 
+    header.descriptor().splits().forEach(drive()::learnCommitted);
     while (holdsCommittedSplit()) {
       applySome();
     }

@@ -192,7 +192,7 @@ class SplitTest {
 
     assertThat(node.view(grandchild).generation()).isEqualTo(3);
     assertThat(LongStream.range(200, 210)).as("before any peer is heard").allMatch(node::hasRecord);
-roomy.assertComplete(node);
+    roomy.assertComplete(node);
   }
 
   @Test
