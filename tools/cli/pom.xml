@@ -60,7 +60,7 @@
           <appendAssemblyId>false</appendAssemblyId>
           <attach>false</attach>
           <descriptors>
-            <descriptor>src/dist/assembly.xml</descriptor>
+            <descriptor>src/release/assembly.xml</descriptor>
           </descriptors>
         </configuration>
         <executions>
