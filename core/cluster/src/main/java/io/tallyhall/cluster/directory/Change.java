@@ -1,7 +1,6 @@
 package io.tallyhall.cluster.directory;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonSubTypes.Type;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.Descriptor;
@@ -11,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 /** One entry in the directory's log. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "change")
 @JsonSubTypes({
-  @Type(value = Change.Register.class, name = "register"),
-  @Type(value = Change.Publish.class, name = "publish"),
-  @Type(value = Change.SetDraining.class, name = "drain"),
-  @Type(value = Change.Remove.class, name = "remove"),
-  @Type(value = Change.SetSetting.class, name = "set")
+  @JsonSubTypes.Type(value = Change.Register.class, name = "register"),
+  @JsonSubTypes.Type(value = Change.Publish.class, name = "publish"),
+  @JsonSubTypes.Type(value = Change.SetDraining.class, name = "drain"),
+  @JsonSubTypes.Type(value = Change.Remove.class, name = "remove"),
+  @JsonSubTypes.Type(value = Change.SetSetting.class, name = "set")
 })
 public sealed interface Change {
   /** Adds or updates a member. Another identity with its name is thereby replaced. */

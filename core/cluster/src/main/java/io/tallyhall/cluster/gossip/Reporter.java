@@ -30,7 +30,7 @@ public final class Reporter {
   private static final long HURRIED_MILLIS = 1_000;
 
   /** Up to this many ranges, every node keeps all their routes. */
-  private static final int SWEPT_RANGES = 1_024;
+  private static final int SWEPT_RANGES = 512;
 
   private static final int REPORTS_PER_SWEEP = 5;
 

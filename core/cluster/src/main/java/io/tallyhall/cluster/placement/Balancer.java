@@ -18,13 +18,16 @@ import java.util.Set;
  */
 final class Balancer {
   /** Of the mean load: the gap between two nodes that is left alone. */
-  private static final double TOLERANCE = 0.12;
+  private static final double TOLERANCE = 0.15;
 
   /** Copying costs far more than a handover, so it waits for a wider gap. */
-  private static final double COPY_FACTOR = 1.5;
+  private static final double COPY_FACTOR = 1.6;
+
+  /** More companions mean emptier frames, so a stranger must be this much better to be chosen. */
+  private static final double STRANGER_FACTOR = 4;
 
   /** Standard deviations of a Poisson count. */
-  private static final double NOISE = 3;
+  private static final double NOISE = 2;
 
   /** Tolerances shrink this slowly when load falls, so a lull does not undo a good layout. */
   private static final double PEAK_HALF_LIFE_MILLIS = 10_000;
@@ -45,6 +48,7 @@ final class Balancer {
   private final Tools tools;
   private final Set<Long> handedOver = new HashSet<>();
   private double peakMeanLed;
+  private int knownMembers;
   private long tickedMillis;
   private long unevenSinceMillis = EVEN;
   private long thoroughUntilMillis = Long.MIN_VALUE;
@@ -61,6 +65,9 @@ final class Balancer {
     long now = node.nowMillis();
     Load own = tools.meter().expected();
     double decay = StrictMath.pow(0.5, (now - tickedMillis) / PEAK_HALF_LIFE_MILLIS);
+    int members = Math.max(1, tools.neighbourhood().overview().members());
+    decay *= Math.min(1.0, (double) knownMembers / members);
+    knownMembers = members;
     peakMeanLed = Math.max(peakMeanLed * decay, tools.neighbourhood().meanLed(own));
     tickedMillis = now;
     active = enabled;
@@ -70,7 +77,7 @@ final class Balancer {
     } else if (tools.underWay() == 0) {
       unevenSinceMillis = EVEN;
     }
-    return own.led() > 2 * tools.neighbourhood().overview().meanLed() + threshold(1);
+    return own.led() > 2 * tools.neighbourhood().overview().meanLed() + threshold(1, 1);
   }
 
   private void step() {
@@ -108,13 +115,13 @@ final class Balancer {
       if (view.serving() != lead || (replica && !tools.isSound(view))) {
         continue;
       }
-      double threshold =
-          lead ? threshold(1) * (replica ? COPY_FACTOR : 1) : threshold(view.voters().size());
+      double threshold = threshold(lead ? 1 : view.voters().size(), replica ? COPY_FACTOR : 1);
       double rate = tools.meter().rate(view.group());
       Offers.Offer offer =
           new Offers.Offer(view.group(), rate, lead, replica, false, own, threshold);
       for (Neighbour taker : takers) {
-        double gain = offer.gain(taker.load());
+        boolean stranger = !node.replicas().companions().contains(taker.member().id());
+        double gain = offer.gain(taker.load()) / (stranger ? STRANGER_FACTOR : 1);
         if (gain > (best == null ? 0 : best.gain()) && suits(view, offer, taker)) {
           best = new Plan(taker.member().id(), offer, gain);
         }
@@ -140,10 +147,10 @@ final class Balancer {
   }
 
   /** For a load that counts each request this many times. */
-  private double threshold(int copies) {
+  private double threshold(int copies, double reluctance) {
     double mean = copies * peakMeanLed;
     double effort = node.nowMillis() < thoroughUntilMillis ? THOROUGH : 1;
-    return effort * (TOLERANCE * mean + NOISE * Math.sqrt(mean))
+    return effort * (reluctance * TOLERANCE * mean + NOISE * Math.sqrt(mean))
         + (copies + 0.2) * Load.IDLE_WEIGHT;
   }
 

@@ -26,6 +26,15 @@ final class SplitPolicy {
   /** Pieces are cut to this part of the limit, so that noise does not split them again. */
   private static final double HEADROOM = 0.8;
 
+  /** Growth of the mean by this factor means that load is setting in, and the figures lag. */
+  private static final double RISE = 1.2;
+
+  private static final long RISE_MILLIS = 2_000;
+
+  /** Meanwhile only a range this many times over the limit is split, and coarsely. */
+  private static final double UNMISTAKABLE = 3;
+
+  private static final double OVERLOAD = 1.1;
   private static final long PATIENCE_MILLIS = 750;
   private static final long SIZE_CHECK_MILLIS = 2_000;
 
@@ -41,6 +50,8 @@ final class SplitPolicy {
   private final PlacementSettings settings;
   private final Map<Long, Long> hotSinceMillis = new HashMap<>();
   private long nextSizeCheckMillis;
+  private double calmMean;
+  private long risingUntilMillis = Long.MIN_VALUE;
 
   SplitPolicy(Wiring node, Tools tools, LocalRanges ranges, PlacementSettings settings) {
     this.node = node;
@@ -53,34 +64,42 @@ final class SplitPolicy {
   void tick() {
     long now = node.nowMillis();
     boolean checkSize = now >= nextSizeCheckMillis;
-    nextSizeCheckMillis += checkSize ? SIZE_CHECK_MILLIS : 0;
-    double limit = rateLimit(tools.meter().actual());
+    nextSizeCheckMillis = checkSize ? now + SIZE_CHECK_MILLIS : nextSizeCheckMillis;
+    Load own = tools.meter().actual();
+    double mean = tools.neighbourhood().meanLed(own);
+    if (mean > RISE * calmMean) {
+      risingUntilMillis = now + RISE_MILLIS;
+    }
+    calmMean = mean > RISE * calmMean ? mean : Math.min(calmMean, mean);
     hotSinceMillis.keySet().removeIf(group -> !node.replicas().leads(group));
     for (Descriptor range : node.replicas().led()) {
       LedRange led = ranges.led(range.group());
-      if (led == null
-          || tools.splitter().isSplitting(range.group())
-          || node.settings().isPinned(range.bounds())) {
-        continue;
-      }
-      if (Math.min(led.requestsPerSecond(), tools.meter().rate(range.group())) <= limit) {
-        hotSinceMillis.remove(range.group());
-      } else if (now - hotSinceMillis.computeIfAbsent(range.group(), _ -> now) >= PATIENCE_MILLIS) {
-        split(range, byLoad(range.bounds(), led, limit), "load");
-      }
-      if (checkSize && ranges.bytesWithin(range.bounds()) > settings.maxRangeBytes()) {
-        split(range, bySize(range.bounds()), "size");
+      if (led != null
+          && !tools.splitter().isSplitting(range.group())
+          && !node.settings().isPinned(range.bounds())) {
+        checkLoad(range, led, own, mean);
+        if (checkSize && ranges.bytesWithin(range.bounds()) > settings.maxRangeBytes()) {
+          split(range, bySize(range.bounds()), "size");
+        }
       }
     }
   }
 
-  private double rateLimit(Load own) {
-    if (tools.neighbourhood().all().isEmpty()) {
-      return Double.MAX_VALUE;
+  private void checkLoad(Descriptor range, LedRange led, Load own, double mean) {
+    long now = node.nowMillis();
+    double rate = Math.min(led.requestsPerSecond(), tools.meter().rate(range.group()));
+    boolean rising = now < risingUntilMillis;
+    // While load sets in, the mean lags behind; this node's other ranges are a fresher measure.
+    double share = rising ? Math.max(mean, own.led() - rate) : mean;
+    double limit = Math.max(settings.minSplitRate(), SHARE_OF_MEAN * share);
+    limit = own.leaders() < USUAL_MOST_LED ? limit : Math.max(limit, THREATENING_RATE);
+    if (rate <= limit * (rising ? UNMISTAKABLE : 1)
+        || tools.neighbourhood().overview().members() == 1) {
+      hotSinceMillis.remove(range.group());
+    } else if (now - hotSinceMillis.computeIfAbsent(range.group(), _ -> now) >= PATIENCE_MILLIS) {
+      boolean inTheWay = own.led() > OVERLOAD * mean || rate > 2 * limit;
+      split(range, byLoad(range.bounds(), led, rising ? 2 * limit : limit, inTheWay), "load");
     }
-    double fair =
-        Math.max(settings.minSplitRate(), SHARE_OF_MEAN * tools.neighbourhood().meanLed(own));
-    return own.leaders() < USUAL_MOST_LED ? fair : Math.max(fair, THREATENING_RATE);
   }
 
   private void split(Descriptor range, List<Position> points, String cause) {
@@ -90,9 +109,12 @@ final class SplitPolicy {
     }
   }
 
-  private static List<Position> byLoad(Bounds bounds, LedRange led, double limit) {
+  /** A hot workspace is always isolated; other cuts are made only where they can help balance. */
+  private static List<Position> byLoad(
+      Bounds bounds, LedRange led, double limit, boolean inTheWay) {
     if (Cuts.isSlice(bounds)) {
-      return Cuts.evenly(bounds, ways(led.requestsPerSecond(), limit, Cuts.width(bounds)));
+      return Cuts.evenly(
+          bounds, inTheWay ? ways(led.requestsPerSecond(), limit, Cuts.width(bounds)) : 1);
     }
     List<Position> points = new ArrayList<>();
     for (LedRange.HotWorkspace hot : led.hotWorkspaces()) {
@@ -100,7 +122,7 @@ final class SplitPolicy {
         points.addAll(Cuts.spread(hot.home(), ways(hot.requestsPerSecond(), limit, 1)));
       }
     }
-    return points.isEmpty() ? led.loadMidpoint().stream().toList() : points;
+    return points.isEmpty() && inTheWay ? led.loadMidpoint().stream().toList() : points;
   }
 
   /** A power of two, so that later cuts and an operator's fall on the same points. */
