@@ -10,6 +10,7 @@ import io.tallyhall.range.calls.KeyCalls;
 import io.tallyhall.range.calls.Listings;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.Call;
+import io.tallyhall.range.leader.Intake;
 import io.tallyhall.range.leader.LoadMeter;
 import io.tallyhall.range.leader.Term;
 import io.tallyhall.replication.LedRange;
@@ -20,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 /** A range while this node leads it: admits calls and hands each to the part that answers it. */
 final class RangeLeader implements LedRange {
   private final Term term;
+  private final Intake intake;
   private final Escrow escrow;
   private final KeyCalls keyCalls;
   private final HomeCalls homeCalls;
@@ -28,6 +30,7 @@ final class RangeLeader implements LedRange {
 
   RangeLeader(Term term) {
     this.term = term;
+    intake = new Intake(term, this::start);
     escrow = new Escrow(term);
     keyCalls = new KeyCalls(term, escrow);
     homeCalls = new HomeCalls(term, escrow);
@@ -46,8 +49,12 @@ final class RangeLeader implements LedRange {
     load.count(call);
     if (term.isCongested()) {
       term.refuseAsBusy(call, "the range's log is behind");
-      return;
+    } else {
+      intake.offer(call);
     }
+  }
+
+  private void start(Call call) {
     keyCalls.sweep();
     Ledger ledger = term.ledger();
     switch (call.request()) {
@@ -78,16 +85,19 @@ final class RangeLeader implements LedRange {
     }
     keyCalls.sweep();
     boolean escrowActive = escrow.tick();
-    return term.tick() || escrowActive || keyCalls.isExpiring();
+    boolean callsWait = intake.tick();
+    return term.tick() || callsWait || escrowActive || keyCalls.isExpiring();
   }
 
   void narrowed() {
     load = new LoadMeter(term.node().nanos());
+    intake.scatter();
     escrow.evictStrangers();
   }
 
   void resign() {
     term.end();
+    intake.scatter();
     escrow.evictStrangers();
   }
 

@@ -21,6 +21,7 @@ import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.storage.KeyRecords;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -48,11 +49,13 @@ public final class RangeService {
   private final TreeMap<Position, RangeLeader> byFirstPosition = new TreeMap<>();
   private final Map<Long, RangeLeader> byRange = new HashMap<>();
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Runnable> nextTurnTasks = new ArrayList<>();
   private final ArrayDeque<Term> awake = new ArrayDeque<>();
   private final ByteWriter payload = new ByteWriter();
   private boolean flushRequested;
   private boolean quickTickSet;
   private boolean clocksRead;
+  private long turn;
   private long nanos;
   private long millis;
 
@@ -110,6 +113,8 @@ public final class RangeService {
 
   /** Proposes what has gathered in this turn. */
   public void flush() {
+    tasks.addAll(nextTurnTasks);
+    nextTurnTasks.clear();
     while (!tasks.isEmpty() || !awake.isEmpty()) {
       if (tasks.isEmpty()) {
         awake.remove().flush();
@@ -117,8 +122,12 @@ public final class RangeService {
         tasks.remove().run();
       }
     }
+    turn++;
     flushRequested = false;
     clocksRead = false;
+    if (!nextTurnTasks.isEmpty()) {
+      requestFlush();
+    }
   }
 
   RangeLeader lead(Ledger ledger, Replica replica) {
@@ -240,6 +249,17 @@ public final class RangeService {
     public void soon(Runnable task) {
       tasks.add(task);
       requestFlush();
+    }
+
+    @Override
+    public void nextTurn(Runnable task) {
+      nextTurnTasks.add(task);
+      requestFlush();
+    }
+
+    @Override
+    public long turn() {
+      return turn;
     }
 
     @Override

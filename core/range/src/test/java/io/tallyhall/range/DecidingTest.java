@@ -170,6 +170,26 @@ class DecidingTest {
   }
 
   @Test
+  void aFloodFromOneWorkspaceDoesNotDelayItsNeighbourOrItsOwnSettlements() {
+    rig.ask(
+        new Request.PutLimit(
+            "quiet", "tokens", LimitSpec.of("tokens", PeriodKind.MONTH), 1, null, 0));
+    rig.reserve("held", 1, 60_000);
+    List<List<Answer>> flood =
+        IntStream.range(0, 50_000)
+            .mapToObj(i -> rig.send(Decide.charge(SHOP, "k" + i, tokens(0))))
+            .toList();
+    List<Answer> neighbour = rig.send(Decide.charge("quiet", "a", tokens(1)));
+    List<Answer> commit = rig.send(Decide.commit(SHOP, "held", Amounts.NONE));
+    while (neighbour.isEmpty() || commit.isEmpty()) {
+      rig.step();
+    }
+
+    assertThat(flood.stream().filter(List::isEmpty).count()).isGreaterThan(35_000);
+    assertThat(rig.await(flood.getLast()).status()).isEqualTo(Status.ALLOWED);
+  }
+
+  @Test
   void refusedCallersGetDifferentTimesAfterTheStall() {
     rig.service.led(1).stall(1_000);
     List<Long> waits =

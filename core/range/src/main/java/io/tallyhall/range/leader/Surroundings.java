@@ -23,6 +23,12 @@ public interface Surroundings {
   /** Runs the task before the node sleeps, and before batches are proposed. */
   void soon(Runnable task);
 
+  /** Runs the task in the node's next turn, after it has looked at its peers' messages. */
+  void nextTurn(Runnable task);
+
+  /** Counts the node's turns. */
+  long turn();
+
   /** Starts the call again with whoever owns its position by then, here or elsewhere. */
   void aimAgain(Call call);
 

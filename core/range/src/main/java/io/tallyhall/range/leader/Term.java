@@ -21,7 +21,6 @@ public final class Term {
   /** A step that has not been proposed by then is answered busy. */
   public static final long MAX_WAIT_NANOS = 500_000_000;
 
-  private static final int MAX_QUEUED = 100_000;
   private static final int BATCH_STEPS = 1_024;
   private static final int BATCH_BYTES = 128 << 10;
 
@@ -37,6 +36,7 @@ public final class Term {
   private final ArrayDeque<Batch.Item> queued = new ArrayDeque<>();
   private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
   private final ByteWriter entry = new ByteWriter();
+  private Runnable roomListener = () -> {};
   private long floorMs;
   private boolean awake;
   private boolean over;
@@ -107,11 +107,19 @@ public final class Term {
         });
   }
 
+  /** Whether a call started now would go into the next entry. */
+  boolean hasRoom() {
+    return queued.size() < BATCH_STEPS;
+  }
+
+  void whenRoomReturns(Runnable listener) {
+    roomListener = listener;
+  }
+
   /** Whether more work would only wait too long. */
   public boolean isCongested() {
     Batch.Item oldest = queued.peek();
-    return oldest != null
-        && (queued.size() >= MAX_QUEUED || node.nanos() - oldest.queuedAtNanos() > MAX_WAIT_NANOS);
+    return oldest != null && node.nanos() - oldest.queuedAtNanos() > MAX_WAIT_NANOS;
   }
 
   /** Refuses a call that changed nothing, with its own time to come back. */
@@ -138,6 +146,7 @@ public final class Term {
             < (queued.size() < BATCH_STEPS ? SPARSE_ENTRIES_IN_FLIGHT : FULL_ENTRIES_IN_FLIGHT)) {
       propose();
     }
+    roomListener.run();
   }
 
   /** Answers those who wait behind a log that takes nothing, and tries the log again. */

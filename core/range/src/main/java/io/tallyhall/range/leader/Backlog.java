@@ -1,0 +1,107 @@
+package io.tallyhall.range.leader;
+
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The calls that a range cannot start yet. Workspaces take turns, so one with a flood waits behind
+ * itself only, and within a workspace settlements go first, because they free budget and memory.
+ */
+final class Backlog {
+  /** Beyond this, only workspaces with less than an average share may add to it. */
+  private static final int CROWDED = 100_000;
+
+  private static final int FULL = 2 * CROWDED;
+
+  private record Waiting(Call call, long giveUpAtNanos) {}
+
+  private record Lane(long workspace, ArrayDeque<Waiting> settlements, ArrayDeque<Waiting> others) {
+    int size() {
+      return settlements.size() + others.size();
+    }
+  }
+
+  private final Map<Long, Lane> lanes = new HashMap<>();
+  private final ArrayDeque<Lane> turns = new ArrayDeque<>();
+  private final Consumer<Call> refuse;
+  private int size;
+
+  Backlog(Consumer<Call> refuse) {
+    this.refuse = refuse;
+  }
+
+  boolean isEmpty() {
+    return size == 0;
+  }
+
+  /** A call waits for at most two thirds of its caller's patience, leaving time to decide it. */
+  void add(Call call, long nowNanos) {
+    Lane lane = lanes.get(call.position().workspace());
+    if (size >= FULL || (size >= CROWDED && lane != null && lane.size() >= size / turns.size())) {
+      refuse.accept(call);
+      return;
+    }
+    if (lane == null) {
+      lane = new Lane(call.position().workspace(), new ArrayDeque<>(2), new ArrayDeque<>(2));
+      lanes.put(lane.workspace(), lane);
+      turns.add(lane);
+    }
+    long patience = Math.min(call.deadlineNanos(), nowNanos + Term.MAX_WAIT_NANOS) - nowNanos;
+    (isSettlement(call) ? lane.settlements() : lane.others())
+        .add(new Waiting(call, nowNanos + patience * 2 / 3));
+    size++;
+  }
+
+  /** The next call to start, refusing on the way those that have waited too long. */
+  @Nullable Call poll(long nowNanos) {
+    while (!turns.isEmpty()) {
+      Lane lane = turns.remove();
+      refuseOverdue(lane, nowNanos);
+      Waiting next = (lane.settlements().isEmpty() ? lane.others() : lane.settlements()).poll();
+      requeue(lane);
+      if (next != null) {
+        size--;
+        return next.call();
+      }
+    }
+    return null;
+  }
+
+  void refuseOverdue(long nowNanos) {
+    for (int left = turns.size(); left > 0; left--) {
+      Lane lane = turns.remove();
+      refuseOverdue(lane, nowNanos);
+      requeue(lane);
+    }
+  }
+
+  private void refuseOverdue(Lane lane, long nowNanos) {
+    refuseOverdue(lane.settlements(), nowNanos);
+    refuseOverdue(lane.others(), nowNanos);
+  }
+
+  private void refuseOverdue(ArrayDeque<Waiting> queue, long nowNanos) {
+    while (!queue.isEmpty() && queue.getFirst().giveUpAtNanos() < nowNanos) {
+      size--;
+      refuse.accept(queue.remove().call());
+    }
+  }
+
+  private void requeue(Lane lane) {
+    if (lane.size() == 0) {
+      lanes.remove(lane.workspace());
+    } else {
+      turns.add(lane);
+    }
+  }
+
+  private static boolean isSettlement(Call call) {
+    return call.request() instanceof Request.Decide decide
+        && (decide.op() == Op.COMMIT || decide.op() == Op.RELEASE || decide.op() == Op.EXTEND);
+  }
+}

@@ -1,0 +1,75 @@
+package io.tallyhall.range.leader;
+
+import java.util.function.Consumer;
+
+/**
+ * Starts calls only as fast as the range's log takes them, and a bounded number in each turn. What
+ * must wait does so here, fairly and before any work is spent on it, so the log's own queue stays
+ * short and escrow and replication never stand behind a crowd.
+ */
+public final class Intake {
+  private static final int STARTS_PER_TURN = 1_024;
+
+  private final Term term;
+  private final Consumer<Call> start;
+  private final Backlog backlog;
+  private long turn;
+  private int startedInTurn;
+  private boolean drainDue;
+
+  public Intake(Term term, Consumer<Call> start) {
+    this.term = term;
+    this.start = start;
+    backlog =
+        new Backlog(
+            call -> term.refuseAsBusy(call, "the range has more requests than it can decide"));
+    term.whenRoomReturns(this::drainSoon);
+  }
+
+  public void offer(Call call) {
+    if (backlog.isEmpty() && takeSlot()) {
+      start.accept(call);
+    } else {
+      backlog.add(call, term.node().nanos());
+      drainSoon();
+    }
+  }
+
+  /** True while calls wait. */
+  public boolean tick() {
+    backlog.refuseOverdue(term.node().nanos());
+    drainSoon();
+    return !backlog.isEmpty();
+  }
+
+  /** After a split, or the end of the term: every waiting call finds its owner afresh. */
+  public void scatter() {
+    for (Call call; (call = backlog.poll(term.node().nanos())) != null; ) {
+      term.node().aimAgain(call);
+    }
+  }
+
+  private void drainSoon() {
+    if (!drainDue && !backlog.isEmpty() && term.hasRoom()) {
+      drainDue = true;
+      term.node().nextTurn(this::drain);
+    }
+  }
+
+  private void drain() {
+    drainDue = false;
+    for (Call call;
+        !backlog.isEmpty() && takeSlot() && (call = backlog.poll(term.node().nanos())) != null; ) {
+      start.accept(call);
+    }
+    drainSoon();
+  }
+
+  private boolean takeSlot() {
+    if (turn != term.node().turn()) {
+      turn = term.node().turn();
+      startedInTurn = 0;
+    }
+    return term.hasRoom() && startedInTurn++ < STARTS_PER_TURN;
+  }
+}
