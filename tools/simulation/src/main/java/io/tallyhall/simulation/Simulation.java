@@ -27,8 +27,10 @@ final class Simulation {
   private static final long MAX_EVENTS = 20_000_000;
   private static final long HOUR = 3_600 * SECOND;
 
-  /** A healed cluster gets this long for each step, after which an operator may vouch. */
-  private static final long PATIENCE = 30 * SECOND;
+  /** A healed cluster gets this long for a step before an operator looks, and a minute in all. */
+  private static final long PATIENCE = 15 * SECOND;
+
+  private static final int MAX_WAITS = 4;
 
   private final World world;
   private final Dice dice;
@@ -106,14 +108,12 @@ final class Simulation {
   }
 
   private void demand(String step, BooleanSupplier done) {
-    if (world.runUntil(done, PATIENCE)) {
-      return;
-    }
-    world.reached("waited for an operator");
-    nemesis.vouchIfADiskWasLost();
-    if (!world.runUntil(done, PATIENCE)) {
-      throw new Violation(
-          "progress", "stuck at " + step + workload.describe() + cluster.describe());
+    for (int waits = 1; !world.runUntil(done, PATIENCE); waits++) {
+      if (waits == MAX_WAITS) {
+        throw new Violation(
+            "progress", "stuck at " + step + workload.describe() + cluster.describe());
+      }
+      nemesis.helpIfADiskWasLost();
     }
   }
 }

@@ -66,7 +66,7 @@ final class DiskLoss {
   void rot(Machine victim) {
     happened = true;
     restored.add(victim.name());
-    victim.disk().rot("");
+    victim.rotDisk();
   }
 
   /** Only while enough machines remain for every range to be made whole again. */

@@ -75,9 +75,14 @@ public final class Nemesis {
     cluster.machines().forEach(Machine::start);
   }
 
-  /** After a lost disk a range may wait for an operator, who says only what is true. */
-  public void vouchIfADiskWasLost() {
+  /**
+   * After a lost disk a range may wait for an operator, who vouches only where that is true. A lost
+   * node and a wrong clock together can also leave no majority for any time of day.
+   */
+  public void helpIfADiskWasLost() {
     if (diskLoss.hasHappened()) {
+      world.reached("an operator had to help");
+      wrongClock.setClockJump(0);
       cluster.machinesInService().stream()
           .filter(diskLoss::canVouchFor)
           .forEach(operator::vouchFor);
@@ -137,8 +142,7 @@ public final class Nemesis {
       case POWER_CUT -> until(target::cutPower, target::start);
       case POWER_CUT_EVERYWHERE ->
           until(() -> cluster.machines().forEach(Machine::cutPower), this::startAll);
-      case DEATH_IN_A_DISK_CALL ->
-          until(() -> target.disk().crashAfter(dice.between(0, 12)), target::start);
+      case DEATH_IN_A_DISK_CALL -> dieSoon(target.disk());
       case SLOW_DISK ->
           until(
               () -> target.setDiskSlowdown(dice.scaleBetween(5, 1_000)),
@@ -182,7 +186,7 @@ public final class Nemesis {
     NodeProcess stopping = target.process();
     Runnable exit =
         () -> {
-          if (active && Objects.equals(stopping, target.process())) {
+          if (Objects.equals(stopping, target.process())) {
             target.kill();
             world.after(dice.scaleBetween(MILLI, SECOND), target::start);
           }
@@ -197,6 +201,11 @@ public final class Nemesis {
   private Runnable fillDisk(MemoryDisk disk) {
     disk.setCapacity(disk.usedBytes() + dice.scaleBetween(1, 100_000) - 1);
     return () -> disk.setCapacity(Long.MAX_VALUE);
+  }
+
+  private Runnable dieSoon(MemoryDisk disk) {
+    disk.crashAfter(dice.between(0, 12));
+    return () -> disk.crashAfter(Integer.MAX_VALUE);
   }
 
   private static void failSync(Machine target) {

@@ -1,5 +1,8 @@
 package io.tallyhall.simulation.world;
 
+import io.tallyhall.platform.Disk;
+import io.tallyhall.storage.DamagedException;
+import java.io.UncheckedIOException;
 import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 
@@ -28,6 +31,7 @@ public final class Machine {
   private boolean powered = true;
   private boolean retired;
   private boolean diskMayFail;
+  private int rots;
   private long clockJumpMs;
   private long diskSlowdown = 1;
 
@@ -129,6 +133,12 @@ public final class Machine {
     diskMayFail = true;
   }
 
+  /** Flips one bit in one file. */
+  public void rotDisk() {
+    rots++;
+    disk.rot("").ifPresent(file -> world.trace(() -> name() + " has rot in " + file));
+  }
+
   public void setClockJump(long millis) {
     clockJumpMs = millis;
   }
@@ -170,6 +180,20 @@ public final class Machine {
     world.reached("replica dropped");
   }
 
+  /** A node may refuse a full disk, or one with both copies of its identity damaged. */
+  void refusedToStart(IOException cause) {
+    if (cause instanceof DamagedException && rots >= 2) {
+      world.reached("emptied a disk that its node refused");
+      disk = new MemoryDisk(dice.random().split());
+      rots = 0;
+      restartAfter(cause);
+    } else if (cause instanceof Disk.FullException) {
+      restartAfter(cause);
+    } else {
+      stoppedBy(new UncheckedIOException(cause));
+    }
+  }
+
   /** A supervisor starts a process again that a planted fault stopped. Any other stop is a bug. */
   void stoppedBy(Throwable cause) {
     if (cause instanceof Violation violation) {
@@ -182,8 +206,12 @@ public final class Machine {
       throw new Violation("crash", name() + " stopped with " + cause, cause);
     }
     diskMayFail &= cause instanceof MemoryDisk.Crash;
-    world.trace(() -> name() + " stopped with " + cause);
     world.reached(cause.getCause() == null ? "died in a disk call" : "stopped by a disk error");
+    restartAfter(cause);
+  }
+
+  private void restartAfter(Throwable cause) {
+    world.trace(() -> name() + " stopped with " + cause);
     if (dice.chance(0.7)) {
       cutPower();
     } else {

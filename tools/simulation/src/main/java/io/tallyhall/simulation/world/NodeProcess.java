@@ -51,10 +51,10 @@ public final class NodeProcess implements Workers, Clock {
                   this, new Timers(this), dice.random().split(), network, machine.disk(), this);
           try {
             node = Node.open(machine.settings(), environment, tuning);
+            turnSoon();
           } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            machine.refusedToStart(e);
           }
-          turnSoon();
         });
   }
 
