@@ -5,6 +5,7 @@ import static io.tallyhall.simulation.world.World.MICRO;
 import io.tallyhall.simulation.faults.Fault;
 import io.tallyhall.simulation.world.Dice;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
@@ -15,6 +16,11 @@ import java.util.Set;
  * @param rounds each is load with faults, healing and an audit; hours pass between them
  */
 record Scenario(int nodes, int replicas, long latencyNanos, int rounds, List<Fault> faults) {
+  boolean losesDisks() {
+    return !Collections.disjoint(
+        faults, List.of(Fault.BIT_ROT, Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.MACHINE_LOST));
+  }
+
   static Scenario draw(Dice dice, Set<Fault> allowed) {
     int replicas = dice.chance(0.2) ? 5 : 3;
     List<Fault> faults =

@@ -51,7 +51,7 @@ final class Simulation {
             scenario.nodes(),
             scenario.replicas(),
             scenario.latencyNanos(),
-            new SmallSizes(world.newDice(), new ReplicaWatch(world)));
+            new SmallSizes(world.newDice(), scenario, new ReplicaWatch(world)));
     workload = new Workload(world, cluster, history);
     nemesis = new Nemesis(world, cluster, scenario.faults(), workload.workspaces());
   }

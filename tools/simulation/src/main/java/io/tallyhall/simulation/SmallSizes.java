@@ -12,12 +12,15 @@ import io.tallyhall.storage.StorageSettings;
 
 /** Sizes so small that a few hundred requests reach seals, merges, checkpoints and snapshots. */
 final class SmallSizes implements Cluster.Tuner {
+  /** A node that is given up for dead counts as lost, and only a minority may be lost at once. */
+  private static final long LONGER_THAN_ANY_OUTAGE_MS = 12_000;
+
   private final StorageSettings storage;
   private final ReplicationSettings replication;
   private final PlacementSettings placement;
   private final ReplicaWatch watch;
 
-  SmallSizes(Dice dice, ReplicaWatch watch) {
+  SmallSizes(Dice dice, Scenario scenario, ReplicaWatch watch) {
     this.watch = watch;
     StorageSettings tiny = StorageSettings.TINY;
     storage =
@@ -39,7 +42,7 @@ final class SmallSizes implements Cluster.Tuner {
             dice.pickInt(1, 1, 2),
             dice.chance(0.2) ? 20 : PlacementSettings.DEFAULTS.minSplitRate(),
             dice.chance(0.2) ? 4 << 10 : PlacementSettings.DEFAULTS.maxRangeBytes(),
-            dice.scaleBetween(2_000, 15_000),
+            scenario.losesDisks() ? LONGER_THAN_ANY_OUTAGE_MS : dice.scaleBetween(1_000, 12_000),
             dice.chance(0.7));
   }
 

@@ -48,7 +48,9 @@ final class DiskLoss {
   }
 
   void takeBackup(Machine victim) {
-    backupsOf(victim).add(victim.disk().copy());
+    MemoryDisk backup = victim.disk().copy();
+    backup.setCapacity(Long.MAX_VALUE);
+    backupsOf(victim).add(backup);
   }
 
   void restore(Machine victim) {

@@ -112,7 +112,9 @@ public final class Workload {
   private void newKey(Workspace workspace) {
     boolean reserves = dice.chance(reserveShare);
     Amounts amounts = workspace.someAmounts();
-    long ttlMs = dice.chance(0.05) ? Rules.MAX_TTL_MS / 2 : dice.scaleBetween(5, 10_000);
+    // An open hold of 0 would keep its period from being final, with nothing to show for it.
+    boolean outlivesRound = dice.chance(0.05) && !amounts.toMap().containsValue(0L);
+    long ttlMs = outlivesRound ? Rules.MAX_TTL_MS / 2 : dice.scaleBetween(5, 10_000);
     Key key =
         new Key(
             callers,

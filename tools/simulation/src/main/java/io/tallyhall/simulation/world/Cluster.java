@@ -117,7 +117,10 @@ public final class Cluster {
       text.append(
           process == null
               ? " is down"
-              : " id " + process.node().id() + " " + process.node().stats());
+              : " id "
+                  + process.node().id()
+                  + (machine.isReady() ? " " : " NOT READY ")
+                  + process.node().stats());
       machine.replicas().forEach(replica -> text.append("\n    ").append(replica));
     }
     return text.toString();

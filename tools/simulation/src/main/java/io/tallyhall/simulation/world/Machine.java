@@ -1,17 +1,17 @@
 package io.tallyhall.simulation.world;
 
-import io.tallyhall.platform.Disk;
-import io.tallyhall.storage.DamagedException;
-import java.io.UncheckedIOException;
 import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
+import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.simulation.history.Violation;
+import io.tallyhall.storage.DamagedException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
