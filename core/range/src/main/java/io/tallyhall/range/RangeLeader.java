@@ -48,7 +48,7 @@ final class RangeLeader implements LedRange {
     }
     load.count(call);
     if (term.isCongested()) {
-      term.refuseAsBusy(call, "the range's log is behind");
+      term.refuseAsBusy(call, "busy: the range's log is behind");
     } else {
       intake.offer(call);
     }

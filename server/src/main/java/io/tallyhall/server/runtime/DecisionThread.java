@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
  * It parks until there is input or the logic is due.
  */
 public final class DecisionThread implements Executor {
-  /** Beyond this many waiting requests, further ones are refused without reaching this thread. */
-  public static final int MAX_WAITING_REQUESTS = 65_536;
 
   /** Beyond this many waiting bytes, peers' frames are dropped as a full network would. */
   private static final long MAX_WAITING_FRAME_BYTES = 64 << 20;
 
-  private static final int REQUESTS_PER_TURN = 1_024;
+  /** Generous, because the ranges start only some, and queue the rest more fairly than this can. */
+  private static final int REQUESTS_PER_TURN = 8_192;
+
   private static final int URGENT_TASKS_PER_TURN = 1_024;
 
   private record Batch(int requests, Runnable action) {}
@@ -71,15 +71,11 @@ public final class DecisionThread implements Executor {
     }
   }
 
-  /** False if too many requests wait already; {@code action} then never runs. */
-  public boolean offerRequests(int count, Runnable action) {
-    if (waitingRequests.get() >= MAX_WAITING_REQUESTS) {
-      return false;
-    }
+  /** Never refused: each {@link NodeLink} bounds how many it has waiting. */
+  public void submitRequests(int count, Runnable action) {
     waitingRequests.addAndGet(count);
     batches.add(new Batch(count, action));
     wake();
-    return true;
   }
 
   /** From this thread only: runs when the current turn ends, so its results can leave together. */

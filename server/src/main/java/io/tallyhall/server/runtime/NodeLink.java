@@ -8,10 +8,10 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.client.LocalNode;
 import io.tallyhall.platform.Clock;
+import io.tallyhall.range.leader.ReturnTimes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeLink implements LocalNode {
   private static final int MAX_BATCH = 256;
-  private static final long MAX_RETRY_AFTER_MS = 200;
+
+  /** Requests a second that a node this crowded can be expected to take back, per I/O thread. */
+  private static final int SPARE_RATE = 50_000;
 
   /** Hears of every answer, on the I/O thread. */
   public interface Observer {
@@ -33,11 +35,14 @@ public final class NodeLink implements LocalNode {
   private final Executor ioThread;
   private final Clock clock;
   private final Observer observer;
-  private final Runnable sendAsked = this::sendAsked;
+  private final Runnable endRound = this::endRound;
   private final Runnable sendAnswered = this::sendAnswered;
 
   // The I/O thread's.
+  private final Crowd crowd = new Crowd();
+  private final ReturnTimes returnTimes = new ReturnTimes();
   private List<Attempt> asked = new ArrayList<>();
+  private List<Attempt> refused = new ArrayList<>();
   private long askedNanos;
 
   // The decision thread's.
@@ -48,30 +53,40 @@ public final class NodeLink implements LocalNode {
     this.ioThread = ioThread;
     this.clock = clock;
     this.observer = observer;
+    returnTimes.setSpareRate(SPARE_RATE);
   }
 
   /** Called, and answered later, on the I/O thread. */
   @Override
   public void attempt(Request request, Position position, long budgetMs, Consumer<Answer> answer) {
-    if (asked.isEmpty()) {
+    if (asked.isEmpty() && refused.isEmpty()) {
       askedNanos = clock.nanos();
-      ioThread.execute(sendAsked);
+      ioThread.execute(endRound);
     }
-    asked.add(new Attempt(request, position, askedNanos, budgetMs, answer));
+    Attempt attempt = new Attempt(request, position, askedNanos, budgetMs, answer);
+    (crowd.enter(position) ? asked : refused).add(attempt);
     if (asked.size() == MAX_BATCH) {
       sendAsked();
     }
   }
 
-  private void sendAsked() {
-    if (asked.isEmpty()) {
-      return;
+  private void endRound() {
+    sendAsked();
+    if (!refused.isEmpty()) {
+      List<Attempt> batch = refused;
+      refused = new ArrayList<>();
+      long now = clock.nanos();
+      for (Attempt attempt : batch) {
+        attempt.deliver(returnTimes.refusal(Status.BUSY, "busy", now, now), now);
+      }
     }
-    List<Attempt> batch = asked;
-    asked = new ArrayList<>();
-    if (!node.thread().offerRequests(batch.size(), () -> batch.forEach(Attempt::start))) {
-      batch.forEach(attempt -> attempt.answer = overloaded());
-      ioThread.execute(() -> deliver(batch));
+  }
+
+  private void sendAsked() {
+    if (!asked.isEmpty()) {
+      List<Attempt> batch = asked;
+      asked = new ArrayList<>();
+      node.thread().submitRequests(batch.size(), () -> batch.forEach(Attempt::start));
     }
   }
 
@@ -84,18 +99,9 @@ public final class NodeLink implements LocalNode {
   private void deliver(List<Attempt> batch) {
     long now = clock.nanos();
     for (Attempt attempt : batch) {
-      Answer answer = requireNonNull(attempt.answer);
-      observer.answered(attempt.request, answer, now - attempt.arrivedNanos);
-      attempt.caller.accept(answer);
+      crowd.leave(attempt.position);
+      attempt.deliver(requireNonNull(attempt.answer), now);
     }
-  }
-
-  private static Answer overloaded() {
-    return new Answer.Retry(
-        Status.BUSY,
-        "busy, nothing charged by this attempt; resend the same key",
-        ThreadLocalRandom.current().nextLong(MAX_RETRY_AFTER_MS / 10, MAX_RETRY_AFTER_MS),
-        null);
   }
 
   private final class Attempt implements Consumer<Answer> {
@@ -117,6 +123,11 @@ public final class NodeLink implements LocalNode {
       this.arrivedNanos = arrivedNanos;
       this.budgetMs = budgetMs;
       this.caller = caller;
+    }
+
+    void deliver(Answer result, long nowNanos) {
+      observer.answered(request, result, nowNanos - arrivedNanos);
+      caller.accept(result);
     }
 
     void start() {

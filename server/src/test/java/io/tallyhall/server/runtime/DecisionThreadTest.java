@@ -14,7 +14,7 @@ class DecisionThreadTest {
 
   @Test
   void peersAndWorkersGoBeforeClientsAndResultsLeaveAfterTheTurn() throws InterruptedException {
-    thread.offerRequests(
+    thread.submitRequests(
         1,
         () -> {
           events.add("request");
@@ -30,17 +30,6 @@ class DecisionThreadTest {
     for (String expected : List.of("frame", "callback", "request", "turn", "answer")) {
       assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo(expected);
     }
-  }
-
-  @Test
-  void aFullQueueRefusesClientsButNotPeers() throws InterruptedException {
-    assertThat(thread.offerRequests(DecisionThread.MAX_WAITING_REQUESTS, () -> {})).isTrue();
-    assertThat(thread.offerRequests(1, () -> events.add("refused"))).isFalse();
-    thread.offerFrame(new byte[1], _ -> thread.afterTurn(() -> events.add("frame")));
-    thread.start(() -> Long.MAX_VALUE);
-    assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo("frame");
-    assertThat(thread.offerRequests(1, () -> events.add("taken"))).isTrue();
-    assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo("taken");
   }
 
   @Test

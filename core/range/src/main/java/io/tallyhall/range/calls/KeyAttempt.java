@@ -90,7 +90,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
 
   @Override
   public void unavailable() {
-    refuse("the key's record cannot be read now");
+    refuse("busy: the key's record cannot be read now");
   }
 
   @Override
@@ -188,7 +188,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
 
             @Override
             protected void giveUp() {
-              refuse("budget could not be fetched in time");
+              refuse("busy: budget could not be fetched in time");
             }
 
             @Override
@@ -205,7 +205,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     if (term.node().records().hasRoom() || newCommand instanceof Command.Commit) {
       propose(newCommand);
     } else {
-      refuse("no room for more key records");
+      refuse("busy: no room for more key records");
     }
   }
 

@@ -37,7 +37,7 @@ public final class KeyCalls {
     if (earlier == null) {
       attempt.lookUp();
     } else if (!earlier.keepWaiting(call, MAX_DUPLICATES)) {
-      term.refuseAsBusy(call, "too many copies of this key are waiting");
+      term.refuseAsBusy(call, "busy: too many copies of this key are waiting");
     }
   }
 

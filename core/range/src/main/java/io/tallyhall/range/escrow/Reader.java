@@ -28,7 +28,7 @@ public abstract class Reader {
 
   /** No census was complete in time. */
   protected void giveUp() {
-    term.refuseAsBusy(call, "one of the workspace's ranges does not answer");
+    term.refuseAsBusy(call, "busy: one of the workspace's ranges does not answer");
   }
 
   /** Home is elsewhere now. */

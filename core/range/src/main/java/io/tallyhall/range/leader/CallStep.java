@@ -31,7 +31,7 @@ public abstract class CallStep implements Step {
 
   @Override
   public void shed() {
-    term.refuseAsBusy(call, "the range's log is behind");
+    term.refuseAsBusy(call, "busy: the range's log is behind");
   }
 
   @Override

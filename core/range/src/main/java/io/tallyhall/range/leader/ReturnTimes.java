@@ -1,5 +1,10 @@
 package io.tallyhall.range.leader;
 
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Status;
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * A virtual queue that gives each refused caller its own time to come back. Jitter adds no
  * capacity; spacing the returns at a rate that the range can take does.
@@ -13,6 +18,9 @@ public final class ReturnTimes {
    */
   private static final long MAX_SPREAD_NANOS = 5_000_000_000L;
 
+  /** By reason, of which the code has a handful: refusing must stay far cheaper than deciding. */
+  private final Map<String, String> messages = new HashMap<>();
+
   private double ratePerSecond = MIN_RATE;
   private long lastSlotNanos = Long.MIN_VALUE;
 
@@ -21,8 +29,16 @@ public final class ReturnTimes {
     ratePerSecond = Math.max(MIN_RATE, perSecond);
   }
 
+  /** For an attempt that changed nothing. */
+  public Answer refusal(Status status, String reason, long nowNanos, long notBeforeNanos) {
+    String message =
+        messages.computeIfAbsent(
+            reason, _ -> reason + ", nothing charged by this attempt; resend the same key");
+    return new Answer.Retry(status, message, assign(nowNanos, notBeforeNanos), null);
+  }
+
   /** Milliseconds from now until this caller's turn. */
-  long assign(long nowNanos, long notBeforeNanos) {
+  private long assign(long nowNanos, long notBeforeNanos) {
     long earliest = Math.max(notBeforeNanos, nowNanos + MIN_WAIT_NANOS);
     boolean queueFull = lastSlotNanos > earliest + MAX_SPREAD_NANOS;
     lastSlotNanos =

@@ -124,13 +124,11 @@ public final class Term {
 
   /** Refuses a call that changed nothing, with its own time to come back. */
   public void refuse(Call call, Status status, long notBeforeNanos, String reason) {
-    String message = reason + ", nothing charged by this attempt; resend the same key";
-    call.reply(
-        new Answer.Retry(status, message, returnTimes.assign(node.nanos(), notBeforeNanos), null));
+    call.reply(returnTimes.refusal(status, reason, node.nanos(), notBeforeNanos));
   }
 
   public void refuseAsBusy(Call call, String reason) {
-    refuse(call, Status.BUSY, node.nanos(), "busy: " + reason);
+    refuse(call, Status.BUSY, node.nanos(), reason);
   }
 
   public ReturnTimes returnTimes() {
