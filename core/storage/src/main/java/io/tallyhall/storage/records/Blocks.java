@@ -59,7 +59,7 @@ final class Blocks {
 
     void add(Row row) {
       int length = row.payloadLength;
-      if (size + MAX_OVERHEAD_BYTES + length + CHECKSUM_BYTES > bytes.length) {
+      if (size + MAX_OVERHEAD_BYTES + length + Long.BYTES > bytes.length) {
         bytes = Arrays.copyOf(bytes, 2 * bytes.length + length);
       }
       int tag = Math.min(length, LONG_PAYLOAD);
@@ -85,7 +85,9 @@ final class Blocks {
         bytes[at++] = (byte) (length >>> Byte.SIZE);
         bytes[at++] = (byte) length;
       }
-      System.arraycopy(row.payload, row.payloadOffset, bytes, at, length);
+      if (length <= Long.BYTES && row.payloadOffset <= row.payload.length - Long.BYTES) {
+ LONGS.set(bytes, at, (long) LONGS.get(row.payload, row.payloadOffset));
+} else { System.arraycopy(row.payload, row.payloadOffset, bytes, at, length); }
       size = at + length;
     }
 

@@ -25,7 +25,7 @@ final class Merger {
   /** A past window is worth more rewriting, since each of its filters is probed for a day. */
   private static final double PAST_GROWTH = 1.05;
 
-  private static final int MAX_INPUTS = 32;
+  
   private static final long PAST_AFTER_MS = TimeUnit.MINUTES.toMillis(5);
   private static final long PAUSE_WHEN_FULL_MS = 10_000;
 
@@ -75,7 +75,7 @@ final class Merger {
     files.sort(Comparator.comparingLong(file -> file.summary.records()));
     int chosen = 0;
     long sum = 0;
-    for (int i = 0; i < Math.min(files.size(), MAX_INPUTS); i++) {
+    for (int i = 0; i < Math.min(files.size(), MergedRows.MAX_CURSORS); i++) {
       long records = Math.max(files.get(i).summary.records(), settings.tableRecords() / 16 + 1);
       sum += records;
       if (sum <= RecordFile.MAX_RECORDS && sum >= growth * records) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Recent records in a few primitive arrays of fixed size: rows in order of arrival, and a hash
- * index small enough to stay in cache. Once sealed it is only read, until it is cleared for reuse.
+ * index small enough to stay in cache. Once it is sealed, a worker may read its rows.
  */
 final class Table {
   /** Longs a row: the three of its position, then its time. */
@@ -16,7 +16,8 @@ final class Table {
   static final int TIME = 3;
 
   private static final int TYPICAL_PAYLOAD_BYTES = 12;
-  private static final int ROW_BITS = 20;
+  private static final int INDEX_BATCH = 32;
+private static final int ROW_BITS = 20;
   private static final int ROW_MASK = (1 << ROW_BITS) - 1;
 
   private final long[] rows;
@@ -31,7 +32,10 @@ final class Table {
   /** Unknown to callers, so that they cannot choose keys that collide. */
   private final long scatter;
 
-  private int size;
+  /** Rows are indexed a batch at a time, so that the cache misses overlap. */
+private final long[] unindexedHashes = new long[INDEX_BATCH + 1];
+
+private int size; private int indexed;
 
   Table(int capacity, long seed) {
     rows = new long[capacity * STRIDE];
@@ -64,18 +68,15 @@ final class Table {
     rows[at + TIME] = endedAtMs;
     System.arraycopy(payload, 0, payloads, payloadStarts[size], payloadLength);
     payloadStarts[size + 1] = payloadStarts[size] + payloadLength;
-    long hash = Row.hash(position);
-    int slot = firstSlot(hash);
-    while (slots[slot] != 0) {
-      slot = (slot + 1) & (slots.length - 1);
-    }
-    slots[slot] = (int) hash << ROW_BITS | ++size;
+    unindexedHashes[size - indexed] = Row.hash(position);
+if (++size - indexed == INDEX_BATCH) { index(); }
   }
 
   /** The newest of {@code best} and this table's records for the position. */
   KeyRecords.@Nullable Stored newest(
       Position position, long hash, KeyRecords.@Nullable Stored best) {
-    KeyRecords.Stored newest = best;
+    if (indexed < size) { index(); }
+KeyRecords.Stored newest = best;
     int tag = (int) hash << ROW_BITS;
     for (int slot = firstSlot(hash); slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
       if ((slots[slot] & ~ROW_MASK) == tag) {
@@ -107,11 +108,24 @@ final class Table {
 
   Table cleared() {
     Arrays.fill(slots, 0);
-    size = 0;
+    size = 0; indexed = 0;
     return this;
   }
 
-  private int firstSlot(long hash) {
+  private void index() {
+  int count = size - indexed;
+  int touched = 0;
+  for (int i = 0; i < count; i++) { touched += slots[firstSlot(unindexedHashes[i])]; }
+  // Storing the sum keeps the compiler from removing the loads that warm the cache.
+  unindexedHashes[INDEX_BATCH] = touched;
+  for (int i = 0; i < count; i++) {
+    int slot = firstSlot(unindexedHashes[i]);
+    while (slots[slot] != 0) { slot = (slot + 1) & (slots.length - 1); }
+    slots[slot] = (int) unindexedHashes[i] << ROW_BITS | ++indexed;
+  }
+}
+
+private int firstSlot(long hash) {
     return (int) ((hash * scatter) >>> slotShift);
   }
 }

@@ -1,0 +1,200 @@
+package io.tallyhall.keybench;
+
+import io.tallyhall.platform.AgreedClock;
+import io.tallyhall.platform.Clock;
+import java.util.function.Consumer;
+import io.tallyhall.platform.Environment;
+import java.io.IOException;
+import io.tallyhall.storage.KeyRecords;
+import org.jspecify.annotations.Nullable;
+import io.tallyhall.api.Position;
+import java.util.Queue;
+import io.tallyhall.storage.records.RecordStore;
+import java.util.SplittableRandom;
+import io.tallyhall.storage.StorageSettings;
+import java.util.stream.Stream;
+import java.util.concurrent.TimeUnit;
+import io.tallyhall.platform.Timers;
+import io.tallyhall.platform.Workers;
+
+import io.tallyhall.server.runtime.FolderDisk;
+import io.tallyhall.server.runtime.WorkerThreads;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * A record store whose decision thread is the caller. Its clock is the time of the next key, so a
+ * day passes as fast as a day's keys are put.
+ */
+final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
+  private static final long NAP_NANOS = 200_000;
+  private static final int MAX_FILES = 48;
+
+  final Keys keys;
+
+  /** The number of the next new key. */
+  long next;
+
+  /** Look-ups that found a new key, missed an old one, or gave no answer. */
+  long wrongAnswers;
+
+  private final Path folder;
+  private final FolderDisk disk;
+  private final CacheEvictor evictor;
+  private final boolean cold;
+  private final Thread owner = Thread.currentThread();
+  private final Queue<Runnable> callbacks = new ConcurrentLinkedQueue<>();
+  private final WorkerThreads threads = new WorkerThreads(this::callBack, _ -> {});
+  private final byte[] payload = new byte[Keys.PAYLOAD_BYTES];
+  private final KeyRecords.Lookup expectAbsent = new Check(-1, () -> {});
+  private Timers timers = new Timers(this);
+  private RecordStore store;
+  private int jobs;
+
+  DrivenStore(Path folder, Keys keys, boolean cold) throws IOException {
+    this.folder = folder;
+    this.keys = keys;
+    this.cold = cold;
+    disk = new FolderDisk(folder);
+    evictor = new CacheEvictor(folder);
+    if (cold) {
+      evictor.start();
+    }
+    store = open();
+  }
+
+  /** What a follower does for a new key. */
+  void putNext() { put(keys.position(next)); }
+
+  /** What a leader does for a new key. */
+  void decideNext() {
+    Position position = keys.position(next);
+    store.find(position, expectAbsent);
+    put(position);
+  }
+
+  void replay(long number, Runnable answered) {
+    store.find(keys.position(number), new Check(number, answered));
+  }
+
+  /** Runs callbacks and timers. */
+  void turn() {
+    for (Runnable callback = callbacks.poll(); callback != null; callback = callbacks.poll()) {
+      jobs--;
+      callback.run();
+    }
+    timers.runDue();
+  }
+
+  /** A turn that waits while the background work is far behind. */
+  void turnAndKeepPace() throws IOException {
+    turn();
+    while (!store.hasRoom() || (jobs > 0 && store.stats().files() > MAX_FILES)) {
+      if (jobs == 0) {
+        throw new IOException("the disk of " + folder + " is full");
+      }
+      nap(NAP_NANOS);
+    }
+  }
+
+  /** Sleeps until a callback comes, or for at most this long, and then takes a turn. */
+  void nap(long nanos) {
+    LockSupport.parkNanos(nanos);
+    turn();
+  }
+
+  /** Waits until everything is in files and no merge is left. */
+  void settle() {
+    store.flush(() -> {});
+    while (jobs > 0) {
+      nap(TimeUnit.SECONDS.toNanos(1));
+    }
+  }
+
+  /** Returns the seconds that opening took. */
+  double restart() throws IOException {
+    settle();
+    store.close();
+    if (cold) {
+      evictor.evict();
+    }
+    timers = new Timers(this);
+    long start = System.nanoTime();
+    store = open();
+    return (System.nanoTime() - start) / 1e9;
+  }
+
+  RecordStore.Stats stats() { return store.stats(); }
+
+  @Override
+  public long nanos() { return TimeUnit.MILLISECONDS.toNanos(millis()); }
+
+  @Override
+  public long wallMillis() { return millis(); }
+
+  @Override
+  public boolean isKnown() { return true; }
+
+  @Override
+  public long millis() { return keys.timeMs(next); }
+
+  @Override
+  public void close() throws IOException {
+    evictor.close();
+    store.close();
+    disk.close();
+    try (Stream<Path> files = Files.list(folder)) {
+      for (Path file : files.toList()) {
+        Files.delete(file);
+      }
+    }
+    Files.delete(folder);
+  }
+
+  private RecordStore open() throws IOException {
+    Environment environment = new Environment(this, timers, new SplittableRandom(1), (_, _, _) -> {}, disk, this::submit);
+    return RecordStore.open(environment, StorageSettings.DEFAULT, this, Keys.DAY_MS);
+  }
+
+  private <T extends @Nullable Object> void submit(Workers.Lane lane, Workers.Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
+    jobs++;
+    threads.submit(lane, job, done, failed);
+  }
+
+  private void callBack(Runnable callback) {
+    callbacks.add(callback);
+    LockSupport.unpark(owner);
+  }
+
+  private void put(Position position) {
+    store.put(position, millis(), Keys.payload(next, payload), payload.length);
+    next++;
+  }
+
+  /** Judges the answer for an old key, or with a negative number for a new one. */
+  private final class Check implements KeyRecords.Lookup {
+    private final long number;
+    private final Runnable answered;
+
+    Check(long number, Runnable answered) {
+      this.number = number;
+      this.answered = answered;
+    }
+
+    @Override
+    public void found(KeyRecords.Stored record) { judge(number >= 0 && keys.matches(number, record)); }
+
+    @Override
+    public void absent() { judge(number < 0); }
+
+    @Override
+    public void unavailable() { judge(false); }
+
+    private void judge(boolean right) {
+      wrongAnswers += right ? 0 : 1;
+      answered.run();
+    }
+  }
+}

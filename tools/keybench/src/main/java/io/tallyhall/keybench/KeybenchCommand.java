@@ -1,0 +1,7 @@
+package io.tallyhall.keybench;
+
+
+import picocli.CommandLine.Command;
+
+@Command(name = "keybench", description = "Measure the key record store alone.", subcommands = {DayCommand.class, SoakCommand.class})
+public final class KeybenchCommand {}

@@ -1,0 +1,42 @@
+package io.tallyhall.keybench;
+
+import java.util.Arrays;
+import io.tallyhall.storage.KeyRecords;
+import io.tallyhall.api.Position;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A numbered stream of keys spread evenly over time. Everything about a key follows from its
+ * number, so any of a billion can be checked without keeping them.
+ */
+record Keys(long perDay, int workspaces) {
+  static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
+  static final int PAYLOAD_BYTES = 5;
+
+  private static final long START_MS = 20_000 * DAY_MS;
+
+  Position position(long number) {
+    long high = scramble(number + 1);
+    long low = scramble(high);
+    return new Position(scramble(Math.unsignedMultiplyHigh(low, workspaces) + 1), high, low);
+  }
+
+  long timeMs(long number) { return START_MS + number * DAY_MS / perDay; }
+
+  static byte[] payload(long number, byte[] into) {
+    for (int i = 0; i < PAYLOAD_BYTES; i++) {
+      into[i] = (byte) (number >>> (i * Byte.SIZE));
+    }
+    return into;
+  }
+
+  boolean matches(long number, KeyRecords.Stored record) {
+    return record.endedAtMs() == timeMs(number) && Arrays.equals(record.payload(), payload(number, new byte[PAYLOAD_BYTES]));
+  }
+
+  private static long scramble(long value) {
+    long mixed = value * 0x9e3779b97f4a7c15L;
+    mixed = (mixed ^ mixed >>> 31) * 0xd6e8feb86659fd93L;
+    return mixed ^ mixed >>> 32;
+  }
+}
