@@ -20,6 +20,11 @@
     </dependency>
     <dependency>
       <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-keybench</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
       <artifactId>tallyhall-simulation</artifactId>
     </dependency>
     <dependency>

@@ -1,6 +1,7 @@
 package io.tallyhall.cli;
 
 import io.tallyhall.bench.BenchCommand;
+import io.tallyhall.keybench.KeybenchCommand;
 import io.tallyhall.simulation.SimulateCommand;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       CredentialsCommand.class,
       BenchCommand.class,
+      KeybenchCommand.class,
       SimulateCommand.class,
     })
 public final class Main {

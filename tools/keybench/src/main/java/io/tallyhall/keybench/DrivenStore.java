@@ -1,28 +1,27 @@
 package io.tallyhall.keybench;
 
+import io.tallyhall.api.Position;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Clock;
-import java.util.function.Consumer;
 import io.tallyhall.platform.Environment;
-import java.io.IOException;
-import io.tallyhall.storage.KeyRecords;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.api.Position;
-import java.util.Queue;
-import io.tallyhall.storage.records.RecordStore;
-import java.util.SplittableRandom;
-import io.tallyhall.storage.StorageSettings;
-import java.util.stream.Stream;
-import java.util.concurrent.TimeUnit;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Workers;
-
 import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.runtime.WorkerThreads;
+import io.tallyhall.storage.KeyRecords;
+import io.tallyhall.storage.StorageSettings;
+import io.tallyhall.storage.records.RecordStore;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A record store whose decision thread is the caller. Its clock is the time of the next key, so a
@@ -66,7 +65,9 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
   }
 
   /** What a follower does for a new key. */
-  void putNext() { put(keys.position(next)); }
+  void putNext() {
+    put(keys.position(next));
+  }
 
   /** What a leader does for a new key. */
   void decideNext() {
@@ -126,19 +127,29 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
     return (System.nanoTime() - start) / 1e9;
   }
 
-  RecordStore.Stats stats() { return store.stats(); }
+  RecordStore.Stats stats() {
+    return store.stats();
+  }
 
   @Override
-  public long nanos() { return TimeUnit.MILLISECONDS.toNanos(millis()); }
+  public long nanos() {
+    return TimeUnit.MILLISECONDS.toNanos(millis());
+  }
 
   @Override
-  public long wallMillis() { return millis(); }
+  public long wallMillis() {
+    return millis();
+  }
 
   @Override
-  public boolean isKnown() { return true; }
+  public boolean isKnown() {
+    return true;
+  }
 
   @Override
-  public long millis() { return keys.timeMs(next); }
+  public long millis() {
+    return keys.timeMs(next);
+  }
 
   @Override
   public void close() throws IOException {
@@ -154,11 +165,13 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
   }
 
   private RecordStore open() throws IOException {
-    Environment environment = new Environment(this, timers, new SplittableRandom(1), (_, _, _) -> {}, disk, this::submit);
+    Environment environment =
+        new Environment(this, timers, new SplittableRandom(1), (_, _, _) -> {}, disk, this::submit);
     return RecordStore.open(environment, StorageSettings.DEFAULT, this, Keys.DAY_MS);
   }
 
-  private <T extends @Nullable Object> void submit(Workers.Lane lane, Workers.Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
+  private <T extends @Nullable Object> void submit(
+      Workers.Lane lane, Workers.Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
     jobs++;
     threads.submit(lane, job, done, failed);
   }
@@ -184,13 +197,19 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
     }
 
     @Override
-    public void found(KeyRecords.Stored record) { judge(number >= 0 && keys.matches(number, record)); }
+    public void found(KeyRecords.Stored record) {
+      judge(number >= 0 && keys.matches(number, record));
+    }
 
     @Override
-    public void absent() { judge(number < 0); }
+    public void absent() {
+      judge(number < 0);
+    }
 
     @Override
-    public void unavailable() { judge(false); }
+    public void unavailable() {
+      judge(false);
+    }
 
     private void judge(boolean right) {
       wrongAnswers += right ? 0 : 1;

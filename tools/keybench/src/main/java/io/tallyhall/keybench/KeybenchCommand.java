@@ -1,7 +1,9 @@
 package io.tallyhall.keybench;
 
-
 import picocli.CommandLine.Command;
 
-@Command(name = "keybench", description = "Measure the key record store alone.", subcommands = {DayCommand.class, SoakCommand.class})
+@Command(
+    name = "keybench",
+    description = "Measure the key record store alone.",
+    subcommands = {DayCommand.class, SoakCommand.class})
 public final class KeybenchCommand {}

@@ -1,8 +1,8 @@
 package io.tallyhall.keybench;
 
-import java.util.Arrays;
-import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.api.Position;
+import io.tallyhall.storage.KeyRecords;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -21,7 +21,9 @@ record Keys(long perDay, int workspaces) {
     return new Position(scramble(Math.unsignedMultiplyHigh(low, workspaces) + 1), high, low);
   }
 
-  long timeMs(long number) { return START_MS + number * DAY_MS / perDay; }
+  long timeMs(long number) {
+    return START_MS + number * DAY_MS / perDay;
+  }
 
   static byte[] payload(long number, byte[] into) {
     for (int i = 0; i < PAYLOAD_BYTES; i++) {
@@ -31,7 +33,8 @@ record Keys(long perDay, int workspaces) {
   }
 
   boolean matches(long number, KeyRecords.Stored record) {
-    return record.endedAtMs() == timeMs(number) && Arrays.equals(record.payload(), payload(number, new byte[PAYLOAD_BYTES]));
+    return record.endedAtMs() == timeMs(number)
+        && Arrays.equals(record.payload(), payload(number, new byte[PAYLOAD_BYTES]));
   }
 
   private static long scramble(long value) {

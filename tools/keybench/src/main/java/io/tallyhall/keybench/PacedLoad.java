@@ -3,7 +3,6 @@ package io.tallyhall.keybench;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
-
 import org.HdrHistogram.Histogram;
 
 /**
@@ -35,7 +34,8 @@ final class PacedLoad {
       store.turn();
       if (store.next > 0) {
         long oldest = Math.max(0, store.next - store.keys.perDay());
-        Runnable answered = () -> replayMicros.recordValue((System.nanoTime() - startNanos) / 1_000);
+        Runnable answered =
+            () -> replayMicros.recordValue((System.nanoTime() - startNanos) / 1_000);
         store.replay(random.nextLong(oldest, store.next), answered);
         store.replay(oldest, answered);
       }
@@ -47,6 +47,11 @@ final class PacedLoad {
   }
 
   static String describe(Histogram micros) {
-    return String.format(Locale.ROOT, "p50 %.2f, p99 %.2f, max %.2f ms", micros.getValueAtPercentile(50) / 1e3, micros.getValueAtPercentile(99) / 1e3, micros.getMaxValue() / 1e3);
+    return String.format(
+        Locale.ROOT,
+        "p50 %.2f, p99 %.2f, max %.2f ms",
+        micros.getValueAtPercentile(50) / 1e3,
+        micros.getValueAtPercentile(99) / 1e3,
+        micros.getMaxValue() / 1e3);
   }
 }

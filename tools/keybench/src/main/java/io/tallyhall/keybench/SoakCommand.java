@@ -1,12 +1,12 @@
 package io.tallyhall.keybench;
 
 import static java.util.Objects.requireNonNull;
-import java.util.concurrent.Callable;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import io.tallyhall.storage.records.RecordStore;
 
+import io.tallyhall.storage.records.RecordStore;
+import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,7 +39,14 @@ final class SoakCommand implements Callable<Integer> {
       for (int row = 1; row <= days * ROWS_PER_DAY; row++) {
         load.runUntil(row * keysPerDay / ROWS_PER_DAY);
         RecordStore.Stats stats = store.stats();
-        out.printf("hour %3d: %2d files, disk %,5d MB, memory %,4d MB; new keys %s; replays %s%n", row * 24 / ROWS_PER_DAY, stats.files(), stats.diskBytes() / 1_000_000, stats.memoryBytes() / 1_000_000, PacedLoad.describe(load.batchMicros), PacedLoad.describe(load.replayMicros));
+        out.printf(
+            "hour %3d: %2d files, disk %,5d MB, memory %,4d MB; new keys %s; replays %s%n",
+            row * 24 / ROWS_PER_DAY,
+            stats.files(),
+            stats.diskBytes() / 1_000_000,
+            stats.memoryBytes() / 1_000_000,
+            PacedLoad.describe(load.batchMicros),
+            PacedLoad.describe(load.replayMicros));
         load.batchMicros.reset();
         load.replayMicros.reset();
       }

@@ -1,26 +1,32 @@
 package io.tallyhall.keybench;
 
 import java.io.IOException;
-
 import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
 /** What both measurements ask for. */
 final class StoreOptions {
-  @Option(names = "--in", description = "Where to make, and then delete, a folder for the files (default: here).")
+  @Option(
+      names = "--in",
+      description = "Where to make, and then delete, a folder for the files (default: here).")
   Path parent = Path.of(".");
 
-  @Option(names = "--workspaces", description = "Workspaces that share the keys evenly (default: 40000).")
+  @Option(
+      names = "--workspaces",
+      description = "Workspaces that share the keys evenly (default: 40000).")
   int workspaces = 40_000;
 
-  @Option(names = "--cold", description = "Drop the files from the page cache every second (needs GNU dd).")
+  @Option(
+      names = "--cold",
+      description = "Drop the files from the page cache every second (needs GNU dd).")
   boolean cold;
 
   DrivenStore open(long keysPerDay) throws IOException {
     if (workspaces < 1 || keysPerDay < 1) {
       throw new IllegalArgumentException("the numbers of workspaces and keys must be at least 1");
     }
-    return new DrivenStore(Files.createTempDirectory(parent, "keybench-"), new Keys(keysPerDay, workspaces), cold);
+    return new DrivenStore(
+        Files.createTempDirectory(parent, "keybench-"), new Keys(keysPerDay, workspaces), cold);
   }
 }

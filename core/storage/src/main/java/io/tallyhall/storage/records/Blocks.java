@@ -86,8 +86,10 @@ final class Blocks {
         bytes[at++] = (byte) length;
       }
       if (length <= Long.BYTES && row.payloadOffset <= row.payload.length - Long.BYTES) {
- LONGS.set(bytes, at, (long) LONGS.get(row.payload, row.payloadOffset));
-} else { System.arraycopy(row.payload, row.payloadOffset, bytes, at, length); }
+        LONGS.set(bytes, at, (long) LONGS.get(row.payload, row.payloadOffset));
+      } else {
+        System.arraycopy(row.payload, row.payloadOffset, bytes, at, length);
+      }
       size = at + length;
     }
 

@@ -29,6 +29,7 @@ final class Catalog {
   private Runnable changeListener = () -> {};
   private boolean saving;
   private long nextId;
+  private long mark;
   private long memoryBytes;
   private long damageCount;
 
@@ -87,7 +88,23 @@ final class Catalog {
     damageListeners.add(listener);
   }
 
-  void replace(List<RecordFile> removed, List<RecordFile> added) {
+  /** Files that are added from now on have at least this mark. */
+  long mark() {
+    return ++mark;
+  }
+
+  void add(List<RecordFile> added) {
+    added.forEach(file -> file.mark = mark);
+    replace(List.of(), added);
+  }
+
+  void merged(List<RecordFile> inputs, List<RecordFile> output) {
+    long newest = inputs.stream().mapToLong(file -> file.mark).max().orElseThrow();
+    output.forEach(file -> file.mark = newest);
+    replace(inputs, output);
+  }
+
+  private void replace(List<RecordFile> removed, List<RecordFile> added) {
     List<RecordFile> retired = removed.stream().filter(files::contains).toList();
     files.removeAll(retired);
     files.addAll(added);
@@ -96,11 +113,10 @@ final class Catalog {
     changeListener.run();
   }
 
-  /** Adds files that have every record of the bounds. */
-  void restore(Bounds bounds, List<RecordFile> added) {
+  /** For when files that have every record of the bounds are about to be added. */
+  void forgetLosses(Bounds bounds) {
     losses =
         new ArrayList<>(losses.stream().flatMap(loss -> loss.without(bounds).stream()).toList());
-    replace(List.of(), added);
   }
 
   /** Forgets the files and losses whose records are all older than this. */

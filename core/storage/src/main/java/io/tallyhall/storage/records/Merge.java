@@ -28,7 +28,6 @@ final class Merge {
     this.id = id;
     this.batch = batch;
     records = inputs.stream().mapToLong(file -> file.summary.records()).sum();
-    
   }
 
   long bytes() {

@@ -1,6 +1,5 @@
 package io.tallyhall.storage.records;
 
-
 /**
  * The rows of several files by position, and a key's rows newest first. Which file comes next is a
  * coin toss that no branch predictor wins, so it is found by taking a minimum of short keys.
@@ -27,9 +26,13 @@ final class MergedRows {
     }
   }
 
-  boolean isEmpty() { return count == 0; }
+  boolean isEmpty() {
+    return count == 0;
+  }
 
-  Row least() { return cursors[least]; }
+  Row least() {
+    return cursors[least];
+  }
 
   void advance() {
     if (!cursors[least].next()) {

@@ -20,12 +20,11 @@ final class Merger {
   /**
    * In a window still being written, a record is rewritten only to join a file this much larger.
    */
-  private static final double OPEN_GROWTH = 3.6;
+  private static final double OPEN_GROWTH = 7.2;
 
   /** A past window is worth more rewriting, since each of its filters is probed for a day. */
   private static final double PAST_GROWTH = 1.05;
 
-  
   private static final long PAST_AFTER_MS = TimeUnit.MINUTES.toMillis(5);
   private static final long PAUSE_WHEN_FULL_MS = 10_000;
 
@@ -133,7 +132,7 @@ final class Merger {
         .ifPresent(
             output -> {
               end(merge);
-              catalog.replace(merge.inputs, output);
+              catalog.merged(merge.inputs, output);
             });
     step();
   }

@@ -10,7 +10,8 @@ import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;import java.util.List;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class RecentRecords {
   private static final int MIN_CAPACITY = 4_096;
   private static final int ROW_BATCH = 32;
-private static final int GROWTH = 8;
+  private static final int GROWTH = 8;
   private static final int MAX_SEALED_TABLES = 8;
 
   /** A flush that waits until this many tables have been filed. */
@@ -152,7 +153,7 @@ private static final int GROWTH = 8;
 
   private void filed(List<RecordFile> files) {
     diskFull = false;
-    catalog.replace(List.of(), files);
+    catalog.add(files);
     Table table = sealed.removeFirst();
     sealedRecords -= table.size();
     filedTables++;
@@ -175,7 +176,7 @@ private static final int GROWTH = 8;
   private List<RecordFile> write(Table table, long firstId) throws IOException {
     int[] order = sorter.sort(table);
     FileBatch batch = new FileBatch(environment.disk(), settings.blockBytes());
-    
+
     long id = firstId;
     try {
       for (Map.Entry<Long, Integer> window : countByWindow(table).entrySet()) {
@@ -191,19 +192,24 @@ private static final int GROWTH = 8;
   }
 
   /** Reads a batch of rows before writing any, so that the cache misses overlap. */
-private static void copy(Table table, int[] order, long windowMs, RecordFileWriter writer) throws IOException {
-  Row[] rows = new Row[ROW_BATCH];
-  Arrays.setAll(rows, _ -> new Row());
-  for (int from = 0; from < table.size(); from += rows.length) {
-    int count = Math.min(rows.length, table.size() - from);
-    for (int i = 0; i < count; i++) { table.read(order[from + i], rows[i]); }
-    for (int i = 0; i < count; i++) {
-      if (isIn(windowMs, rows[i].endedAtMs) && writer.accepts(rows[i])) { writer.add(rows[i]); }
+  private static void copy(Table table, int[] order, long windowMs, RecordFileWriter writer)
+      throws IOException {
+    Row[] rows = new Row[ROW_BATCH];
+    Arrays.setAll(rows, _ -> new Row());
+    for (int from = 0; from < table.size(); from += rows.length) {
+      int count = Math.min(rows.length, table.size() - from);
+      for (int i = 0; i < count; i++) {
+        table.read(order[from + i], rows[i]);
+      }
+      for (int i = 0; i < count; i++) {
+        if (isIn(windowMs, rows[i].endedAtMs) && writer.accepts(rows[i])) {
+          writer.add(rows[i]);
+        }
+      }
     }
   }
-}
 
-private static Map<Long, Integer> countByWindow(Table table) {
+  private static Map<Long, Integer> countByWindow(Table table) {
     TreeMap<Long, Integer> counts = new TreeMap<>();
     for (int i = 0; i < table.size(); ) {
       long windowMs = Row.windowOf(table.cell(i, Table.TIME));

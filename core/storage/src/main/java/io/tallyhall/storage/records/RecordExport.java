@@ -83,11 +83,14 @@ public final class RecordExport {
   }
 
   /** Called once the recent tables are in files. */
-  void takeView() {
+  void takeView(long sinceMark) {
     if (closed) {
       return;
     }
-    view = catalog.files().stream().filter(file -> file.summary.bounds().overlaps(bounds)).toList();
+    view =
+        catalog.files().stream()
+            .filter(file -> file.mark >= sinceMark && file.summary.bounds().overlaps(bounds))
+            .toList();
     catalog.retain(view);
     damageAtView = catalog.damageCount();
     incomplete = catalog.isLost(bounds);

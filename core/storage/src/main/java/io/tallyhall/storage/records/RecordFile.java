@@ -28,6 +28,9 @@ final class RecordFile {
   /** The catalog and each reader; the last to let go deletes the file. Decision thread only. */
   int users = 1;
 
+  /** No record here arrived after this {@link Catalog#mark}. Decision thread only. */
+  long mark;
+
   RecordFile(FileSummary summary, BlockIndex index, Filter filter, Disk.File file) {
     this.summary = summary;
     this.index = index;

@@ -14,6 +14,7 @@ public final class RecordImport {
   private final Workers workers;
   private final Catalog catalog;
   private final Bounds bounds;
+  private final boolean whole;
   private boolean abandoned;
   private boolean installed;
 
@@ -24,7 +25,8 @@ public final class RecordImport {
   private long runWindowMs;
   private long chunks;
 
-  RecordImport(Workers workers, Catalog catalog, Bounds bounds, FileBatch batch) {
+  RecordImport(Workers workers, Catalog catalog, Bounds bounds, boolean whole, FileBatch batch) {
+    this.whole = whole;
     this.workers = workers;
     this.catalog = catalog;
     this.bounds = bounds;
@@ -37,16 +39,16 @@ public final class RecordImport {
     submit(() -> write(Chunk.decode(chunk), id), _ -> done.run(), failed);
   }
 
-  /**
-   * When {@code done} runs the records are synced and found, and the bounds are not damaged. So the
-   * export must be at least as recent as everything that was put here within the bounds.
-   */
+  /** When {@code done} runs the records are synced and found. */
   public void finish(Runnable done, Consumer<IOException> failed) {
     submit(
         batch::finish,
         files -> {
           installed = true;
-          catalog.restore(bounds, files);
+          if (whole) {
+            catalog.forgetLosses(bounds);
+          }
+          catalog.add(files);
           catalog.whenSaved(
               () -> {
                 if (!abandoned) {

@@ -97,17 +97,36 @@ public final class RecordStore implements KeyRecords {
 
   /** Begins an export of everything put so far within the bounds. Takes microseconds. */
   public RecordExport export(Bounds bounds) {
+    return export(bounds, 0);
+  }
+
+  /** As {@link #export(Bounds)}, but it may leave out what arrived before that {@link #mark}. */
+  public RecordExport export(Bounds bounds, long sinceMark) {
     RecordExport export =
         new RecordExport(environment.workers(), catalog, bounds, settings.blockBytes());
-    flush(export::takeView);
+    flush(() -> export.takeView(sinceMark));
     return export;
   }
 
+  /** Names this instant in the order in which records are put or imported, until a restart. */
+  public long mark() {
+    return catalog.mark();
+  }
+
   public RecordImport beginImport(Bounds bounds) {
+    return beginImport(bounds, true);
+  }
+
+  /**
+   * @param whole the export has everything that was ever put here within the bounds and has not
+   *     expired, so finishing ends any damage there
+   */
+  public RecordImport beginImport(Bounds bounds, boolean whole) {
     return new RecordImport(
         environment.workers(),
         catalog,
         bounds,
+        whole,
         new FileBatch(environment.disk(), settings.blockBytes()));
   }
 

@@ -17,7 +17,7 @@ final class Table {
 
   private static final int TYPICAL_PAYLOAD_BYTES = 12;
   private static final int INDEX_BATCH = 32;
-private static final int ROW_BITS = 20;
+  private static final int ROW_BITS = 20;
   private static final int ROW_MASK = (1 << ROW_BITS) - 1;
 
   private final long[] rows;
@@ -33,9 +33,10 @@ private static final int ROW_BITS = 20;
   private final long scatter;
 
   /** Rows are indexed a batch at a time, so that the cache misses overlap. */
-private final long[] unindexedHashes = new long[INDEX_BATCH + 1];
+  private final long[] unindexedHashes = new long[INDEX_BATCH + 1];
 
-private int size; private int indexed;
+  private int size;
+  private int indexed;
 
   Table(int capacity, long seed) {
     rows = new long[capacity * STRIDE];
@@ -69,14 +70,18 @@ private int size; private int indexed;
     System.arraycopy(payload, 0, payloads, payloadStarts[size], payloadLength);
     payloadStarts[size + 1] = payloadStarts[size] + payloadLength;
     unindexedHashes[size - indexed] = Row.hash(position);
-if (++size - indexed == INDEX_BATCH) { index(); }
+    if (++size - indexed == INDEX_BATCH) {
+      index();
+    }
   }
 
   /** The newest of {@code best} and this table's records for the position. */
   KeyRecords.@Nullable Stored newest(
       Position position, long hash, KeyRecords.@Nullable Stored best) {
-    if (indexed < size) { index(); }
-KeyRecords.Stored newest = best;
+    if (indexed < size) {
+      index();
+    }
+    KeyRecords.Stored newest = best;
     int tag = (int) hash << ROW_BITS;
     for (int slot = firstSlot(hash); slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
       if ((slots[slot] & ~ROW_MASK) == tag) {
@@ -108,24 +113,29 @@ KeyRecords.Stored newest = best;
 
   Table cleared() {
     Arrays.fill(slots, 0);
-    size = 0; indexed = 0;
+    size = 0;
+    indexed = 0;
     return this;
   }
 
   private void index() {
-  int count = size - indexed;
-  int touched = 0;
-  for (int i = 0; i < count; i++) { touched += slots[firstSlot(unindexedHashes[i])]; }
-  // Storing the sum keeps the compiler from removing the loads that warm the cache.
-  unindexedHashes[INDEX_BATCH] = touched;
-  for (int i = 0; i < count; i++) {
-    int slot = firstSlot(unindexedHashes[i]);
-    while (slots[slot] != 0) { slot = (slot + 1) & (slots.length - 1); }
-    slots[slot] = (int) unindexedHashes[i] << ROW_BITS | ++indexed;
+    int count = size - indexed;
+    int touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += slots[firstSlot(unindexedHashes[i])];
+    }
+    // Storing the sum keeps the compiler from removing the loads that warm the cache.
+    unindexedHashes[INDEX_BATCH] = touched;
+    for (int i = 0; i < count; i++) {
+      int slot = firstSlot(unindexedHashes[i]);
+      while (slots[slot] != 0) {
+        slot = (slot + 1) & (slots.length - 1);
+      }
+      slots[slot] = (int) unindexedHashes[i] << ROW_BITS | ++indexed;
+    }
   }
-}
 
-private int firstSlot(long hash) {
+  private int firstSlot(long hash) {
     return (int) ((hash * scatter) >>> slotShift);
   }
 }

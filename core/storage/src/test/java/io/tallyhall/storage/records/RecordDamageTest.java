@@ -85,6 +85,8 @@ class RecordDamageTest {
     node.open();
     Bounds repaired = Bounds.ofWorkspace(new Position(5, 0, 0));
     node.importAll(repaired, List.of());
+    node.store.beginImport(Bounds.ALL, false).finish(() -> {}, failure -> {});
+    node.flush();
     node.restart();
     assertThat(node.store.isDamaged(repaired)).isFalse();
     assertThat(node.find(repaired.first().previous())).isEqualTo(TestStore.UNAVAILABLE);

@@ -47,6 +47,16 @@ class RecordShippingTest {
   }
 
   @Test
+  void anExportSinceAMarkHasAllLaterRecordsAndLeavesOutOldFiles() throws IOException {
+    source.putMany(3_000);
+    long mark = source.store.mark();
+    Map<Position, String> later = source.putMany(300);
+    target.importAll(Bounds.ALL, source.drain(source.store.export(Bounds.ALL, mark)));
+    target.assertHolds(later);
+    assertThat(target.store.stats().records()).isLessThan(2_000);
+  }
+
+  @Test
   void anEmptyRangeShipsNothing() throws IOException {
     assertThat(source.export(RANGE)).isEmpty();
     target.importAll(RANGE, List.of());

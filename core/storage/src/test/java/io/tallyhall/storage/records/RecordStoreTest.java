@@ -31,7 +31,7 @@ class RecordStoreTest {
     node.restart();
     node.assertHolds(records);
     assertThat(node.find(node.anyPosition())).isEqualTo(TestStore.ABSENT);
-    assertThat(node.store.stats().files()).isLessThan(15);
+    assertThat(node.store.stats().files()).isLessThan(20);
   }
 
   @Test

@@ -1,0 +1,27 @@
+package io.tallyhall.keybench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+class KeybenchTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"day --keys 500000", "soak --days 2 --day-seconds 1 --rate 20000"})
+  void aSmallRunOnARealDiskAnswersRightlyAndLeavesNothing(String arguments, @TempDir Path folder) {
+    StringWriter out = new StringWriter();
+    String[] words =
+        Stream.concat(Stream.of(arguments.split(" ")), Stream.of("--in", folder.toString()))
+            .toArray(String[]::new);
+    assertThat(new CommandLine(new KeybenchCommand()).setOut(new PrintWriter(out)).execute(words))
+        .isZero();
+    assertThat(out.toString()).contains("wrong answers: 0");
+    assertThat(folder).isEmptyDirectory();
+  }
+}
