@@ -12,11 +12,21 @@ import org.jspecify.annotations.Nullable;
 /** Looks a key up in the files: filters on the decision thread, blocks in a worker. */
 final class Finder {
   private static final int MAX_WAITING_READS = 8_192;
+  private static final int READS_PER_JOB = 8;
 
-  private record Result(KeyRecords.@Nullable Stored newest, List<BadBlock> badBlocks) {}
+  private record Read(
+      Position position,
+      List<RecordFile> candidates,
+      KeyRecords.@Nullable Stored recent,
+      long damageBefore,
+      KeyRecords.Lookup lookup) {}
+
+  private record Result(Read read, KeyRecords.@Nullable Stored newest, List<BadBlock> badBlocks) {}
 
   private final Workers workers;
   private final Catalog catalog;
+  private List<Read> gathered = new ArrayList<>();
+  private int jobs;
   private int waitingReads;
   private long reads;
 
@@ -38,7 +48,7 @@ final class Finder {
     } else if (waitingReads == MAX_WAITING_READS) {
       lookup.unavailable();
     } else {
-      readLater(position, candidates, recent, lookup);
+      readLater(new Read(position, candidates, recent, catalog.damageCount(), lookup));
     }
   }
 
@@ -63,36 +73,51 @@ final class Finder {
     return candidates;
   }
 
-  private void readLater(
-      Position position,
-      List<RecordFile> candidates,
-      KeyRecords.@Nullable Stored recent,
-      KeyRecords.Lookup lookup) {
+  /** Waking a thread costs more than a cached read, so reads gather while a job is under way. */
+  private void readLater(Read read) {
     waitingReads++;
     reads++;
-    catalog.retain(candidates);
-    long damageBefore = catalog.damageCount();
+    catalog.retain(read.candidates());
+    gathered.add(read);
+    if (jobs == 0 || gathered.size() == READS_PER_JOB) {
+      submitGathered();
+    }
+  }
+
+  private void submitGathered() {
+    List<Read> batch = gathered;
+    gathered = new ArrayList<>();
+    jobs++;
     workers.submit(
         Workers.Lane.READ,
-        () -> read(position, candidates, recent),
-        result -> {
-          waitingReads--;
-          catalog.report(result.badBlocks());
-          catalog.release(candidates);
-          if (!result.badBlocks().isEmpty() && catalog.damageCount() != damageBefore) {
-            lookup.unavailable();
-          } else {
-            answer(result.newest(), lookup);
+        () -> batch.stream().map(Finder::read).toList(),
+        results -> {
+          jobs--;
+          if (!gathered.isEmpty()) {
+            submitGathered();
           }
+          results.forEach(this::finish);
         },
         DiskFailures::stopUnlessFull);
   }
 
-  private static Result read(
-      Position position, List<RecordFile> candidates, KeyRecords.@Nullable Stored recent) {
-    KeyRecords.Stored newest = recent;
+  private void finish(Result result) {
+    Read read = result.read();
+    waitingReads--;
+    catalog.report(result.badBlocks());
+    catalog.release(read.candidates());
+    if (!result.badBlocks().isEmpty() && catalog.damageCount() != read.damageBefore()) {
+      read.lookup().unavailable();
+    } else {
+      answer(result.newest(), read.lookup());
+    }
+  }
+
+  private static Result read(Read read) {
+    Position position = read.position();
+    KeyRecords.Stored newest = read.recent();
     List<BadBlock> badBlocks = new ArrayList<>();
-    for (RecordFile file : candidates) {
+    for (RecordFile file : read.candidates()) {
       FileCursor cursor = new FileCursor(file, new Bounds(position, position), badBlocks);
       int order = -1;
       while (order < 0 && cursor.next()) {
@@ -102,7 +127,7 @@ final class Finder {
         newest = cursor.stored();
       }
     }
-    return new Result(newest, badBlocks);
+    return new Result(read, newest, badBlocks);
   }
 
   private static boolean mayImprove(
