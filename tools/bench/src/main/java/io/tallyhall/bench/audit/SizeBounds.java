@@ -15,6 +15,9 @@ final class SizeBounds {
   private final List<Span> spans = new ArrayList<>();
   private final Flow.Envelope granted;
 
+  /** Facts whose times were not kept lie before this, and are held to the first size. */
+  private final long firstPut;
+
   /** {@code mostTaken} bounds {@code used + held} between two ticks, which is where a cut stops. */
   SizeBounds(
       LimitEvidence limit,
@@ -36,6 +39,7 @@ final class SizeBounds {
       long stop = Math.min(largestBefore, mostTaken.applyAsLong(first, heard));
       spans.add(new Span(first, last, size.amount, Math.max(size.amount, stop)));
     }
+    firstPut = spans.stream().mapToLong(Span::first).min().orElse(0);
     Flow grants = new Flow();
     for (Account.Change grant : limit.grants) {
       if (grant.acknowledgedAt == AuditSettings.NEVER
@@ -63,7 +67,7 @@ final class SizeBounds {
   long most(long from, long to) {
     long most = 0;
     for (Span span : spans) {
-      if (span.first <= to && from <= span.last) {
+      if (span.first <= Math.max(to, firstPut) && from <= span.last) {
         most = Math.max(most, span.most);
       }
     }
