@@ -59,3 +59,9 @@ against 8) and for one request of 99% of the remainder (8.4 ms against 34).
 - A late unprompted report could displace a holder's census answer before home had credited what
   that answer returned. The cut would then stop too high. Found by rereading; the step that ends a cut
   now credits from the census's own answers.
+- A notice for a child could reach a parent's leader that had committed the split but not applied it,
+  and be credited there: budget from nothing. A holder now takes only letters addressed to its own name.
+- A deposed leader with an older plan crashed on a notice that named a newer limit. Notices now carry
+  the plan's version.
+- Only successful changes were remembered, so a late copy of a refused DELETE could delete a limit made
+  since. These three were found by a model reading the code against the contract.

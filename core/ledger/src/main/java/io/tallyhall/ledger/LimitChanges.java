@@ -6,6 +6,7 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.ledger.plan.Plan;
@@ -38,8 +39,15 @@ final class LimitChanges {
   }
 
   private Answer once(long changeId, Supplier<Answer> change) {
-    Limit earlier = account.resultOf(changeId);
-    return earlier == null ? change.get() : earlier.view();
+    Answer answer = account.answerTo(changeId);
+    if (answer == null) {
+      answer = change.get();
+      if (changeId != 0) {
+        account = accounts.edit(account);
+        account.remember(new PastChange(changeId, answer));
+      }
+    }
+    return answer;
   }
 
   private Answer put(Request.PutLimit put) {
@@ -53,7 +61,7 @@ final class LimitChanges {
           "a PUT changes only the size; delete the limit to change its meter, period, time_zone or anchor",
           null);
     } else if (live != null && live.size() == put.size()) {
-      return remember(put.changeId(), live);
+      return live.view();
     } else if (live == null && plan.live().size() == Plan.MAX_LIVE_LIMITS) {
       return invalid("name: a workspace may have " + Plan.MAX_LIVE_LIMITS + " limits");
     }
@@ -72,7 +80,7 @@ final class LimitChanges {
       }
     }
     settleIfAlone();
-    return remember(put.changeId(), limit);
+    return limit.view();
   }
 
   /** The same limit put again resumes its ledger, and a name's version never repeats. */
@@ -111,7 +119,7 @@ final class LimitChanges {
     Limit deleted = live.changed(live.size(), false);
     define(deleted);
     settleIfAlone();
-    return remember(delete.changeId(), deleted);
+    return deleted.view();
   }
 
   private Answer grant(Request.Grant grant) {
@@ -155,12 +163,6 @@ final class LimitChanges {
     if (!account.isShared()) {
       account.settle(account.plan().version());
     }
-  }
-
-  private Answer remember(long changeId, Limit result) {
-    account = accounts.edit(account);
-    account.remember(new Account.Change(changeId, result));
-    return result.view();
   }
 
   private static @Nullable Answer versionConflict(@Nullable Long wanted, @Nullable Limit live) {

@@ -190,6 +190,19 @@ class DecidingTest {
   }
 
   @Test
+  void aLateCopyOfARefusedDeleteDoesNotDeleteALaterLimit() {
+    Request delete = new Request.DeleteLimit("new", "tokens", null, 7);
+    assertThat(rig.ask(delete).status()).isEqualTo(Status.NOT_FOUND);
+    assertThat(rig.ask(new Request.ListLimits("new")).status()).isEqualTo(Status.NOT_FOUND);
+    rig.ask(
+        new Request.PutLimit("new", "tokens", LimitSpec.of("tokens", PeriodKind.DAY), 1, null, 8));
+    rig.ranges.getFirst().changeLeader(true);
+
+    assertThat(rig.ask(delete).status()).isEqualTo(Status.NOT_FOUND);
+    assertThat(rig.ask(Decide.check("new", tokens(1))).status()).isEqualTo(Status.ALLOWED);
+  }
+
+  @Test
   void refusedCallersGetDifferentTimesAfterTheStall() {
     rig.service.led(1).stall(1_000);
     List<Long> waits =

@@ -198,6 +198,31 @@ class EscrowTest {
     assertThat(rig.charge(rig.keyIn(2), 100).status()).isEqualTo(Status.ALLOWED);
   }
 
+  @Test
+  void aParentThatHasNotAppliedItsSplitIgnoresBudgetMeantForTheChild() {
+    Rig ahead = Rig.withLimit(1_000, 2);
+    List<Rig.Mail> sent = new ArrayList<>();
+    ahead.delivers = sent::add;
+    ahead.charge(ahead.keyIn(1), 700);
+
+    Rig behind = Rig.withLimit(1_000, 1);
+    sent.stream().filter(mail -> mail.to().keyHigh() != 0).forEach(behind::deliver);
+    assertThat(behind.charge("a", 1_001).status()).isEqualTo(Status.DENIED);
+  }
+
+  @Test
+  void aHolderWithAnOlderPlanIgnoresANoticeMeantForItsSuccessor() {
+    Rig ahead = Rig.withLimit(1_000, 2);
+    ahead.put("requests", 10);
+    List<Rig.Mail> sent = new ArrayList<>();
+    ahead.delivers = sent::add;
+    ahead.usage();
+
+    Rig behind = Rig.withLimit(1_000, 2);
+    sent.forEach(behind::deliver);
+    assertThat(behind.usage().remaining()).isEqualTo(1_000);
+  }
+
   private static Rig withTenLeft() {
     Rig rig = Rig.withLimit(10_000, 32);
     assertThat(rig.charge(rig.keyIn(9), 9_990).status()).isEqualTo(Status.ALLOWED);

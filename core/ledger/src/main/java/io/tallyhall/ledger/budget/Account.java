@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.budget;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -14,16 +15,14 @@ import org.jspecify.annotations.Nullable;
  * leader reads it through {@link #plan} and {@link #peek}.
  */
 public final class Account {
-  /** A PUT or DELETE that was made, kept so that its resend gets the same answer. */
-  public record Change(long id, Limit result) {}
 
-  private static final int REMEMBERED_CHANGES = 128;
+  private static final int REMEMBERED_CHANGES = 1_024;
 
   private final String name;
   private final Position slot;
   private final Position holder;
   private final List<Periods> periodsByLimit = new ArrayList<>(1);
-  private final List<Change> changes = new ArrayList<>(1);
+  private final List<PastChange> changes = new ArrayList<>(1);
   private Plan plan = Plan.EMPTY;
   private long settledVersion;
   private boolean shared;
@@ -56,6 +55,11 @@ public final class Account {
 
   public boolean isHome() {
     return holder.keyHigh() == 0 && holder.keyLow() == 0;
+  }
+
+  /** False if all that the workspace has seen is refused changes. */
+  public boolean hasHadLimits() {
+    return plan.version() > 0;
   }
 
   public boolean isShared() {
@@ -123,15 +127,15 @@ public final class Account {
     return budgets;
   }
 
-  public @Nullable Limit resultOf(long changeId) {
+  public @Nullable Answer answerTo(long changeId) {
     return changes.stream()
-        .filter(change -> change.id() == changeId && changeId != 0)
-        .map(Change::result)
+        .filter(change -> change.id() == changeId)
+        .map(PastChange::answer)
         .findAny()
         .orElse(null);
   }
 
-  public void remember(Change change) {
+  public void remember(PastChange change) {
     if (changes.size() == REMEMBERED_CHANGES) {
       changes.removeFirst();
     }
@@ -175,7 +179,7 @@ public final class Account {
     out.bool(shared).varint(settledVersion);
     plan.write(out);
     out.list(periodsByLimit, Periods::write);
-    out.list(changes, (change, to) -> change.result().write(to.fixed64(change.id())));
+    out.list(changes, PastChange::write);
   }
 
   public static Account read(ByteReader in) {
@@ -183,7 +187,7 @@ public final class Account {
     account.settledVersion = in.varint();
     account.plan = Plan.read(in);
     account.periodsByLimit.addAll(in.list(Periods::read));
-    account.changes.addAll(in.list(from -> new Change(from.fixed64(), Limit.read(from))));
+    account.changes.addAll(in.list(PastChange::read));
     return account;
   }
 }

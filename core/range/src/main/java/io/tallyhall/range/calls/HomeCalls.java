@@ -101,7 +101,8 @@ public final class HomeCalls {
   }
 
   private @Nullable Account account(Call call, Request.OnWorkspace request) {
-    return term.ledger().accounts().find(call.position(), request.workspace());
+    Account account = term.ledger().accounts().find(call.position(), request.workspace());
+    return account != null && account.hasHadLimits() ? account : null;
   }
 
   /** Holds back the answer to a change that is made, until every holder obeys it. */

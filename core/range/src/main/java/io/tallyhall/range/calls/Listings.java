@@ -34,7 +34,10 @@ public final class Listings {
     return new Answer.Workspaces(
         visited.stream()
             .filter(
-                account -> account.isHome() && account.holder().compareTo(request.position()) >= 0)
+                account ->
+                    account.isHome()
+                        && account.hasHadLimits()
+                        && account.holder().compareTo(request.position()) >= 0)
             .map(Account::name)
             .toList(),
         next);

@@ -40,7 +40,12 @@ public final class Escrow {
     }
     Position home = to.firstOfWorkspace();
     switch (Letter.decode(bytes)) {
-      case Letter.Notice notice -> holder(notice.workspace(), home).receive(notice);
+      case Letter.Notice notice -> {
+        // Otherwise it is for the child of a split that this leader has yet to apply.
+        if (to.equals(home) || to.equals(term.ledger().bounds().first())) {
+          holder(notice.workspace(), home).receive(notice);
+        }
+      }
       case Letter.Report report -> {
         Account account = term.ledger().accounts().find(home, report.workspace());
         if (account != null) {

@@ -9,7 +9,6 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
-import io.tallyhall.ledger.plan.Plan;
 import io.tallyhall.range.leader.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -89,21 +88,17 @@ public final class Holder {
   void receive(Letter.Notice notice) {
     term.catchUpTo(notice.timeMs());
     Account account = account();
-    Plan plan = notice.plan();
-    if (plan != null && (account == null || account.plan().version() < plan.version())) {
-      term.submit(new Command.Adopt(home, workspace, plan));
-      Letter.Notice rest =
-          new Letter.Notice(
-              workspace,
-              null,
-              notice.timeMs(),
-              notice.census(),
-              notice.fundings(),
-              notice.latest(),
-              notice.covered());
-      term.afterLog(() -> receive(rest));
-      return;
-    } else if (account == null) {
+    if (account == null || account.plan().version() < notice.planVersion()) {
+      // Without the plan, the notice was meant for a later leader of this range.
+      if (notice.plan() != null) {
+        term.submit(
+            new Command.Adopt(home, workspace, notice.plan()),
+            _ -> {
+              if (account() != null) {
+                receive(notice);
+              }
+            });
+      }
       return;
     }
     learn(notice.latest(), notice.covered());

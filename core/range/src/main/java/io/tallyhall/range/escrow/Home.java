@@ -293,6 +293,7 @@ public final class Home {
             holder,
             new Letter.Notice(
                     workspace,
+                    account.plan().version(),
                     hasPlan ? null : account.plan(),
                     term.nowMs(),
                     census,

@@ -48,6 +48,7 @@ sealed interface Letter {
    */
   record Notice(
       String workspace,
+      long planVersion,
       @Nullable Plan plan,
       long timeMs,
       long census,
@@ -58,7 +59,12 @@ sealed interface Letter {
     @Override
     public byte[] encode() {
       ByteWriter out =
-          new ByteWriter(256).u8(FORMAT).bool(true).string(workspace).bool(plan != null);
+          new ByteWriter(256)
+              .u8(FORMAT)
+              .bool(true)
+              .string(workspace)
+              .varint(planVersion)
+              .bool(plan != null);
       if (plan != null) {
         plan.write(out);
       }
@@ -79,6 +85,7 @@ sealed interface Letter {
     private static Notice read(ByteReader in) {
       return new Notice(
           in.string(),
+          in.varint(),
           in.bool() ? Plan.read(in) : null,
           in.varint(),
           in.fixed64(),
