@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -50,6 +51,7 @@ public final class Lane {
   private final List<Arrivals> arrivals = new ArrayList<>();
   private final AtomicBoolean nudged = new AtomicBoolean();
   private final Runnable turn = this::turn;
+  private final Runnable rearm = () -> nudged.set(false);
   private long zeroNanos = System.nanoTime();
   private long zeroMs;
   private long lastKeyNumber;
@@ -146,7 +148,8 @@ public final class Lane {
       stream.startDue(now);
     }
     timers.fireDue(now);
-    nudged.set(false);
+    // Netty runs tasks for up to a second before it reads, but a scheduled one only after a read.
+    var _ = loop.schedule(rearm, 0, TimeUnit.NANOSECONDS);
   }
 
   private LoopClient newClient() {

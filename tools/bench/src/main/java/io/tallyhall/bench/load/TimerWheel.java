@@ -8,6 +8,7 @@ import java.util.Arrays;
  */
 final class TimerWheel {
   private static final int SLOTS = 1 << 14;
+  private static final int MOST_PER_TURN = 2_048;
   private static final long SLOT_NANOS = 1_000_000;
 
   /** A link in its slot's ring. */
@@ -27,6 +28,7 @@ final class TimerWheel {
   }
 
   private final Timer[] rings = new Timer[SLOTS];
+  private Timer firing = timer(() -> {});
   private long nextSlot;
 
   TimerWheel() {
@@ -42,24 +44,26 @@ final class TimerWheel {
     link(timer, rings[(int) (timer.dueSlot % SLOTS)]);
   }
 
+  /** Fires a bounded number, so that a beat of retries does not keep the lane from reading. */
   @SuppressWarnings("ReferenceEquality")
   void fireDue(long now) {
-    while (nextSlot * SLOT_NANOS <= now) {
-      long slot = nextSlot++;
-      Timer ring = rings[(int) (slot % SLOTS)];
-      if (ring.next == ring) {
-        continue;
-      }
-      // A fresh ring takes the timers of later turns, and any that are set meanwhile.
-      rings[(int) (slot % SLOTS)] = timer(() -> {});
-      while (ring.next != ring) {
-        Timer timer = ring.next;
+    for (int fired = 0; fired < MOST_PER_TURN; ) {
+      if (firing.next != firing) {
+        Timer timer = firing.next;
         timer.cancel();
-        if (timer.dueSlot <= slot) {
+        if (timer.dueSlot < nextSlot) {
+          fired++;
           timer.fire();
         } else {
-          link(timer, rings[(int) (slot % SLOTS)]);
+          link(timer, rings[(int) (timer.dueSlot % SLOTS)]);
         }
+      } else if (nextSlot * SLOT_NANOS <= now) {
+        int slot = (int) (nextSlot++ % SLOTS);
+        Timer empty = firing;
+        firing = rings[slot];
+        rings[slot] = empty;
+      } else {
+        return;
       }
     }
   }
