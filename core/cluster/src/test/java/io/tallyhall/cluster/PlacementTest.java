@@ -112,6 +112,42 @@ class PlacementTest {
   }
 
   @Test
+  void aLongPauseOfEveryNodeMakesNoneLookDead() {
+    TestCluster cluster = TestCluster.ready(5);
+    cluster.freeze(60_000);
+    cluster.run(10_000);
+
+    assertThat(cluster.groups()).hasSize(21).allMatch(group -> group.generation() == 1);
+  }
+
+  @Test
+  void aSourceThatIsBrieflyAwayKeepsItsVoteUntilItsSuccessorHasOne() {
+    TestCluster cluster = TestCluster.ready(5);
+    RangeInfo range = cluster.ranges(null).getFirst();
+    TestNode source =
+        cluster.node(
+            range.replicas().stream()
+                .filter(name -> !name.equals(range.leader()))
+                .findFirst()
+                .orElseThrow());
+    TestNode heir =
+        cluster.nodes.stream()
+            .filter(node -> !range.replicas().contains(node.name))
+            .findFirst()
+            .orElseThrow();
+    source.kill();
+    List<AdminReply> replies =
+        cluster.ask(heir, new AdminRequest.Move(range.id(), source.name, heir.name, 0));
+    for (int tenths = 0; tenths < 100; tenths++) {
+      cluster.run(100);
+      assertThat(cluster.groups()).allMatch(group -> group.voters().size() >= 3);
+    }
+
+    cluster.startAll().await("the move ends", 5_000, () -> !replies.isEmpty());
+    assertThat(replies.getFirst()).isInstanceOf(AdminReply.Ranges.class);
+  }
+
+  @Test
   void twoDeadOfFiveAreBothReplaced() {
     TestCluster cluster = new TestCluster();
     cluster.replicas = 5;

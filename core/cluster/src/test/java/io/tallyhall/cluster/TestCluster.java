@@ -148,10 +148,15 @@ final class TestCluster {
     long until = nanos + millis * 1_000_000;
     while (!events.isEmpty() && events.peek().nanos() <= until) {
       Event event = events.remove();
-      nanos = event.nanos();
+      nanos = Math.max(nanos, event.nanos());
       event.action().run();
     }
     nanos = until;
+  }
+
+  /** Time passes with every node standing still. */
+  void freeze(long millis) {
+    nanos += millis * 1_000_000;
   }
 
   long nanos() {

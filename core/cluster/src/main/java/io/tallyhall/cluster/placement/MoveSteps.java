@@ -115,7 +115,7 @@ final class MoveSteps {
         host.remove(group, view.learners().getFirst());
       }
     } else if (!host.hasCaughtUp(group, move.to())) {
-      removeSilentVoter(move, view);
+      removeDeadVoter(move, view);
     } else if (hasStalled(move, claim)) {
       host.promote(group, move.to());
     }
@@ -126,12 +126,12 @@ final class MoveSteps {
    * A learner counts as caught up only after hearing from every voter, so a dead one must go first;
    * but not before the copy is complete, since until then it is the best hope if another fails.
    */
-  private void removeSilentVoter(Move move, ReplicaView view) {
+  private void removeDeadVoter(Move move, ReplicaView view) {
     view.voters().stream()
-        .filter(id -> liveness.isDead(id) || (id == move.from() && !node.book().isReachable(id)))
+        .filter(liveness::isDead)
         .findFirst()
         .ifPresent(
-            silent ->
+            dead ->
                 node.calls()
                     .call(
                         move.to(),
@@ -140,7 +140,7 @@ final class MoveSteps {
                         CLAIM_MILLIS,
                         copy -> {
                           if (copy != null && copy.complete()) {
-                            host.remove(move.group(), silent);
+                            host.remove(move.group(), dead);
                           }
                         }));
   }
