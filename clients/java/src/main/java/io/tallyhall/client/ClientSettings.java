@@ -47,12 +47,16 @@ public record ClientSettings(
 
   /** TLS to nodes whose certificates name their hosts and come from this {@code ca.pem}. */
   public ClientSettings withAuthority(Path caFile) throws IOException {
+    return withTls(trusting(caFile));
+  }
+
+  /** The context that {@link #withAuthority} uses. */
+  public static SslContext trusting(Path caFile) throws IOException {
     try (InputStream pem = Files.newInputStream(caFile)) {
-      return withTls(
-          SslContextBuilder.forClient()
-              .trustManager(pem)
-              .endpointIdentificationAlgorithm("HTTPS")
-              .build());
+      return SslContextBuilder.forClient()
+          .trustManager(pem)
+          .endpointIdentificationAlgorithm("HTTPS")
+          .build();
     }
   }
 

@@ -2,9 +2,16 @@ package io.tallyhall.cli;
 
 import io.tallyhall.bench.BenchCommand;
 import io.tallyhall.keybench.KeybenchCommand;
+import io.tallyhall.cli.remote.ClusterCommands;
+import io.tallyhall.cli.remote.ExportCommand;
+import io.tallyhall.cli.remote.LimitsCommand;
+import io.tallyhall.cli.remote.TokensCommand;
+import io.tallyhall.cli.remote.WorkspaceCommands;
 import io.tallyhall.simulation.SimulateCommand;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -21,6 +28,22 @@ import picocli.CommandLine.ScopeType;
       DevCommand.class,
       NodeCommand.class,
       CredentialsCommand.class,
+      LimitsCommand.class,
+      WorkspaceCommands.Grant.class,
+      WorkspaceCommands.Usage.class,
+      WorkspaceCommands.Lookup.class,
+      WorkspaceCommands.Holds.class,
+      WorkspaceCommands.Workspaces.class,
+      ExportCommand.class,
+      ClusterCommands.ShowStatus.class,
+      ClusterCommands.Nodes.class,
+      ClusterCommands.Ranges.class,
+      ClusterCommands.Split.class,
+      ClusterCommands.Move.class,
+      ClusterCommands.Drain.class,
+      ClusterCommands.Remove.class,
+      ClusterCommands.Vouch.class,
+      TokensCommand.class,
       BenchCommand.class,
       KeybenchCommand.class,
       SimulateCommand.class,
@@ -36,6 +59,8 @@ public final class Main {
     return new CommandLine(new Main())
         // A key or a workspace may begin with @.
         .setExpandAtFiles(false)
+        // An export must not lose letters to the terminal's encoding.
+        .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .setParameterExceptionHandler(
             (failure, _) -> {
               CommandLine command = failure.getCommandLine();

@@ -1,0 +1,83 @@
+"""A real three-node cluster with TLS and tokens, started by the launcher."""
+
+import json
+import os
+import random
+import signal
+import socket
+import ssl
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import httpx
+
+ROOT = Path(__file__).resolve().parents[2]
+LAUNCHER = ROOT / "tallyhall"
+
+
+class Cluster:
+    def __init__(self, folder: Path) -> None:
+        subprocess.run([LAUNCHER, "credentials", folder / "keys"], check=True)
+        self.ca = folder / "keys" / "ca.pem"
+        self.token = (folder / "keys" / "admin.token").read_text().strip()
+        options = f"dev --testing --port {_free_ports(9)} --dir data --credentials keys/node"
+        self._dev = subprocess.Popen(
+            [LAUNCHER, *options.split()], cwd=folder, stdout=subprocess.PIPE
+        )
+        assert self._dev.stdout
+        assert self._dev.stdout.readline().startswith(b"ready")
+        self.nodes: list[Any] = json.loads((folder / "data" / "cluster.json").read_text())["nodes"]
+        self.http = httpx.Client(
+            base_url=self.nodes[0]["http"],
+            headers={"Authorization": f"Bearer {self.token}"},
+            verify=ssl.create_default_context(cafile=self.ca),
+            timeout=60,
+        )
+
+    def post(self, path: str, **body: object) -> Any:
+        return self.http.post(path, json=body).json()
+
+    def figures(self, workspace: str) -> tuple[int, int]:
+        """Used and held on the limit `tokens`, read without any of the clients."""
+        usage = self.http.get(f"/v1/workspaces/{workspace}/usage").json()["usage"]
+        return next((each["used"], each["held"]) for each in usage if each["name"] == "tokens")
+
+    def leader_of(self, workspace: str) -> Any:
+        ranges = self.http.get("/v1/admin/ranges", params={"workspace": workspace}).json()["ranges"]
+        return next(node for node in self.nodes if node["name"] == ranges[0]["leader"])
+
+    @contextmanager
+    def frozen(self, *nodes: Any) -> Iterator[None]:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            for node in nodes:
+                os.kill(node["pid"], signal.SIGCONT)
+            eventually(lambda: self.http.get("/v1/admin/status").json().get("unavailable") == [])
+
+    def stop(self) -> None:
+        self._dev.terminate()
+        self._dev.communicate()
+
+
+def eventually(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 60
+    while not condition():
+        assert time.monotonic() < deadline, "it did not happen within a minute"
+        time.sleep(0.05)
+
+
+def _free_ports(count: int) -> int:
+    """The first of a run below the ports that outgoing connections take."""
+    while True:
+        first = random.randrange(20_000, 30_000)
+        with suppress(OSError), ExitStack() as held:
+            for port in range(first, first + count):
+                held.enter_context(socket.socket()).bind(("127.0.0.1", port))
+            return first

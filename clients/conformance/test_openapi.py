@@ -1,0 +1,134 @@
+"""Holds docs/openapi.yaml to the server. Its schemas are closed, so a new field fails here."""
+
+import re
+from typing import Any
+
+import jsonschema
+import pytest
+import yaml
+from cluster import ROOT, Cluster
+
+SPEC = yaml.safe_load((ROOT / "docs" / "openapi.yaml").read_text())
+OPERATIONS = {
+    operation["operationId"]: (method.upper(), path, operation)
+    for path, methods in SPEC["paths"].items()
+    for method, operation in methods.items()
+}
+
+
+def resolve(node: Any) -> Any:
+    if "$ref" not in node:
+        return node
+    _, _, kind, name = node["$ref"].split("/")
+    return SPEC["components"][kind][name]
+
+
+def validate(value: object, holder: Any) -> None:
+    schema = holder["content"]["application/json"]["schema"] | {"components": SPEC["components"]}
+    jsonschema.Draft202012Validator(schema).validate(value)
+
+
+class Tour:
+    """Makes calls, and checks each request and answer against the file."""
+
+    def __init__(self, cluster: Cluster, workspace: str) -> None:
+        self.cluster = cluster
+        self.workspace = workspace
+        self.visited: set[str] = set()
+
+    def call(self, name: str, status: str, body: Any = None, **query: Any) -> Any:
+        method, path, operation = OPERATIONS[name]
+        assert query.keys() <= {resolve(each)["name"] for each in operation.get("parameters", [])}
+        if body is not None:
+            validate(body, operation["requestBody"])
+        url = path.format(workspace=self.workspace, name="daily")
+        response = self.cluster.http.request(method, url, json=body, params=query)
+        code, responses = str(response.status_code), operation["responses"]
+        assert response.json()["status"] == status, response.text
+        validate(response.json(), resolve(responses.get(code) or responses[f"{code[0]}XX"]))
+        self.visited.add(name)
+        return response.json()
+
+    def decide(self, name: str, status: str, **fields: Any) -> None:
+        self.call(name, status, {"workspace": self.workspace, "include_usage": True} | fields)
+
+
+def test_every_operation_answers_as_described(cluster: Cluster, workspace: str) -> None:
+    tour = Tour(cluster, workspace)
+    visit_limits(tour)
+    visit_decisions(tour)
+    visit_admin(tour)
+    assert cluster.http.get("/metrics").headers["content-type"].startswith("text/plain")
+    assert tour.visited | {"metrics"} == OPERATIONS.keys()
+
+
+def visit_limits(tour: Tour) -> None:
+    limit = {
+        "limit": 50,
+        "period": "day",
+        "meter": "tokens",
+        "time_zone": "Asia/Tokyo",
+        "anchor": "2027-01-01T00:00:00Z",
+    }
+    tour.call("putLimit", "ok", limit)
+    tour.call("putLimit", "conflict", limit | {"if_version": 999})
+    tour.call("grant", "granted", {"key": "g", "amount": 1})
+    tour.call("listLimits", "ok")
+    tour.call("readUsage", "ok")
+    tour.call("readUsage", "invalid", at="yesterday")
+    tour.call("listAllotments", "ok")
+    tour.call("listWorkspaces", "ok", page_size=1)
+    tour.call("deleteLimit", "ok", if_version=tour.call("getLimit", "ok")["version"])
+    tour.call("getLimit", "not_found")
+
+
+def visit_decisions(tour: Tour) -> None:
+    one = {"tokens": 1}
+    tour.decide("check", "allowed", amounts=one)
+    for _ in range(2):
+        tour.decide("charge", "allowed", key="a", amounts=one)
+    tour.decide("charge", "mismatch", key="a", amounts={"tokens": 2})
+    tour.decide("charge", "denied", key="b", amounts={"tokens": 999})
+    tour.decide("charge", "voided", key="c", amounts=one, finish_only=True)
+    tour.decide("charge", "no_limit", key="d", amounts={"typo": 1})
+    tour.decide("charge", "too_old", key="e", amounts=one, first_sent_at="2001-01-01T00:00:00Z")
+    tour.decide("reserve", "allowed", key="h", amounts=one, ttl_ms=60_000)
+    tour.decide("extend", "extended", key="h", ttl_ms=90_000)
+    assert tour.call("listHolds", "ok")["holds"]
+    tour.decide("commit", "committed", key="h", amounts={"tokens": 999})
+    tour.decide("release", "conflict", key="h")
+    tour.decide("release", "released", key="unseen")
+    tour.decide("lookup", "found", key="h")
+    items = [{"op": "lookup", "workspace": tour.workspace, "key": key} for key in "abcz"]
+    tour.call("batch", "ok", {"requests": items})
+
+
+def visit_admin(tour: Tour) -> None:
+    for name in ("live", "ready", "readStatus", "listNodes"):
+        tour.call(name, "ok")
+    tour.call("split", "ok", {"workspace": tour.workspace, "ways": 2, "pin": True})
+    first = tour.call("listRanges", "ok", workspace=tour.workspace)["ranges"][0]["id"]
+    tour.call("move", "not_found", {"range": first, "from": "node1", "to": "nobody"})
+    tour.call("drain", "ok", {"node": "node1", "undo": True})
+    tour.call("remove", "conflict", {"node": "node1"})
+    tour.call("vouch", "ok", {"all": True})
+    tour.call("createToken", "ok", {"name": "daily", "scopes": ["read"], "workspace": "w"})
+    tour.call("listTokens", "ok")
+    tour.call("revokeToken", "ok")
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["charge", "reserve", "commit", "release", "extend", "check", "lookup", "putLimit", "grant"],
+)
+def test_the_server_knows_the_same_fields(cluster: Cluster, name: str) -> None:
+    """It lists them when it refuses an unknown one."""
+    method, path, operation = OPERATIONS[name]
+    schema = resolve(operation["requestBody"]["content"]["application/json"]["schema"])
+    refusal = cluster.http.request(
+        method, path.format(workspace="w", name="n"), json={"x": 1}
+    ).json()
+    assert (
+        set(re.findall(r"\w+", refusal["message"].split("which takes")[1]))
+        == schema["properties"].keys()
+    )

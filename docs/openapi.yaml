@@ -1,0 +1,1016 @@
+openapi: 3.1.0
+info:
+  title: Tallyhall
+  version: 0.1.0
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+  description: |
+    Checks, charges and reserves usage against limits, exactly once. Any node accepts any request.
+    Every answer is JSON with a `status`, and a refusal is never a 2xx. `moving` and `busy` mean that
+    this attempt charged nothing; `unknown` means that it may have. Resend all three with the same key.
+servers:
+  - url: http://127.0.0.1:7400
+    description: ./tallyhall dev, which asks for no token
+security: [{ bearer: [] }, {}]
+tags: [{ name: decisions }, { name: limits }, { name: admin }, { name: health }]
+
+paths:
+  /v1/charge:
+    post:
+      operationId: charge
+      tags: [decisions]
+      summary: Check and charge
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Charge" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Allowed" } } }
+        "410": { $ref: "#/components/responses/Closed" }
+        "429": { $ref: "#/components/responses/Denied" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/reserve:
+    post:
+      operationId: reserve
+      tags: [decisions]
+      summary: Check and hold
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Reserve" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Allowed" } } }
+        "410": { $ref: "#/components/responses/Closed" }
+        "429": { $ref: "#/components/responses/Denied" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/commit:
+    post:
+      operationId: commit
+      tags: [decisions]
+      summary: Turn a hold into usage, and release the rest
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Commit" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Committed" } } }
+        "410": { $ref: "#/components/responses/Closed" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/release:
+    post:
+      operationId: release
+      tags: [decisions]
+      summary: Give a hold back, or close an unseen key
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/KeyOnly" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Released" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/extend:
+    post:
+      operationId: extend
+      tags: [decisions]
+      summary: Move an open hold's expiry later
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Extend" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Extended" } } }
+        "410": { $ref: "#/components/responses/Closed" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/check:
+    post:
+      operationId: check
+      tags: [decisions]
+      summary: Whether the amounts would fit now
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Check" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Allowed" } } }
+        "429": { $ref: "#/components/responses/Denied" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/lookup:
+    post:
+      operationId: lookup
+      tags: [decisions]
+      summary: What was decided for a key
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/KeyOnly" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Found" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/batch:
+    post:
+      operationId: batch
+      tags: [decisions]
+      summary: Up to 1,000 calls, each decided alone
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Batch" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/BatchAnswers" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces:
+    get:
+      operationId: listWorkspaces
+      tags: [limits]
+      summary: List workspaces, in pages
+      parameters:
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/page_size"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Workspaces" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/limits:
+    get:
+      operationId: listLimits
+      tags: [limits]
+      summary: List a workspace's limits
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Limits" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/limits/{name}:
+    put:
+      operationId: putLimit
+      tags: [limits]
+      summary: Create a limit or change its size
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/name"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/PutLimit" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/LimitAnswer" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+    get:
+      operationId: getLimit
+      tags: [limits]
+      summary: Read a limit
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/LimitAnswer" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+    delete:
+      operationId: deleteLimit
+      tags: [limits]
+      summary: Delete a limit, keeping its usage
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/if_version"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/LimitAnswer" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/limits/{name}/grants:
+    post:
+      operationId: grant
+      tags: [limits]
+      summary: Add to this period's limit, exactly once
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Grant" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Granted" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/usage:
+    get:
+      operationId: readUsage
+      tags: [limits]
+      summary: Read usage, now or in one of the last 40 periods
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/at"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/UsageAnswer" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/holds:
+    get:
+      operationId: listHolds
+      tags: [limits]
+      summary: List open holds, in pages
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/page_size"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Holds" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/allotments:
+    get:
+      operationId: listAllotments
+      tags: [limits]
+      summary: Read each range's share of the budget, a range a page
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Allotments" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/status:
+    get:
+      operationId: readStatus
+      tags: [admin]
+      summary: What is unavailable, and why
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Health" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/nodes:
+    get:
+      operationId: listNodes
+      tags: [admin]
+      summary: List nodes
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Nodes" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/ranges:
+    get:
+      operationId: listRanges
+      tags: [admin]
+      summary: List ranges in key order
+      parameters:
+        - $ref: "#/components/parameters/workspace_filter"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Ranges" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/split:
+    post:
+      operationId: split
+      tags: [admin]
+      summary: Spread a workspace over at least this many ranges
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Split" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Ranges" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/move:
+    post:
+      operationId: move
+      tags: [admin]
+      summary: Move one replica
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Move" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Ranges" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/drain:
+    post:
+      operationId: drain
+      tags: [admin]
+      summary: Start moving every replica off a node
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Drain" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/remove:
+    post:
+      operationId: remove
+      tags: [admin]
+      summary: Forget a drained or dead node
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Remove" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/vouch:
+    post:
+      operationId: vouch
+      tags: [admin]
+      summary: State that a restarted node's disk is not an old copy
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Vouch" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/tokens:
+    post:
+      operationId: createToken
+      tags: [admin]
+      summary: Make a bearer token, which is shown only now
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/NewToken" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/TokenMade" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+    get:
+      operationId: listTokens
+      tags: [admin]
+      summary: List tokens
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Tokens" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/tokens/{name}:
+    delete:
+      operationId: revokeToken
+      tags: [admin]
+      summary: Revoke a token
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /health/live:
+    get:
+      operationId: live
+      tags: [health]
+      summary: Whether the node is running
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /health/ready:
+    get:
+      operationId: ready
+      tags: [health]
+      summary: Whether the node has caught up
+      security: []
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /metrics:
+    get:
+      operationId: metrics
+      tags: [health]
+      summary: Metrics
+      responses:
+        "200":
+          description: Prometheus text
+          content: { text/plain: { schema: { type: string } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+
+components:
+  securitySchemes:
+    bearer: { type: http, scheme: bearer }
+
+  parameters:
+    workspace:
+      name: workspace
+      in: path
+      required: true
+      schema: { $ref: "#/components/schemas/Text" }
+    name:
+      name: name
+      in: path
+      required: true
+      schema: { $ref: "#/components/schemas/Name" }
+    idempotency_key:
+      name: Idempotency-Key
+      in: header
+      description: The key, bare or quoted, if the body has none.
+      schema: { type: string }
+    workspace_filter:
+      name: workspace
+      in: query
+      description: Only this workspace's ranges.
+      schema: { $ref: "#/components/schemas/Text" }
+    at:
+      name: at
+      in: query
+      description: An instant in the period wanted.
+      schema: { $ref: "#/components/schemas/Instant" }
+    if_version:
+      name: if_version
+      in: query
+      description: Only if the limit has this version.
+      schema: { $ref: "#/components/schemas/Amount" }
+    cursor:
+      name: cursor
+      in: query
+      description: The `next_cursor` of the page before.
+      schema: { type: string }
+    page_size:
+      name: page_size
+      in: query
+      schema: { type: integer, minimum: 1, maximum: 1000, default: 100 }
+
+  responses:
+    Denied:
+      description: It does not fit. Trying again takes a new key.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Denied" } } }
+    Closed:
+      description: The key is voided, its hold has expired, or it is too old. Nothing was charged.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Closed" } } }
+    Refused:
+      description: Nothing changed, and resending will not help.
+      content: { application/json: { schema: { $ref: "#/components/schemas/Refused" } } }
+    Undecided:
+      description: No decision yet (503), or none known (504). Resend with the same key.
+      headers:
+        Retry-After: { schema: { type: integer } }
+      content: { application/json: { schema: { $ref: "#/components/schemas/Undecided" } } }
+
+  schemas:
+    Text:
+      type: string
+      minLength: 1
+      maxLength: 255
+      description: 1 to 255 bytes of UTF-8 without control characters, compared byte for byte.
+    Name: { type: string, pattern: "^[a-z0-9][a-z0-9_.-]{0,63}$" }
+    Amount: { type: integer, format: int64, minimum: 0, maximum: 9007199254740991 }
+    Amounts:
+      type: object
+      description: Whole numbers by meter.
+      maxProperties: 64
+      propertyNames: { $ref: "#/components/schemas/Name" }
+      additionalProperties: { $ref: "#/components/schemas/Amount" }
+    Instant: { type: string, format: date-time }
+    End: { type: [string, "null"], format: date-time, description: Null for a lifetime limit. }
+    Cursor: { type: [string, "null"], description: Null on the last page. }
+    Ttl: { type: integer, minimum: 1, maximum: 86400000 }
+    Period: { enum: [minute, hour, day, week, month, year, lifetime] }
+    HoldState: { enum: [open, committed, released, expired] }
+    Scopes: { type: array, minItems: 1, items: { enum: [decide, read, billing, admin] } }
+    UsageList:
+      type: array
+      description: In a decision's answer, only with `include_usage`.
+      items: { $ref: "#/components/schemas/Usage" }
+    UsageError:
+      description: Why `include_usage` could not be served. The decision stands.
+      oneOf:
+        - $ref: "#/components/schemas/Undecided"
+        - $ref: "#/components/schemas/Refused"
+
+    # Requests. A key is needed, in the body or the header, wherever one is listed.
+    Charge:
+      type: object
+      additionalProperties: false
+      required: [workspace, amounts]
+      properties:
+        workspace: { $ref: "#/components/schemas/Text" }
+        key: { $ref: "#/components/schemas/Text" }
+        amounts: { $ref: "#/components/schemas/Amounts" }
+        finish_only: { type: boolean, description: "Never charge: give the decision, or void the key." }
+        include_usage: { type: boolean }
+        first_sent_at: { $ref: "#/components/schemas/Instant" }
+    Reserve:
+      type: object
+      description: The hold lasts 60,000 ms unless `ttl_ms` is given.
+      additionalProperties: false
+      required: [workspace, amounts]
+      properties:
+        workspace: { $ref: "#/components/schemas/Text" }
+        key: { $ref: "#/components/schemas/Text" }
+        amounts: { $ref: "#/components/schemas/Amounts" }
+        ttl_ms: { $ref: "#/components/schemas/Ttl" }
+        finish_only: { type: boolean, description: "Never charge: give the decision, or void the key." }
+        include_usage: { type: boolean }
+        first_sent_at: { $ref: "#/components/schemas/Instant" }
+    Commit:
+      type: object
+      description: Give every reserved meter, or no `amounts` for the whole hold.
+      additionalProperties: false
+      required: [workspace]
+      properties:
+        workspace: { $ref: "#/components/schemas/Text" }
+        key: { $ref: "#/components/schemas/Text" }
+        amounts: { $ref: "#/components/schemas/Amounts" }
+        include_usage: { type: boolean }
+        first_sent_at: { $ref: "#/components/schemas/Instant" }
+    Extend:
+      type: object
+      additionalProperties: false
+      required: [workspace, ttl_ms]
+      properties:
+        workspace: { $ref: "#/components/schemas/Text" }
+        key: { $ref: "#/components/schemas/Text" }
+        ttl_ms: { $ref: "#/components/schemas/Ttl" }
+        include_usage: { type: boolean }
+        first_sent_at: { $ref: "#/components/schemas/Instant" }
+    KeyOnly:
+      type: object
+      additionalProperties: false
+      required: [workspace]
+      properties:
+        workspace: { $ref: "#/components/schemas/Text" }
+        key: { $ref: "#/components/schemas/Text" }
+        include_usage: { type: boolean }
+        first_sent_at: { $ref: "#/components/schemas/Instant" }
+    Check:
+      type: object
+      additionalProperties: false
+      required: [workspace, amounts]
+      properties:
+        workspace: { $ref: "#/components/schemas/Text" }
+        amounts: { $ref: "#/components/schemas/Amounts" }
+        include_usage: { type: boolean }
+        first_sent_at: { $ref: "#/components/schemas/Instant" }
+    BatchItem:
+      type: object
+      description: An `op`, and the fields of that call.
+      additionalProperties: false
+      required: [op, workspace]
+      properties:
+        op: { enum: [charge, reserve, commit, release, extend, check, lookup] }
+        workspace: { $ref: "#/components/schemas/Text" }
+        key: { $ref: "#/components/schemas/Text" }
+        amounts: { $ref: "#/components/schemas/Amounts" }
+        ttl_ms: { $ref: "#/components/schemas/Ttl" }
+        finish_only: { type: boolean }
+        include_usage: { type: boolean }
+        first_sent_at: { $ref: "#/components/schemas/Instant" }
+    Batch:
+      type: object
+      additionalProperties: false
+      required: [requests]
+      properties:
+        requests: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/BatchItem" } }
+    PutLimit:
+      type: object
+      description: The meter defaults to the name, and the zone to UTC. Only `limit` can change.
+      additionalProperties: false
+      required: [limit, period]
+      properties:
+        limit: { $ref: "#/components/schemas/Amount" }
+        period: { $ref: "#/components/schemas/Period" }
+        meter: { $ref: "#/components/schemas/Name" }
+        time_zone: { type: string }
+        anchor: { $ref: "#/components/schemas/Instant" }
+        if_version: { $ref: "#/components/schemas/Amount" }
+    Grant:
+      type: object
+      additionalProperties: false
+      required: [amount]
+      properties:
+        key: { $ref: "#/components/schemas/Text" }
+        amount: { $ref: "#/components/schemas/Amount" }
+    Split:
+      type: object
+      additionalProperties: false
+      required: [workspace, ways]
+      properties:
+        workspace: { $ref: "#/components/schemas/Text" }
+        ways: { type: integer, minimum: 1, maximum: 1024 }
+        pin: { type: boolean }
+        stall_ms: { type: integer, description: Only on a node started with --testing. }
+    Move:
+      type: object
+      additionalProperties: false
+      required: [range, from, to]
+      properties:
+        range: { $ref: "#/components/schemas/Amount" }
+        from: { type: string }
+        to: { type: string }
+        stall_ms: { type: integer, description: Only on a node started with --testing. }
+    Drain:
+      type: object
+      additionalProperties: false
+      required: [node]
+      properties:
+        node: { type: string }
+        undo: { type: boolean }
+    Remove:
+      type: object
+      additionalProperties: false
+      required: [node]
+      properties:
+        node: { type: string }
+    Vouch:
+      type: object
+      description: Give either `node`, or `all` as true.
+      additionalProperties: false
+      properties:
+        node: { type: string }
+        all: { type: boolean }
+    NewToken:
+      type: object
+      additionalProperties: false
+      required: [name, scopes]
+      properties:
+        name: { $ref: "#/components/schemas/Name" }
+        scopes: { $ref: "#/components/schemas/Scopes" }
+        workspace: { $ref: "#/components/schemas/Text" }
+
+    # Answers
+    Allowed:
+      type: object
+      additionalProperties: false
+      required: [status, decided_at]
+      properties:
+        status: { enum: [allowed] }
+        decided_at: { $ref: "#/components/schemas/Instant" }
+        hold: { $ref: "#/components/schemas/HoldState" }
+        expires_at: { $ref: "#/components/schemas/Instant" }
+        replayed: { type: boolean }
+        usage: { $ref: "#/components/schemas/UsageList" }
+        usage_error: { $ref: "#/components/schemas/UsageError" }
+    Denied:
+      type: object
+      additionalProperties: false
+      required: [status, decided_at, limit, resets_at]
+      properties:
+        status: { enum: [denied] }
+        decided_at: { $ref: "#/components/schemas/Instant" }
+        limit: { $ref: "#/components/schemas/Name" }
+        resets_at: { $ref: "#/components/schemas/End" }
+        replayed: { type: boolean }
+        usage: { $ref: "#/components/schemas/UsageList" }
+        usage_error: { $ref: "#/components/schemas/UsageError" }
+    Committed:
+      type: object
+      additionalProperties: false
+      required: [status, amounts]
+      properties:
+        status: { enum: [committed] }
+        amounts: { $ref: "#/components/schemas/Amounts" }
+        shortfall: { $ref: "#/components/schemas/Amounts" }
+        replayed: { type: boolean }
+        usage: { $ref: "#/components/schemas/UsageList" }
+        usage_error: { $ref: "#/components/schemas/UsageError" }
+    Released:
+      type: object
+      additionalProperties: false
+      required: [status]
+      properties:
+        status: { enum: [released] }
+        replayed: { type: boolean }
+        usage: { $ref: "#/components/schemas/UsageList" }
+        usage_error: { $ref: "#/components/schemas/UsageError" }
+    Extended:
+      type: object
+      additionalProperties: false
+      required: [status, expires_at]
+      properties:
+        status: { enum: [extended] }
+        expires_at: { $ref: "#/components/schemas/Instant" }
+        usage: { $ref: "#/components/schemas/UsageList" }
+        usage_error: { $ref: "#/components/schemas/UsageError" }
+    Closed:
+      type: object
+      additionalProperties: false
+      required: [status]
+      properties:
+        status: { enum: [voided, expired, too_old] }
+        message: { type: string }
+        replayed: { type: boolean }
+        usage: { $ref: "#/components/schemas/UsageList" }
+        usage_error: { $ref: "#/components/schemas/UsageError" }
+    Found:
+      type: object
+      additionalProperties: false
+      required: [status, decision, amounts, decided_at]
+      properties:
+        status: { enum: [found] }
+        decision: { enum: [allowed, denied, voided] }
+        amounts: { $ref: "#/components/schemas/Amounts" }
+        decided_at: { $ref: "#/components/schemas/Instant" }
+        hold: { $ref: "#/components/schemas/HoldState" }
+        expires_at: { $ref: "#/components/schemas/Instant" }
+        committed: { $ref: "#/components/schemas/Amounts" }
+        usage: { $ref: "#/components/schemas/UsageList" }
+        usage_error: { $ref: "#/components/schemas/UsageError" }
+    Refused:
+      type: object
+      additionalProperties: false
+      required: [status, message]
+      properties:
+        status: { enum: [invalid, unauthorized, forbidden, no_limit, not_found, conflict, mismatch, too_old] }
+        message: { type: string }
+        hold: { $ref: "#/components/schemas/HoldState" }
+        usage: { $ref: "#/components/schemas/UsageList" }
+        usage_error: { $ref: "#/components/schemas/UsageError" }
+    Undecided:
+      type: object
+      additionalProperties: false
+      required: [status, message]
+      properties:
+        status: { enum: [moving, busy, unknown] }
+        message: { type: string }
+        retry_after_ms: { type: integer }
+    BatchAnswers:
+      type: object
+      additionalProperties: false
+      required: [status, answers]
+      properties:
+        status: { enum: [ok] }
+        answers:
+          type: array
+          items:
+            anyOf:
+              - $ref: "#/components/schemas/Allowed"
+              - $ref: "#/components/schemas/Denied"
+              - $ref: "#/components/schemas/Committed"
+              - $ref: "#/components/schemas/Released"
+              - $ref: "#/components/schemas/Extended"
+              - $ref: "#/components/schemas/Closed"
+              - $ref: "#/components/schemas/Found"
+              - $ref: "#/components/schemas/Refused"
+              - $ref: "#/components/schemas/Undecided"
+    Limit:
+      type: object
+      additionalProperties: false
+      required: [name, limit, period, meter, time_zone, version]
+      properties:
+        name: { $ref: "#/components/schemas/Name" }
+        limit: { $ref: "#/components/schemas/Amount" }
+        period: { $ref: "#/components/schemas/Period" }
+        meter: { $ref: "#/components/schemas/Name" }
+        time_zone: { type: string }
+        anchor: { $ref: "#/components/schemas/Instant" }
+        version: { $ref: "#/components/schemas/Amount" }
+    LimitAnswer:
+      type: object
+      additionalProperties: false
+      required: [status, name, limit, period, meter, time_zone, version]
+      properties:
+        status: { enum: [ok] }
+        name: { $ref: "#/components/schemas/Name" }
+        limit: { $ref: "#/components/schemas/Amount" }
+        period: { $ref: "#/components/schemas/Period" }
+        meter: { $ref: "#/components/schemas/Name" }
+        time_zone: { type: string }
+        anchor: { $ref: "#/components/schemas/Instant" }
+        version: { $ref: "#/components/schemas/Amount" }
+    Limits:
+      type: object
+      additionalProperties: false
+      required: [status, limits]
+      properties:
+        status: { enum: [ok] }
+        limits: { type: array, items: { $ref: "#/components/schemas/Limit" } }
+    Granted:
+      type: object
+      additionalProperties: false
+      required: [status, amount, period_start]
+      properties:
+        status: { enum: [granted] }
+        amount: { $ref: "#/components/schemas/Amount" }
+        period_start: { $ref: "#/components/schemas/Instant" }
+        replayed: { type: boolean }
+    Usage:
+      type: object
+      additionalProperties: false
+      required: [name, meter, limit, used, held, remaining, period_start, period_end, final]
+      properties:
+        name: { $ref: "#/components/schemas/Name" }
+        meter: { $ref: "#/components/schemas/Name" }
+        limit: { $ref: "#/components/schemas/Amount" }
+        used: { $ref: "#/components/schemas/Amount" }
+        held: { $ref: "#/components/schemas/Amount" }
+        remaining: { $ref: "#/components/schemas/Amount" }
+        next_limit: { $ref: "#/components/schemas/Amount" }
+        period_start: { $ref: "#/components/schemas/Instant" }
+        period_end: { $ref: "#/components/schemas/End" }
+        final: { type: boolean }
+    UsageAnswer:
+      type: object
+      additionalProperties: false
+      required: [status, usage]
+      properties:
+        status: { enum: [ok] }
+        usage: { $ref: "#/components/schemas/UsageList" }
+    Workspaces:
+      type: object
+      additionalProperties: false
+      required: [status, workspaces, next_cursor]
+      properties:
+        status: { enum: [ok] }
+        workspaces: { type: array, items: { $ref: "#/components/schemas/Text" } }
+        next_cursor: { $ref: "#/components/schemas/Cursor" }
+    Hold:
+      type: object
+      additionalProperties: false
+      required: [key, amounts, decided_at, expires_at]
+      properties:
+        key: { $ref: "#/components/schemas/Text" }
+        amounts: { $ref: "#/components/schemas/Amounts" }
+        decided_at: { $ref: "#/components/schemas/Instant" }
+        expires_at: { $ref: "#/components/schemas/Instant" }
+    Holds:
+      type: object
+      additionalProperties: false
+      required: [status, holds, next_cursor]
+      properties:
+        status: { enum: [ok] }
+        holds: { type: array, items: { $ref: "#/components/schemas/Hold" } }
+        next_cursor: { $ref: "#/components/schemas/Cursor" }
+    Allotment:
+      type: object
+      additionalProperties: false
+      required: [range, name, free, used]
+      properties:
+        range: { $ref: "#/components/schemas/Amount" }
+        name: { $ref: "#/components/schemas/Name" }
+        free: { $ref: "#/components/schemas/Amount" }
+        used: { $ref: "#/components/schemas/Amount" }
+    Allotments:
+      type: object
+      additionalProperties: false
+      required: [status, allotments, next_cursor]
+      properties:
+        status: { enum: [ok] }
+        allotments: { type: array, items: { $ref: "#/components/schemas/Allotment" } }
+        next_cursor: { $ref: "#/components/schemas/Cursor" }
+    Range:
+      type: object
+      additionalProperties: false
+      required: [id, leader, replicas, learners, first, last, generation, requests_per_s, bytes, pinned]
+      properties:
+        id: { $ref: "#/components/schemas/Amount" }
+        leader: { type: [string, "null"] }
+        replicas: { type: array, items: { type: string } }
+        learners: { type: array, items: { type: string } }
+        first: { type: string }
+        last: { type: string }
+        generation: { type: integer }
+        requests_per_s: { type: number }
+        bytes: { type: integer }
+        pinned: { type: boolean }
+    Ranges:
+      type: object
+      additionalProperties: false
+      required: [status, ranges]
+      properties:
+        status: { enum: [ok] }
+        ranges: { type: array, items: { $ref: "#/components/schemas/Range" } }
+    Node:
+      type: object
+      additionalProperties: false
+      required: [name, state, http, binary, peer, zone, host, replicas, leaders, requests_per_s, applied_per_s]
+      properties:
+        name: { type: string }
+        state: { enum: [up, down, draining, drained] }
+        http: { type: string }
+        binary: { type: string }
+        peer: { type: string }
+        zone: { type: string }
+        host: { type: string }
+        replicas: { type: integer }
+        leaders: { type: integer }
+        requests_per_s: { type: number }
+        applied_per_s: { type: number }
+    Nodes:
+      type: object
+      additionalProperties: false
+      required: [status, nodes, directory_leader]
+      properties:
+        status: { enum: [ok] }
+        nodes: { type: array, items: { $ref: "#/components/schemas/Node" } }
+        directory_leader: { type: [string, "null"] }
+    Wait:
+      type: object
+      additionalProperties: false
+      required: [range, waits_for, nodes]
+      properties:
+        range: { $ref: "#/components/schemas/Amount" }
+        waits_for: { type: string }
+        nodes: { type: array, items: { type: string } }
+    Health:
+      type: object
+      additionalProperties: false
+      required: [status, nodes, nodes_up, ranges, under_replicated, moving, directory_leader, unavailable]
+      properties:
+        status: { enum: [ok] }
+        nodes: { type: integer }
+        nodes_up: { type: integer }
+        ranges: { type: integer }
+        under_replicated: { type: integer }
+        moving: { type: integer }
+        directory_leader: { type: [string, "null"] }
+        unavailable: { type: array, items: { $ref: "#/components/schemas/Wait" } }
+    Token:
+      type: object
+      additionalProperties: false
+      required: [name, scopes, workspace]
+      properties:
+        name: { $ref: "#/components/schemas/Name" }
+        scopes: { $ref: "#/components/schemas/Scopes" }
+        workspace: { type: [string, "null"] }
+    Tokens:
+      type: object
+      additionalProperties: false
+      required: [status, tokens]
+      properties:
+        status: { enum: [ok] }
+        tokens: { type: array, items: { $ref: "#/components/schemas/Token" } }
+    TokenMade:
+      type: object
+      additionalProperties: false
+      required: [status, name, token]
+      properties:
+        status: { enum: [ok] }
+        name: { $ref: "#/components/schemas/Name" }
+        token: { type: string }
+    Done:
+      type: object
+      additionalProperties: false
+      required: [status]
+      properties:
+        status: { enum: [ok] }
+        message: { type: string }

@@ -1,0 +1,55 @@
+package io.tallyhall.cli.remote;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+
+/** Makes one call per item, many at a time, with a line of progress every second. */
+final class Bulk {
+  private static final int CALLS_AT_ONCE = 128;
+
+  interface Step<T> {
+    void run(T item) throws IOException;
+  }
+
+  private Bulk() {}
+
+  /** The first failure stops the rest, and is thrown once the calls under way have ended. */
+  static <T> void forEach(List<T> items, String noun, PrintWriter progress, Step<T> step)
+      throws IOException {
+    AtomicInteger next = new AtomicInteger();
+    AtomicInteger done = new AtomicInteger();
+    AtomicReference<Exception> failure = new AtomicReference<>();
+    Runnable worker =
+        () -> {
+          try {
+            for (int i; failure.get() == null && (i = next.getAndIncrement()) < items.size(); ) {
+              step.run(items.get(i));
+              done.incrementAndGet();
+            }
+          } catch (IOException | RuntimeException e) {
+            failure.compareAndSet(null, e);
+          }
+        };
+    Supplier<String> count =
+        () -> Table.grouped(done.get()) + " of " + Table.grouped(items.size()) + " " + noun;
+    try (var ticker = Executors.newSingleThreadScheduledExecutor();
+        ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor()) {
+      var _ =
+          ticker.scheduleAtFixedRate(() -> progress.println(count.get()), 1, 1, TimeUnit.SECONDS);
+      for (int i = 0; i < CALLS_AT_ONCE; i++) {
+        workers.execute(worker);
+      }
+    }
+    Exception first = failure.get();
+    if (first != null) {
+      throw new IOException("stopped after " + count.get() + ": " + first.getMessage(), first);
+    }
+  }
+}

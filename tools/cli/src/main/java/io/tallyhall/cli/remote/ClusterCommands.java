@@ -1,0 +1,226 @@
+package io.tallyhall.cli.remote;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The operator's commands about nodes and ranges. Each may safely be repeated. */
+public final class ClusterCommands {
+  private ClusterCommands() {}
+
+  private static JsonNode change(Api api, String call, JsonNode body) throws IOException {
+    return api.send("POST", "/v1/admin/" + call, body, true);
+  }
+
+  @Command(
+      name = "status",
+      description =
+          "Says whether every range can decide, and what any other waits for. Exits 1 if one waits.")
+  public static final class ShowStatus extends RemoteCommand {
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.get("/v1/admin/status");
+    }
+
+    @Override
+    void show(JsonNode health, PrintWriter out) {
+      boolean whole =
+          health.path("nodes_up").asInt() == health.path("nodes").asInt()
+              && health.path("under_replicated").asInt() == 0;
+      out.println(
+          !succeeded(health)
+              ? "unavailable in part"
+              : whole ? "healthy" : "degraded, but every range decides");
+      out.printf("nodes:      %s of %s up%n", health.path("nodes_up"), health.path("nodes"));
+      out.printf(
+          "ranges:     %s (%s short of replicas, %s moving)%n",
+          health.path("ranges"), health.path("under_replicated"), health.path("moving"));
+      out.printf(
+          "directory:  %s%n",
+          health.hasNonNull("directory_leader")
+              ? "led by " + health.path("directory_leader").asText()
+              : "no leader");
+      if (!succeeded(health)) {
+        out.println();
+        Table.print(out, health.path("unavailable"), "range", "waits_for");
+      }
+    }
+
+    @Override
+    boolean succeeded(JsonNode health) {
+      return health.path("unavailable").isEmpty();
+    }
+  }
+
+  @Command(name = "nodes", description = "Lists the nodes, with their state and load.")
+  public static final class Nodes extends RemoteCommand {
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.get("/v1/admin/nodes");
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      Table.print(
+          out,
+          answer.path("nodes"),
+          "name",
+          "state",
+          "replicas",
+          "leaders",
+          "requests_per_s",
+          "http",
+          "binary",
+          "zone",
+          "host");
+    }
+  }
+
+  /** A command that is answered with ranges. */
+  abstract static class ShowsRanges extends RemoteCommand {
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      Table.print(
+          out,
+          answer.path("ranges"),
+          "id",
+          "leader",
+          "replicas",
+          "learners",
+          "requests_per_s",
+          "bytes",
+          "pinned");
+    }
+  }
+
+  @Command(name = "ranges", description = "Lists the ranges in key order: all, or one workspace's.")
+  public static final class Ranges extends ShowsRanges {
+    @Parameters(arity = "0..1", paramLabel = "WORKSPACE")
+    @Nullable String workspace;
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.get(
+          "/v1/admin/ranges" + (workspace == null ? "" : "?workspace=" + Api.encode(workspace)));
+    }
+  }
+
+  @Command(name = "split", description = "Spreads a workspace over at least WAYS ranges.")
+  public static final class Split extends ShowsRanges {
+    @Parameters(index = "0", paramLabel = "WORKSPACE")
+    String workspace = "";
+
+    @Parameters(index = "1", paramLabel = "WAYS")
+    int ways;
+
+    @Option(
+        names = "--pin",
+        negatable = true,
+        description = "Stop, or allow again, automatic splits of these ranges.")
+    @Nullable Boolean pin;
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      ObjectNode body = Api.body().put("workspace", workspace).put("ways", ways);
+      return change(api, "split", pin == null ? body : body.put("pin", pin));
+    }
+  }
+
+  @Command(name = "move", description = "Moves a range's replica from one node to another.")
+  public static final class Move extends ShowsRanges {
+    @Parameters(index = "0", paramLabel = "RANGE", description = "An id from `tallyhall ranges`.")
+    long range;
+
+    @Parameters(index = "1", paramLabel = "FROM")
+    String from = "";
+
+    @Parameters(index = "2", paramLabel = "TO")
+    String to = "";
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return change(api, "move", Api.body().put("range", range).put("from", from).put("to", to));
+    }
+  }
+
+  @Command(name = "drain", description = "Starts moving every replica off a node.")
+  public static final class Drain extends RemoteCommand {
+    private static final long POLL_MS = 1_000;
+
+    @Parameters(paramLabel = "NODE")
+    String node = "";
+
+    @Option(names = "--wait", description = "Wait until the node is empty, with progress.")
+    boolean waits;
+
+    @Option(names = "--undo", description = "Let the node take replicas again.")
+    boolean undo;
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      if (waits && undo) {
+        throw new IllegalArgumentException("give --wait or --undo, not both");
+      }
+      JsonNode started = change(api, "drain", Api.body().put("node", node).put("undo", undo));
+      return waits ? awaitEmpty(api) : started;
+    }
+
+    private JsonNode awaitEmpty(Api api) throws IOException {
+      while (true) {
+        Api.pause(POLL_MS);
+        JsonNode now =
+            api.get("/v1/admin/nodes")
+                .path("nodes")
+                .valueStream()
+                .filter(each -> each.path("name").asText().equals(node))
+                .findAny()
+                .orElseThrow(() -> new IOException(node + " is no longer a member"));
+        if (now.path("state").asText().equals("drained")) {
+          return Api.body().put("status", "ok").put("message", node + " is drained");
+        }
+        err()
+            .printf(
+                "%s is %s; replicas left: %s%n",
+                node, now.path("state").asText(), now.path("replicas"));
+      }
+    }
+  }
+
+  @Command(name = "remove", description = "Forgets a node that is drained or dead, for good.")
+  public static final class Remove extends RemoteCommand {
+    @Parameters(paramLabel = "NODE")
+    String node = "";
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return change(api, "remove", Api.body().put("node", node));
+    }
+  }
+
+  @Command(
+      name = "vouch",
+      description = {
+        "States that a restarted node's disk is not an old copy, so that it stops waiting for a peer that is gone.",
+        "If the disk is an old copy, acknowledged charges can be lost."
+      })
+  public static final class Vouch extends RemoteCommand {
+    @Parameters(arity = "0..1", paramLabel = "NODE")
+    @Nullable String node;
+
+    @Option(names = "--all", description = "Vouch for every node that is up.")
+    boolean all;
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      if (all == (node != null)) {
+        throw new IllegalArgumentException("give either a NODE or --all");
+      }
+      return change(api, "vouch", all ? Api.body().put("all", true) : Api.body().put("node", node));
+    }
+  }
+}

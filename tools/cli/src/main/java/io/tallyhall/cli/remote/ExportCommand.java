@@ -1,0 +1,71 @@
+package io.tallyhall.cli.remote;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.cli.billing.UsageCsv;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * Prints nothing until every workspace has been read, so a failure cannot pass for a short bill.
+ */
+@Command(name = "export", description = "Prints every workspace's usage in one period, as CSV.")
+public final class ExportCommand extends RemoteCommand {
+  @Option(names = "--at", paramLabel = "TIME", converter = Moment.class, description = Moment.HELP)
+  @Nullable Instant at;
+
+  @Option(names = "--name", paramLabel = "NAME", description = "Only the limits of this name.")
+  @Nullable String name;
+
+  @Option(names = "--require-final", description = "Fail if any figure could still change.")
+  boolean requireFinal;
+
+  @Override
+  JsonNode ask(Api api) throws IOException {
+    List<String> workspaces = WorkspaceCommands.Workspaces.list(api);
+    Map<String, JsonNode> read = new ConcurrentHashMap<>();
+    Bulk.forEach(
+        workspaces,
+        "workspaces",
+        err(),
+        workspace -> {
+          try {
+            read.put(workspace, WorkspaceCommands.readUsage(api, workspace, at).path("usage"));
+          } catch (Api.Refusal refusal) {
+            throw new IOException(workspace + ": " + refusal.getMessage(), refusal);
+          }
+        });
+    ObjectNode answer = Api.body();
+    ArrayNode rows = answer.putArray("usage");
+    for (String workspace : workspaces) {
+      for (JsonNode usage : requireNonNull(read.get(workspace))) {
+        if (name == null || usage.path("name").asText().equals(name)) {
+          rows.addObject().put("workspace", workspace).setAll((ObjectNode) usage);
+        }
+      }
+    }
+    long open = rows.valueStream().filter(row -> !row.path("final").asBoolean()).count();
+    String summary =
+        "rows: " + Table.grouped(rows.size()) + "; not final yet: " + Table.grouped(open);
+    if (requireFinal && open > 0) {
+      throw new IOException(summary + ". Give --at a period that has ended, or --name one limit");
+    }
+    err().println(summary);
+    return answer;
+  }
+
+  @Override
+  void show(JsonNode answer, PrintWriter out) throws IOException {
+    UsageCsv.write(answer.path("usage"), out);
+  }
+}

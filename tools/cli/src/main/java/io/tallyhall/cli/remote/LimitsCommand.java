@@ -1,0 +1,230 @@
+package io.tallyhall.cli.remote;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.cli.billing.LimitFile;
+import io.tallyhall.cli.billing.LimitRow;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "limits",
+    description = "Sets, lists, deletes and imports limits.",
+    subcommands = {
+      LimitsCommand.SetLimit.class,
+      LimitsCommand.ListLimits.class,
+      LimitsCommand.DeleteLimit.class,
+      LimitsCommand.Import.class
+    })
+public final class LimitsCommand {
+  private static void print(PrintWriter out, Iterable<JsonNode> limits) {
+    Table.print(out, limits, "name", "limit", "period", "meter", "time_zone", "anchor", "version");
+  }
+
+  /** A conditional change that was applied would conflict with its own repeat. */
+  private static JsonNode put(Api api, LimitRow row, @Nullable Long ifVersion) throws IOException {
+    LimitSpec spec = row.spec();
+    ObjectNode body =
+        Api.body()
+            .put("limit", row.limit())
+            .put("period", spec.period().name().toLowerCase(Locale.ROOT))
+            .put("meter", spec.meter())
+            .put("time_zone", spec.timeZone());
+    if (spec.anchorMs() != null) {
+      body.put("anchor", Instant.ofEpochMilli(spec.anchorMs()).toString());
+    }
+    if (ifVersion != null) {
+      body.put("if_version", ifVersion);
+    }
+    return api.send("PUT", Api.limitPath(row.workspace(), row.name()), body, ifVersion == null);
+  }
+
+  /** A command about one limit. */
+  abstract static class OnLimit extends RemoteCommand {
+    @Parameters(index = "0", paramLabel = "WORKSPACE")
+    String workspace = "";
+
+    @Parameters(index = "1", paramLabel = "NAME", description = "The limit's name.")
+    String name = "";
+  }
+
+  @Command(name = "set", description = "Creates a limit, or changes its size.")
+  static final class SetLimit extends OnLimit {
+    @Parameters(index = "2", paramLabel = "LIMIT", description = "How much a period allows.")
+    String limit = "";
+
+    @Option(
+        names = "--period",
+        required = true,
+        paramLabel = "PERIOD",
+        description = "minute, hour, day, week, month, year or lifetime.")
+    String period = "";
+
+    @Option(names = "--meter", paramLabel = "METER", description = "What it caps (NAME).")
+    String meter = "";
+
+    @Option(names = "--time-zone", paramLabel = "ZONE", description = "Where periods begin (UTC).")
+    String timeZone = "";
+
+    @Option(
+        names = "--anchor",
+        paramLabel = "TIME",
+        description = "The start of one period, such as 2027-01-31.")
+    String anchor = "";
+
+    @Option(names = "--if-version", paramLabel = "N", description = "Only if it has this version.")
+    @Nullable Long ifVersion;
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      Map<String, String> fields =
+          Map.of(
+              "workspace",
+              workspace,
+              "name",
+              name,
+              "limit",
+              limit,
+              "period",
+              period,
+              "meter",
+              meter,
+              "time_zone",
+              timeZone,
+              "anchor",
+              anchor);
+      return put(api, LimitRow.parse("", fields, ""), ifVersion);
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      print(out, List.of(answer));
+    }
+  }
+
+  @Command(name = "list", description = "Lists a workspace's limits.")
+  static final class ListLimits extends RemoteCommand {
+    @Parameters(paramLabel = "WORKSPACE")
+    String workspace = "";
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.get(Api.workspacePath(workspace) + "/limits");
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      print(out, answer.path("limits"));
+    }
+  }
+
+  @Command(name = "delete", description = "Deletes a limit. Its usage is kept.")
+  static final class DeleteLimit extends OnLimit {
+    @Option(names = "--if-version", paramLabel = "N", description = "Only if it has this version.")
+    @Nullable Long ifVersion;
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      String query = ifVersion == null ? "" : "?if_version=" + ifVersion;
+      return api.send("DELETE", Api.limitPath(workspace, name) + query, null, false);
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      out.println("deleted " + name + " of " + workspace);
+    }
+  }
+
+  @Command(
+      name = "import",
+      description = {
+        "Sets every limit in a CSV or JSON file, after checking the whole file.",
+        "Columns: workspace, name, limit, period, and optionally meter, time_zone and anchor."
+      })
+  static final class Import extends RemoteCommand {
+    private static final int FAILURES_SHOWN = 20;
+
+    @Parameters(paramLabel = "FILE")
+    Path file = Path.of("");
+
+    @Option(names = "--dry-run", description = "Print what the file says, and change nothing.")
+    boolean dryRun;
+
+    @Option(
+        names = "--thousands",
+        paramLabel = "MARK",
+        description = "The mark between thousands, a comma or a dot, for numbers such as 1,000.")
+    String thousands = "";
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      List<LimitRow> rows = LimitFile.read(file, thousands);
+      if (dryRun) {
+        return Api.body()
+            .set("limits", Api.JSON.valueToTree(rows.stream().map(LimitRow::toFields).toList()));
+      }
+      Map<Integer, JsonNode> failures = new ConcurrentSkipListMap<>();
+      Bulk.forEach(
+          IntStream.range(0, rows.size()).boxed().toList(),
+          "limits",
+          err(),
+          index -> {
+            LimitRow row = rows.get(index);
+            try {
+              put(api, row, null);
+            } catch (Api.Refusal refusal) {
+              if (!refusal.is("conflict") && !refusal.is("invalid")) {
+                throw refusal;
+              }
+              failures.put(
+                  index,
+                  Api.body()
+                      .put("place", row.place())
+                      .put("workspace", row.workspace())
+                      .put("name", row.name())
+                      .put("problem", refusal.getMessage()));
+            }
+          });
+      ObjectNode result = Api.body().put("imported", rows.size() - failures.size());
+      result.putArray("failed").addAll(failures.values());
+      return result;
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      if (dryRun) {
+        Table.print(out, answer.path("limits"), LimitRow.FIELDS.toArray(String[]::new));
+        return;
+      }
+      out.println("limits imported: " + Table.grouped(answer.path("imported").asLong()));
+      if (!succeeded(answer)) {
+        JsonNode failed = answer.path("failed");
+        out.println("refused: " + Table.grouped(failed.size()) + " (--json lists them all)");
+        Table.print(
+            out,
+            failed.valueStream().limit(FAILURES_SHOWN).toList(),
+            "place",
+            "workspace",
+            "name",
+            "problem");
+      }
+    }
+
+    @Override
+    boolean succeeded(JsonNode answer) {
+      return answer.path("failed").isEmpty();
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.tallyhall.cli.remote;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "tokens",
+    description = "Creates, lists and revokes bearer tokens.",
+    subcommands = {
+      TokensCommand.Create.class,
+      TokensCommand.ListTokens.class,
+      TokensCommand.Revoke.class
+    })
+public final class TokensCommand {
+  private static final String PATH = "/v1/admin/tokens";
+
+  @Command(name = "create", description = "Prints a new token, which cannot be shown again.")
+  static final class Create extends RemoteCommand {
+    @Parameters(paramLabel = "NAME")
+    String name = "";
+
+    @Option(
+        names = "--scopes",
+        required = true,
+        split = ",",
+        paramLabel = "SCOPE",
+        description = "decide, read, billing or admin.")
+    List<String> scopes = new ArrayList<>();
+
+    @Option(
+        names = "--workspace",
+        paramLabel = "WORKSPACE",
+        description = "The only workspace that it works in.")
+    @Nullable String workspace;
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      ObjectNode body = Api.body().put("name", name);
+      scopes.forEach(body.putArray("scopes")::add);
+      return api.send(
+          "POST", PATH, workspace == null ? body : body.put("workspace", workspace), false);
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      out.println(answer.path("token").asText());
+    }
+  }
+
+  @Command(name = "list", description = "Lists the tokens' names and scopes.")
+  static final class ListTokens extends RemoteCommand {
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.get(PATH);
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      Table.print(out, answer.path("tokens"), "name", "scopes", "workspace");
+    }
+  }
+
+  @Command(name = "revoke", description = "Stops a token from working.")
+  static final class Revoke extends RemoteCommand {
+    @Parameters(paramLabel = "NAME")
+    String name = "";
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.send("DELETE", PATH + "/" + Api.encode(name), null, true);
+    }
+  }
+}

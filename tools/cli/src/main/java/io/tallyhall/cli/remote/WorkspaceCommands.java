@@ -1,0 +1,164 @@
+package io.tallyhall.cli.remote;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The commands that support staff use about customers. */
+public final class WorkspaceCommands {
+  private WorkspaceCommands() {}
+
+  static JsonNode readUsage(Api api, String workspace, @Nullable Instant at) throws IOException {
+    return api.get(Api.workspacePath(workspace) + "/usage" + (at == null ? "" : "?at=" + at));
+  }
+
+  @Command(name = "grant", description = "Adds to a limit for the current period, exactly once.")
+  public static final class Grant extends LimitsCommand.OnLimit {
+    @Parameters(index = "2", paramLabel = "AMOUNT")
+    long amount;
+
+    @Option(
+        names = "--key",
+        paramLabel = "KEY",
+        description = "Such as an invoice number, so that a second run adds nothing (a new key).")
+    String key = UUID.randomUUID().toString();
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      JsonNode body = Api.body().put("key", key).put("amount", amount);
+      try {
+        return Api.body()
+            .put("key", key)
+            .setAll(
+                (ObjectNode)
+                    api.send("POST", Api.limitPath(workspace, name) + "/grants", body, true));
+      } catch (IOException e) {
+        if (!(e instanceof Api.Refusal refusal) || refusal.is("unknown")) {
+          err().println("To try again without granting twice, add --key " + key);
+        }
+        throw e;
+      }
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      out.printf(
+          "%s %s for the period from %s (key %s)%n",
+          answer.has("replayed") ? "already granted" : "granted",
+          Table.grouped(amount),
+          answer.path("period_start").asText(),
+          key);
+    }
+  }
+
+  @Command(name = "usage", description = "Shows what a workspace has used, holds and has left.")
+  public static final class Usage extends RemoteCommand {
+    @Parameters(paramLabel = "WORKSPACE")
+    String workspace = "";
+
+    @Option(
+        names = "--at",
+        paramLabel = "TIME",
+        converter = Moment.class,
+        description = Moment.HELP)
+    @Nullable Instant at;
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return readUsage(api, workspace, at);
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      Table.print(
+          out,
+          answer.path("usage"),
+          "name",
+          "meter",
+          "limit",
+          "used",
+          "held",
+          "remaining",
+          "next_limit",
+          "period_start",
+          "period_end",
+          "final");
+    }
+  }
+
+  @Command(name = "lookup", description = "Shows what was decided for a key. Changes nothing.")
+  public static final class Lookup extends RemoteCommand {
+    @Parameters(index = "0", paramLabel = "WORKSPACE")
+    String workspace = "";
+
+    @Parameters(index = "1", paramLabel = "KEY")
+    String key = "";
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.send(
+          "POST", "/v1/lookup", Api.body().put("workspace", workspace).put("key", key), true);
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      Table.print(
+          out,
+          List.of(answer),
+          "decision",
+          "amounts",
+          "decided_at",
+          "hold",
+          "expires_at",
+          "committed");
+    }
+  }
+
+  @Command(name = "holds", description = "Lists a workspace's open holds.")
+  public static final class Holds extends RemoteCommand {
+    @Parameters(paramLabel = "WORKSPACE")
+    String workspace = "";
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return Api.body()
+          .set(
+              "holds",
+              Api.JSON.valueToTree(api.getAll(Api.workspacePath(workspace) + "/holds", "holds")));
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      Table.print(out, answer.path("holds"), "key", "amounts", "decided_at", "expires_at");
+    }
+  }
+
+  @Command(name = "workspaces", description = "Lists every workspace.")
+  public static final class Workspaces extends RemoteCommand {
+    static List<String> list(Api api) throws IOException {
+      return api.getAll("/v1/workspaces", "workspaces").stream()
+          .map(JsonNode::asText)
+          .sorted()
+          .distinct()
+          .toList();
+    }
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return Api.body().set("workspaces", Api.JSON.valueToTree(list(api)));
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      answer.path("workspaces").forEach(name -> out.print(name.asText() + "\n"));
+    }
+  }
+}
