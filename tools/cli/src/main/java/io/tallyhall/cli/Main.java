@@ -1,12 +1,12 @@
 package io.tallyhall.cli;
 
 import io.tallyhall.bench.BenchCommand;
-import io.tallyhall.keybench.KeybenchCommand;
 import io.tallyhall.cli.remote.ClusterCommands;
 import io.tallyhall.cli.remote.ExportCommand;
 import io.tallyhall.cli.remote.LimitsCommand;
 import io.tallyhall.cli.remote.TokensCommand;
 import io.tallyhall.cli.remote.WorkspaceCommands;
+import io.tallyhall.keybench.KeybenchCommand;
 import io.tallyhall.simulation.SimulateCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
