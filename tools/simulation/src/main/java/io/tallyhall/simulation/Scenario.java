@@ -17,8 +17,7 @@ import java.util.Set;
  */
 record Scenario(int nodes, int replicas, long latencyNanos, int rounds, List<Fault> faults) {
   boolean losesDisks() {
-    return !Collections.disjoint(
-        faults, List.of(Fault.BIT_ROT, Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.MACHINE_LOST));
+    return faults.stream().anyMatch(Fault::losesData);
   }
 
   static Scenario draw(Dice dice, Set<Fault> allowed) {
@@ -29,8 +28,13 @@ record Scenario(int nodes, int replicas, long latencyNanos, int rounds, List<Fau
       faults.add(Fault.SPLIT);
     }
     faults.retainAll(allowed);
+    int nodes = dice.chance(0.04) ? 1 : replicas + dice.pickInt(0, 1, 1, 2);
+    if (nodes == 1) {
+      // A lone node has nobody to outvote its clock or to rebuild its disk from.
+      faults.removeIf(fault -> fault.losesData() || fault == Fault.CLOCK_JUMP);
+    }
     return new Scenario(
-        replicas + dice.pickInt(0, 1, 1, 2),
+        nodes,
         replicas,
         dice.scaleBetween(50 * MICRO, 3_000 * MICRO),
         dice.pickInt(1, 1, 2, 3),

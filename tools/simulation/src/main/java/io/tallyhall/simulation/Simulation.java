@@ -27,8 +27,8 @@ final class Simulation {
   private static final long MAX_EVENTS = 20_000_000;
   private static final long HOUR = 3_600 * SECOND;
 
-  /** A healed cluster gets this long for a step before an operator looks, and a minute in all. */
-  private static final long PATIENCE = 15 * SECOND;
+  /** A healed cluster gets this long for a step before an operator looks, and four times in all. */
+  private static final long PATIENCE = 20 * SECOND;
 
   private static final int MAX_WAITS = 4;
 
@@ -72,11 +72,20 @@ final class Simulation {
 
   private void run() {
     cluster.machines().forEach(m -> world.after(dice.between(0, 300 * MILLI), m::start));
+    if (dice.chance(0.15)) {
+      nemesis.startBeforeFounding((int) dice.between(1, 10), SECOND);
+      world.runFor(2 * SECOND);
+      nemesis.heal();
+    }
     demand("founding", cluster::isReady);
     complete("putting limits", workload::putMissingLimits);
     for (int round = 1; round <= scenario.rounds(); round++) {
       runRound(round);
     }
+    demand("restoring every replica", cluster::isWhole);
+    complete("asking for every key again", workload::askForEveryKey);
+    nemesis.restartEverything();
+    complete("asking for every key after a restart", workload::askForEveryKey);
     complete("spending the rest", workload::spendTheRest);
     history.check();
   }

@@ -26,7 +26,7 @@ final class DiskLoss {
     this.cluster = cluster;
     this.dice = world.newDice();
     List<Machine> others = new ArrayList<>(cluster.machines());
-    while (unlucky.size() < cluster.replicas() / 2) {
+    while (unlucky.size() < cluster.replicas() / 2 && !others.isEmpty()) {
       unlucky.add(dice.pick(others));
       others.remove(unlucky.getLast());
       backups.add(new ArrayList<>());

@@ -27,5 +27,10 @@ public enum Fault {
   MACHINE_LOST,
   CLOCK_JUMP,
   /** Everything freezes for up to a few minutes, so periods end and holds expire. */
-  FREEZE_EVERYWHERE
+  FREEZE_EVERYWHERE;
+
+  /** Whether it takes from a node something that the node had acknowledged. */
+  public boolean losesData() {
+    return this == BIT_ROT || this == OLD_DISK || this == EMPTY_DISK || this == MACHINE_LOST;
+  }
 }

@@ -20,7 +20,6 @@ import java.util.Set;
 
 /** Strikes at random times and at delicate moments, and undoes every fault when told to heal. */
 public final class Nemesis {
-  private static final Runnable NOTHING = () -> {};
   private static final long TWO_DAYS_MS = 48 * 3_600_000L;
 
   /** Keeps a round within the 40 periods of a per-minute limit that can still be read. */
@@ -31,12 +30,13 @@ public final class Nemesis {
   private final World world;
   private final Cluster cluster;
   private final Dice dice;
-  private final List<Fault> faults;
+  private final List<Fault> allFaults;
   private final List<Moment> aims;
   private final Operator operator;
   private final DiskLoss diskLoss;
   private final Machine wrongClock;
   private final Set<Runnable> undos = new LinkedHashSet<>();
+  private List<Fault> faults = List.of();
   private boolean active;
   private int freezesLeft;
   private int aimedLeft;
@@ -45,7 +45,7 @@ public final class Nemesis {
     this.world = world;
     this.cluster = cluster;
     this.dice = world.newDice();
-    this.faults = faults;
+    this.allFaults = faults;
     this.aims = dice.some(List.of(Moment.values()), 0.4);
     this.operator = new Operator(world, cluster, workspaces);
     this.diskLoss = new DiskLoss(world, cluster);
@@ -55,24 +55,27 @@ public final class Nemesis {
 
   /** Plans that many strikes over the duration, apart from the aimed ones. */
   public void start(int strikes, long durationNanos) {
-    if (faults.isEmpty()) {
-      return;
-    }
-    active = true;
-    freezesLeft = MAX_FREEZES_PER_ROUND;
-    aimedLeft = MAX_AIMED_PER_ROUND;
-    if (faults.contains(Fault.SPLIT)) {
-      world.after(dice.scaleBetween(MILLI, durationNanos), () -> strike(Fault.SPLIT, anyMachine()));
-    }
-    for (int i = 0; i < strikes; i++) {
-      world.after(dice.between(0, durationNanos), () -> strike(dice.pick(faults), anyMachine()));
-    }
+    start(allFaults, strikes, durationNanos);
+  }
+
+  /** The same, but sparing the disks: a founder's data has no copy yet. */
+  public void startBeforeFounding(int strikes, long durationNanos) {
+    start(allFaults.stream().filter(fault -> !fault.losesData()).toList(), strikes, durationNanos);
   }
 
   public void heal() {
     active = false;
     List.copyOf(undos).forEach(this::undo);
     cluster.machines().forEach(Machine::start);
+  }
+
+  /** One power cut everywhere, if the seed has that fault, on an otherwise healthy cluster. */
+  public void restartEverything() {
+    if (allFaults.contains(Fault.POWER_CUT_EVERYWHERE) || allFaults.contains(Fault.POWER_CUT)) {
+      world.trace(() -> "FAULT a last power cut everywhere");
+      cutAllPower();
+      startAll();
+    }
   }
 
   /**
@@ -86,6 +89,19 @@ public final class Nemesis {
       cluster.machinesInService().stream()
           .filter(diskLoss::canVouchFor)
           .forEach(operator::vouchFor);
+    }
+  }
+
+  private void start(List<Fault> chosen, int strikes, long durationNanos) {
+    faults = chosen;
+    active = !faults.isEmpty();
+    freezesLeft = MAX_FREEZES_PER_ROUND;
+    aimedLeft = MAX_AIMED_PER_ROUND;
+    if (faults.contains(Fault.SPLIT)) {
+      world.after(dice.scaleBetween(MILLI, durationNanos), () -> strike(Fault.SPLIT, anyMachine()));
+    }
+    for (int i = 0; active && i < strikes; i++) {
+      world.after(dice.between(0, durationNanos), () -> strike(dice.pick(faults), anyMachine()));
     }
   }
 
@@ -140,8 +156,7 @@ public final class Nemesis {
       case PAUSE -> target.pause();
       case KILL -> until(target::kill, target::start);
       case POWER_CUT -> until(target::cutPower, target::start);
-      case POWER_CUT_EVERYWHERE ->
-          until(() -> cluster.machines().forEach(Machine::cutPower), this::startAll);
+      case POWER_CUT_EVERYWHERE -> until(this::cutAllPower, this::startAll);
       case DEATH_IN_A_DISK_CALL -> dieSoon(target.disk());
       case SLOW_DISK ->
           until(
@@ -159,7 +174,7 @@ public final class Nemesis {
   }
 
   private static Runnable once(Runnable fault) {
-    return until(fault, NOTHING);
+    return until(fault, () -> {});
   }
 
   private static Runnable until(Runnable fault, Runnable repair) {
@@ -175,8 +190,12 @@ public final class Nemesis {
     List<Runnable> repairs = new ArrayList<>();
     for (Machine outsider : dice.some(cluster.machines(), dice.chance(0.7) ? 1 : 0.6)) {
       for (Machine insider : inside.contains(outsider) ? List.<Machine>of() : inside) {
-        repairs.add(outward ? cluster.wires().cut(insider, outsider) : NOTHING);
-        repairs.add(inward ? cluster.wires().cut(outsider, insider) : NOTHING);
+        if (outward) {
+          repairs.add(cluster.wires().cut(insider, outsider));
+        }
+        if (inward) {
+          repairs.add(cluster.wires().cut(outsider, insider));
+        }
       }
     }
     return () -> repairs.forEach(Runnable::run);
@@ -192,6 +211,10 @@ public final class Nemesis {
           }
         };
     target.input(node -> node.handOver(() -> world.after(0, exit)));
+  }
+
+  private void cutAllPower() {
+    cluster.machines().forEach(Machine::cutPower);
   }
 
   private void startAll() {
@@ -229,7 +252,7 @@ public final class Nemesis {
   private Runnable jumpClock() {
     long jumpMs = dice.chance(0.5) ? TWO_DAYS_MS : dice.scaleBetween(100, TWO_DAYS_MS);
     wrongClock.setClockJump(dice.chance(0.7) ? jumpMs : -jumpMs);
-    return dice.chance(0.3) ? NOTHING : () -> wrongClock.setClockJump(0);
+    return dice.chance(0.3) ? () -> {} : () -> wrongClock.setClockJump(0);
   }
 
   private void freeze() {

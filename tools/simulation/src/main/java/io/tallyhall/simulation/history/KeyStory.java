@@ -97,9 +97,15 @@ final class KeyStory {
     return nanos(expiryMs);
   }
 
-  /** An extension in doubt may have moved the expiry, and a waiting commit holds it off. */
+  /**
+   * An extension in doubt may have moved the expiry, and a waiting commit holds it off. A hold that
+   * spent its whole life in a stalled log cannot be swept before it exists.
+   */
   long latestExpiry() {
-    long expiry = promisedExpiry(NEVER);
+    if (decisionSeenAt == NEVER) {
+      return NEVER;
+    }
+    long expiry = Math.max(promisedExpiry(NEVER), decisionSeenAt);
     for (Exchange attempt : attempts) {
       if (op(attempt) == Op.EXTEND || op(attempt) == Op.COMMIT) {
         if (attempt.status() == Status.UNKNOWN) {

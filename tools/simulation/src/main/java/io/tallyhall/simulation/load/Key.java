@@ -52,6 +52,10 @@ final class Key {
     send(dice.pick(List.of(admission, admission, admission.asFinishOnly(), lookup())));
   }
 
+  void askUntilAnswered() {
+    callers.insist(dice.pick(List.of(admission.asFinishOnly(), lookup())), _ -> {});
+  }
+
   /** Leaves nothing in doubt, so that the history can be judged. A hold may stay open. */
   void settle() {
     callers.insist(

@@ -73,6 +73,10 @@ public final class Workload {
     settledKeys = keys.size();
   }
 
+  public void askForEveryKey() {
+    keys.forEach(Key::askUntilAnswered);
+  }
+
   /** Reads every period from an instant until now. */
   public void auditSince(long epochMs) {
     for (Workspace workspace : workspaces) {

@@ -96,6 +96,20 @@ public final class Cluster {
     return machinesInService().stream().allMatch(Machine::isReady);
   }
 
+  /** Whether every group has its full number of replicas, each running and taking full part. */
+  public boolean isWhole() {
+    Map<Long, Long> copies = new HashMap<>();
+    for (Machine machine : machines) {
+      for (ReplicaView replica : machine.replicas()) {
+        boolean sound = replica.waitsFor() == ReplicaView.Wait.NOTHING;
+        copies.merge(replica.group(), sound ? 1L : 0, Long::sum);
+      }
+    }
+    int size = machinesInService().size();
+    int wanted = Math.min(replicas, size % 2 == 0 ? size - 1 : size);
+    return copies.values().stream().allMatch(count -> count >= wanted);
+  }
+
   /** The listener is called from inside a node's turn, so it may only schedule. */
   public void onMoment(BiConsumer<Moment, Machine> listener) {
     onMoment = listener;
