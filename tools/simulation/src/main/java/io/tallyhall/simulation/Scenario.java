@@ -5,7 +5,6 @@ import static io.tallyhall.simulation.world.World.MICRO;
 import io.tallyhall.simulation.faults.Fault;
 import io.tallyhall.simulation.world.Dice;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 

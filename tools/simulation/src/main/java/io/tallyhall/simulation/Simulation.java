@@ -122,7 +122,7 @@ final class Simulation {
         throw new Violation(
             "progress", "stuck at " + step + workload.describe() + cluster.describe());
       }
-      nemesis.helpIfADiskWasLost();
+      nemesis.help();
     }
   }
 }

@@ -10,6 +10,8 @@ public enum Fault {
   LOSS,
   DUPLICATION,
   REORDERING,
+  /** Frames to or from a node wait, and then all arrive, as when TCP retransmits. */
+  STALLED_LINKS,
   CONNECTION_RESET,
   PARTITION,
   ONE_WAY_PARTITION,

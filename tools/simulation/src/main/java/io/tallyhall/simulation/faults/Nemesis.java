@@ -82,7 +82,8 @@ public final class Nemesis {
    * After a lost disk a range may wait for an operator, who vouches only where that is true. A lost
    * node and a wrong clock together can also leave no majority for any time of day.
    */
-  public void helpIfADiskWasLost() {
+  public void help() {
+    operator.undoDrains();
     if (diskLoss.hasHappened()) {
       world.reached("an operator had to help");
       wrongClock.setClockJump(0);
@@ -149,6 +150,7 @@ public final class Nemesis {
       case LOSS -> until(() -> wires.setLoss(rate()), () -> wires.setLoss(0));
       case DUPLICATION -> until(() -> wires.setDuplication(rate()), () -> wires.setDuplication(0));
       case REORDERING -> until(() -> wires.setReordering(rate()), () -> wires.setReordering(0));
+      case STALLED_LINKS -> stallLinks(target);
       case CONNECTION_RESET -> once(() -> cluster.machines().forEach(m -> wires.reset(m, target)));
       case PARTITION -> partition(target, true, true);
       case ONE_WAY_PARTITION ->
@@ -199,6 +201,15 @@ public final class Nemesis {
       }
     }
     return () -> repairs.forEach(Runnable::run);
+  }
+
+  private Runnable stallLinks(Machine target) {
+    boolean inward = dice.chance(0.6);
+    long nanos = dice.scaleBetween(2 * MILLI, 3 * SECOND);
+    for (Machine other : dice.some(cluster.machines(), 0.6)) {
+      cluster.wires().stall(inward ? other : target, inward ? target : other, nanos);
+    }
+    return () -> {};
   }
 
   private void stopGracefully(Machine target) {

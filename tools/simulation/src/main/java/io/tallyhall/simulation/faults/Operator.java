@@ -8,7 +8,9 @@ import io.tallyhall.simulation.world.Cluster;
 import io.tallyhall.simulation.world.Dice;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.World;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /** Makes admin calls, through any node, without waiting to see whether they succeed. */
@@ -19,6 +21,7 @@ final class Operator {
   private final Cluster cluster;
   private final Dice dice;
   private final List<String> workspaces;
+  private final Set<Machine> drained = new LinkedHashSet<>();
   private int joins;
 
   Operator(World world, Cluster cluster, List<String> workspaces) {
@@ -51,7 +54,13 @@ final class Operator {
   }
 
   void drain(Machine machine, boolean undo) {
+    drained.add(machine);
     ask(new AdminRequest.Drain(machine.name(), undo));
+  }
+
+  /** The first call to undo a drain may have been lost, or overtaken by the drain itself. */
+  void undoDrains() {
+    List.copyOf(drained).forEach(machine -> drain(machine, true));
   }
 
   void vouchFor(Machine machine) {

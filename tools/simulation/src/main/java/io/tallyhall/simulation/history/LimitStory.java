@@ -40,6 +40,12 @@ final class LimitStory {
     boolean exists = done.request() instanceof Request.PutLimit;
     long size =
         done.request() instanceof Request.PutLimit put ? put.size() : changes.getLast().size();
+    if (exists
+        && !changes.isEmpty()
+        && changes.getLast().exists()
+        && changes.getLast().size() == size) {
+      return; // It changed nothing, so an earlier cut still stands where it stopped.
+    }
     boolean cuts = changes.stream().anyMatch(earlier -> earlier.size() > size);
     changes.add(new Change(exists, size, cuts, attempts.getFirst().start(), done.end()));
   }

@@ -47,6 +47,14 @@ public final class Wires {
     return () -> cuts.computeIfPresent(link, (_, count) -> count == 1 ? null : count - 1);
   }
 
+  /** Holds back what one machine sends to another for a while, in order. */
+  public void stall(Machine from, Machine to, long nanos) {
+    for (Network.Lane lane : Network.Lane.values()) {
+      Connection connection = new Connection(new Link(from.name(), to.name()), lane);
+      clearAt.merge(connection, world.elapsed() + nanos, Math::max);
+    }
+  }
+
   /** One trip between a caller and a node. Callers reach both sides of a partition. */
   public void carry(Runnable arrival) {
     if (!dice.chance(loss / 2)) {
