@@ -1,0 +1,55 @@
+# Sample Prometheus alerts, for a scrape job named tallyhall. The runbook is in docs/operations.md.
+groups:
+  - name: tallyhall
+    rules:
+      - alert: TallyhallRangeUnavailable
+        expr: tallyhall_leaderless_replicas > 0
+        for: 30s
+        labels: {severity: page}
+        annotations: {summary: "A range has no leader; `tallyhall status` says what it waits for."}
+      - alert: TallyhallNoAgreedTime
+        expr: tallyhall_clock_known == 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "Too few of this node's peers agree on the time."}
+      - alert: TallyhallRefusing
+        expr: >
+          sum(rate(tallyhall_attempts_total{status=~"busy|unknown"}[5m]))
+          / sum(rate(tallyhall_attempts_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: page}
+        annotations: {summary: "Over 1% of attempts get no decision."}
+      - alert: TallyhallDiskFilling
+        expr: predict_linear(tallyhall_disk_free_bytes[3h], 6 * 3600) < 1e9
+        for: 15m
+        labels: {severity: page}
+        annotations: {summary: "The disk will be full within six hours."}
+      - alert: TallyhallNodeDown
+        expr: up{job="tallyhall"} == 0 or tallyhall_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A node is down or has not caught up."}
+      - alert: TallyhallIndexMemoryFilling
+        expr: tallyhall_index_memory_bytes / tallyhall_index_memory_max_bytes > 0.8
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Raise index-memory-mb, or add nodes."}
+      - alert: TallyhallNodeOverHalfBusy
+        expr: rate(tallyhall_decision_thread_busy_seconds_total[5m]) > 0.5
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "This node could not take a failed peer's load."}
+      - alert: TallyhallSlowDisk
+        expr: histogram_quantile(0.99, rate(tallyhall_log_write_seconds_bucket[5m])) > 0.025
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "Log writes are slow, and decisions wait for them."}
+      - alert: TallyhallClockWrong
+        expr: abs(tallyhall_clock_error_seconds) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "This machine's clock differs from its peers'."}
+      - alert: TallyhallCertificateEnding
+        expr: tallyhall_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: "Run `tallyhall credentials` again, and restart the nodes in turn."}
