@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslContext;
 import io.tallyhall.client.ClientSettings;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
+import io.tallyhall.node.Tuning;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Timers;
@@ -75,7 +76,13 @@ public final class Server {
     checkExposure(settings);
     tokens = new Tokens(credentials);
     disk = new FolderDisk(settings.data());
-    metrics = new Metrics(disk);
+    metrics = new Metrics(disk, settings.indexMemoryBytes());
+    if (credentials != null) {
+      metrics.gauge(
+          "certificate_expiry_timestamp_seconds",
+          "When the node certificate ends",
+          credentials.expiry()::getEpochSecond);
+    }
     clientSockets = new Sockets("io", settings.ioThreads());
     // Peers have their own thread, so that replication never waits behind clients.
     peerSockets = new Sockets("peer", 1);
@@ -116,7 +123,12 @@ public final class Server {
             network,
             disk,
             new WorkerThreads(thread, metrics::timeLogWrite));
-    return new RunningNode(Node.open(settings.node(), environment), thread);
+    return new RunningNode(
+        Node.open(
+            settings.node(),
+            environment,
+            Tuning.DEFAULTS.withIndexMemory(settings.indexMemoryBytes())),
+        thread);
   }
 
   private void listen() throws IOException {

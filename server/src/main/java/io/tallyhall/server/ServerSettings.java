@@ -16,5 +16,6 @@ public record ServerSettings(
     Path data,
     @Nullable String bindHost,
     @Nullable Path credentials,
+    long indexMemoryBytes,
     int ioThreads,
     int maxConnections) {}

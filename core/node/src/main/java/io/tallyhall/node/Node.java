@@ -137,7 +137,8 @@ public final class Node {
         wiring.replicas().companions().size(),
         load.led(),
         wiring.clock().isKnown(),
-        wiring.clock().errorMillis());
+        wiring.clock().errorMillis(),
+        records.stats());
   }
 
   /** Before a graceful stop: gives away all leadership, then runs {@code done}, within 5 s. */

@@ -1,5 +1,7 @@
 package io.tallyhall.node;
 
+import io.tallyhall.storage.records.RecordStore;
+
 /**
  * One node's gauges.
  *
@@ -15,4 +17,5 @@ public record NodeStats(
     int peers,
     double requestsPerSecond,
     boolean clockKnown,
-    long clockErrorMs) {}
+    long clockErrorMs,
+    RecordStore.Stats records) {}

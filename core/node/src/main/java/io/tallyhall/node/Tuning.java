@@ -9,7 +9,7 @@ import io.tallyhall.storage.StorageSettings;
 import java.util.function.UnaryOperator;
 
 /**
- * What a node's operator does not set. Simulation shrinks the sizes, and watches through the hooks.
+ * A node's sizes and thresholds. Simulation shrinks the sizes, and watches through the hooks.
  *
  * @param wrapRanges applied to the factory of range state machines before the host gets it
  * @param observer told of every change to a replica, after the node itself
@@ -36,4 +36,8 @@ public record Tuning(
           PlacementSettings.DEFAULTS,
           UnaryOperator.identity(),
           NO_OBSERVER);
+
+  public Tuning withIndexMemory(long bytes) {
+    return new Tuning(storage.withMemoryBytes(bytes), replication, placement, wrapRanges, observer);
+  }
 }

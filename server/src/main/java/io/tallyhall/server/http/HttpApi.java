@@ -48,11 +48,13 @@ public final class HttpApi {
 
   /** A connection that is not {@code admitted} has its first request refused, and is closed. */
   public void serve(Channel channel, Forwarder forwarder, boolean admitted) {
+    HttpConnection connection = new HttpConnection(this, channel, forwarder, admitted);
     channel
         .pipeline()
         .addLast(
+            connection.headWatcher(),
             new HttpServerCodec(),
             new HttpServerKeepAliveHandler(),
-            new HttpConnection(this, channel, forwarder, admitted));
+            connection);
   }
 }

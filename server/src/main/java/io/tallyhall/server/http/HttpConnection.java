@@ -1,7 +1,9 @@
 package io.tallyhall.server.http;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -30,7 +32,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
   private static final int MAX_PIPELINED = 64;
   private static final int CHECK_SECONDS = 2;
-  private static final int MAX_BODY_SECONDS = 10;
+  private static final int MAX_SENDING_SECONDS = 10;
 
   /** Longer than the 60 s after which common load balancers and clients let go themselves. */
   private static final int MAX_IDLE_SECONDS = 120;
@@ -41,6 +43,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final boolean admitted;
   private final Queue<Exchange> unanswered = new ArrayDeque<>();
   private @Nullable Exchange arriving;
+  private boolean headBegun;
   private int waitedSeconds;
   private @Nullable String authorization;
   private @Nullable String tokenHash;
@@ -51,6 +54,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     this.forwarder = forwarder;
     this.admitted = admitted;
     Sockets.whileOpen(channel, CHECK_SECONDS, this::checkProgress);
+  }
+
+  /** Goes before the decoder, which tells nobody of a request until its headers are complete. */
+  ChannelHandler headWatcher() {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object bytes) {
+        if (arriving == null && !headBegun) {
+          headBegun = true;
+          waitedSeconds = 0;
+        }
+        context.fireChannelRead(bytes);
+      }
+    };
   }
 
   @Override
@@ -96,6 +113,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void begin(HttpRequest head) {
+    headBegun = false;
     if (api.partition.cutsClients() && !head.uri().startsWith(TestingEndpoints.PREFIX)) {
       return;
     }
@@ -151,11 +169,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void checkProgress() {
     waitedSeconds += CHECK_SECONDS;
-    if (arriving != null && unanswered.size() <= 1 && waitedSeconds > MAX_BODY_SECONDS) {
-      arriving.refuseAndClose(
+    boolean isSending =
+        arriving == null ? headBegun && unanswered.isEmpty() : unanswered.size() <= 1;
+    if (isSending && waitedSeconds > MAX_SENDING_SECONDS) {
+      FullHttpResponse refusal =
           Reply.invalid(
               HttpResponseStatus.REQUEST_TIMEOUT,
-              "the body must arrive within " + MAX_BODY_SECONDS + " s"));
+              "headers and body must each arrive within " + MAX_SENDING_SECONDS + " s");
+      if (arriving == null) {
+        channel.writeAndFlush(refusal);
+      } else {
+        arriving.refuseAndClose(refusal);
+      }
       channel.close();
     } else if (unanswered.isEmpty() && waitedSeconds > (admitted ? MAX_IDLE_SECONDS : 0)) {
       channel.close();

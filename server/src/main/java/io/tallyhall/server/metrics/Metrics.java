@@ -59,7 +59,7 @@ public final class Metrics implements NodeLink.Observer {
   private final CounterDataPoint httpSuccesses = httpResponses.labelValues("200");
   private RunningNode.@Nullable State state;
 
-  public Metrics(Disk disk) {
+  public Metrics(Disk disk, long indexMemoryBytes) {
     for (LongAdder[] row : attempts) {
       Arrays.setAll(row, _ -> new LongAdder());
     }
@@ -71,6 +71,13 @@ public final class Metrics implements NodeLink.Observer {
         .register(registry);
     addNodeGauges();
     addProcessGauges();
+    gauge("records", "Key records in sealed files", () -> state().stats().records().records());
+    gauge("record_bytes", "The size of those files", () -> state().stats().records().diskBytes());
+    gauge(
+        "index_memory_bytes",
+        "Their filters and indexes",
+        () -> state().stats().records().memoryBytes());
+    gauge("index_memory_max_bytes", "Beyond this, new keys are refused", () -> indexMemoryBytes);
     gauge("disk_free_bytes", "Room left for the data folder", () -> freeBytes(disk));
   }
 

@@ -4,8 +4,13 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -14,13 +19,15 @@ import java.util.List;
  * @param forClients serves HTTP and the binary protocol
  * @param forPeers serves the peer port, to holders of a node certificate only
  * @param toNodes dials other nodes
+ * @param expiry when the node certificate ends
  */
 public record Credentials(
     SslContext forClients,
     SslContext forPeers,
     SslContext toNodes,
     String adminTokenHash,
-    String forwardingToken) {
+    String forwardingToken,
+    Instant expiry) {
   static final String AUTHORITY = "ca.pem";
   static final String CERTIFICATE = "node.pem";
   static final String KEY = "node-key.pem";
@@ -55,7 +62,18 @@ public record Credentials(
             .protocols(PROTOCOL)
             .build(),
         Files.readString(folder.resolve(ADMIN_TOKEN_HASH)).strip(),
-        Files.readString(folder.resolve(FORWARDING_TOKEN)).strip());
+        Files.readString(folder.resolve(FORWARDING_TOKEN)).strip(),
+        expiry(folder.resolve(CERTIFICATE)));
+  }
+
+  private static Instant expiry(Path certificate) throws IOException {
+    try (InputStream pem = Files.newInputStream(certificate)) {
+      X509Certificate parsed =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
+      return parsed.getNotAfter().toInstant();
+    } catch (CertificateException e) {
+      throw new IOException(certificate + " is not a certificate", e);
+    }
   }
 
   @Override

@@ -1,10 +1,12 @@
 package io.tallyhall.cli;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.server.Server;
 import io.tallyhall.server.ServerSettings;
 import io.tallyhall.server.net.Address;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,6 +124,16 @@ final class NodeCommand implements Callable<Integer> {
   int retentionHours = 24;
 
   @Option(
+      names = "--index-memory-mb",
+      paramLabel = "N",
+      description =
+          "For the key records' filters; when full, new keys are refused (a quarter of the memory).")
+  int indexMemoryMb =
+      (int)
+          (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+              / (4 << 20));
+
+  @Option(
       names = "--io-threads",
       paramLabel = "N",
       description = "Threads for clients' connections (one for every 4 cores, up to 4).")
@@ -148,6 +160,7 @@ final class NodeCommand implements Callable<Integer> {
   }
 
   ServerSettings settings() {
+    Options.checkRange("--index-memory-mb", indexMemoryMb, 1, Integer.MAX_VALUE);
     Options.checkRange("--io-threads", ioThreads, 1, 256);
     Options.checkRange("--max-connections", maxConnections, 1, 1_000_000);
     Options.checkRange("--retention-hours", retentionHours, 24, 24 * 3_650);
@@ -172,7 +185,8 @@ final class NodeCommand implements Callable<Integer> {
             replicas,
             TimeUnit.HOURS.toMillis(retentionHours),
             testing);
-    return new ServerSettings(node, data, bindHost, credentials, ioThreads, maxConnections);
+    return new ServerSettings(
+        node, data, bindHost, credentials, (long) indexMemoryMb << 20, ioThreads, maxConnections);
   }
 
   /** Halts rather than returns, or the JVM would report the signal as a failure. */

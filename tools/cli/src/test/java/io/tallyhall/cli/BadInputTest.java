@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,9 +154,20 @@ class BadInputTest {
   }
 
   @Test
-  void aBodyThatNeverEndsIsGivenUp() throws IOException {
+  void aLongPipelineIsAnsweredWhole() throws IOException {
+    String answers =
+        http.raw(
+            ("GET /health/live" + HEAD + "\r\n").repeat(999) + "GET /health/live" + HEAD + LAST);
+    assertThat(answers.lines().filter(line -> line.endsWith("200 OK"))).hasSize(1_000);
+  }
+
+  @Test
+  void aSlowSenderIsGivenUp() throws Exception {
+    var slowHeaders = new FutureTask<>(() -> http.raw("POST /v1/charge" + HEAD));
+    Thread.startVirtualThread(slowHeaders);
     assertThat(http.raw("POST /v1/charge" + HEAD + "Content-Length: 10\r\n\r\n{"))
         .startsWith("HTTP/1.1 408");
+    assertThat(slowHeaders.get()).startsWith("HTTP/1.1 408");
   }
 
   @Test
