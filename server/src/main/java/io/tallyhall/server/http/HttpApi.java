@@ -1,6 +1,7 @@
 package io.tallyhall.server.http;
 
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
 import io.tallyhall.server.metrics.Metrics;
@@ -15,6 +16,9 @@ import java.util.concurrent.atomic.LongAdder;
 public final class HttpApi {
   /** For the bodies of all requests that have not been answered. */
   private static final long MAX_BUFFERED_BYTES = 32 << 20;
+
+  /** A connection stops reading long before this, but one read can hold thousands of requests. */
+  private static final int MAX_DECODED_AHEAD = 8_192;
 
   final Routes routes = new Routes();
   final Quota bufferedBytes = new Quota(MAX_BUFFERED_BYTES);
@@ -53,7 +57,7 @@ public final class HttpApi {
         .pipeline()
         .addLast(
             connection.headWatcher(),
-            new HttpServerCodec(),
+            new HttpServerCodec(new HttpDecoderConfig(), MAX_DECODED_AHEAD),
             new HttpServerKeepAliveHandler(),
             connection);
   }

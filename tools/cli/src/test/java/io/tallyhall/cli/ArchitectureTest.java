@@ -53,7 +53,7 @@ class ArchitectureTest {
     "range, api platform raft storage ledger replication",
     "cluster, api wire routing platform raft storage replication",
     "node, api wire routing platform raft storage ledger replication range cluster",
-    "server, api wire routing client platform storage cluster node",
+    "server, api wire routing client platform storage range cluster node",
     "bench, api wire routing client"
   })
   void aModuleUsesOnlyThoseInsideIt(String module, String inner) {
