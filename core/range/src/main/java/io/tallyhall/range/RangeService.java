@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class RangeService {
   private static final long QUICK_TICK_MS = 20;
   private static final long IDLE_TICK_MS = 300;
+  private static final long DEFAULT_MAX_OPEN_HOLDS = 2_000_000;
 
   private final Environment environment;
   private final AgreedClock agreedClock;
@@ -55,6 +56,8 @@ public final class RangeService {
   private boolean flushRequested;
   private boolean quickTickSet;
   private boolean clocksRead;
+  private long maxOpenHolds = DEFAULT_MAX_OPEN_HOLDS;
+  private long holdsPerRange = maxOpenHolds;
   private long turn;
   private long nanos;
   private long millis;
@@ -73,6 +76,12 @@ public final class RangeService {
     this.routes = routes;
     this.retentionMs = retentionMs;
     environment.timers().every(IDLE_TICK_MS, this::tick);
+  }
+
+  /** Bounds the open holds of all the ranges led here; the fullest ranges are refused first. */
+  public void limitOpenHolds(long max) {
+    maxOpenHolds = max;
+    holdsPerRange = max;
   }
 
   public StateMachine.Factory machines() {
@@ -172,9 +181,12 @@ public final class RangeService {
   private void tick() {
     clocksRead = false;
     boolean active = false;
+    long openHolds = 0;
     for (RangeLeader leader : List.copyOf(byFirstPosition.values())) {
       active |= leader.tick();
+      openHolds += leader.term().ledger().holds().size();
     }
+    holdsPerRange = openHolds < maxOpenHolds ? maxOpenHolds : maxOpenHolds / byRange.size();
     if (active) {
       tickQuickly();
     }
@@ -228,6 +240,11 @@ public final class RangeService {
     @Override
     public long retentionMs() {
       return retentionMs;
+    }
+
+    @Override
+    public long holdsPerRange() {
+      return holdsPerRange;
     }
 
     @Override

@@ -37,6 +37,7 @@ public final class PagedMap<V> {
 
   private Object token = new Object();
   private long soonest;
+  private int size;
 
   public PagedMap(ToLongFunction<V> dueTime) {
     this(dueTime, new SortedRun<>(), Long.MAX_VALUE);
@@ -47,6 +48,11 @@ public final class PagedMap<V> {
     this.dueTime = dueTime;
     this.pages = pages;
     this.soonest = soonest;
+  }
+
+  /** Not kept by a frozen view. */
+  public int size() {
+    return size;
   }
 
   public @Nullable V get(Position key) {
@@ -66,6 +72,7 @@ public final class PagedMap<V> {
       return;
     }
     page.entries.insert(~index, key, value);
+    size++;
     if (page.entries.size() == PAGE_ENTRIES) {
       SortedRun<V> upper = page.entries.cutAt(PAGE_ENTRIES / 2);
       pages.insert(pageIndex + 1, upper.key(0), new Page<>(upper, token, page.soonest));
@@ -78,6 +85,7 @@ public final class PagedMap<V> {
     int index = entries.search(key);
     if (index >= 0) {
       entries.remove(index);
+      size--;
     }
     if (entries.size() == 0 && pageIndex > 0) {
       pages.remove(pageIndex);
@@ -125,6 +133,10 @@ public final class PagedMap<V> {
     PagedMap<V> upper = new PagedMap<>(dueTime, pages.cutAt(pageIndex + 1), soonest);
     SortedRun<V> straddling = page.entries.cutAt(page.entries.ceiling(first));
     upper.pages.insert(0, Position.MIN, new Page<>(straddling, upper.token, page.soonest));
+    for (int p = 0; p < upper.pages.size(); p++) {
+      upper.size += upper.pages.value(p).entries.size();
+    }
+    size -= upper.size;
     return upper;
   }
 

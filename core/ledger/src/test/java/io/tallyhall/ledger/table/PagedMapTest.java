@@ -24,6 +24,7 @@ class PagedMapTest {
       Position key =
           new Position(random.nextInt(5) - 2, random.nextInt(400) - 200, random.nextInt(2));
       assertThat(map.get(key)).isEqualTo(plain.get(key));
+      assertThat(map.size()).isEqualTo(plain.size());
       int choice = random.nextInt(2_000);
       if (choice == 0) {
         setAside.put(map.freeze(), List.copyOf(plain.values()));

@@ -139,6 +139,10 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     if (account == null || cost == null) {
       propose(null);
       return;
+    } else if (request.op() == Op.RESERVE
+        && term.ledger().holds().size() >= term.node().holdsPerRange()) {
+      refuse("busy: too many holds are open");
+      return;
     }
     byte[] key =
         request.op() == Op.RESERVE ? request.key().getBytes(StandardCharsets.UTF_8) : NO_KEY;

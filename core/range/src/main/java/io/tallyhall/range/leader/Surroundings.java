@@ -14,6 +14,9 @@ public interface Surroundings {
 
   long retentionMs();
 
+  /** How many open holds a range may have before it refuses more. */
+  long holdsPerRange();
+
   RandomGenerator random();
 
   KeyRecords records();
