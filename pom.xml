@@ -25,6 +25,7 @@
     <module>core/node</module>
     <module>server</module>
     <module>tools/bench</module>
+    <module>tools/fuzz</module>
     <module>tools/keybench</module>
     <module>tools/simulation</module>
     <module>tools/cli</module>

@@ -1,0 +1,51 @@
+package io.tallyhall.fuzz;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.LedgerImage;
+import io.tallyhall.wire.Frames;
+import io.tallyhall.wire.Hello;
+import java.util.List;
+
+/** The decoders of wire and state that take more than the bytes. */
+final class IrregularDecoders {
+  private static final Frames.RequestHandler IGNORE =
+      new Frames.RequestHandler() {
+        @Override
+        public void request(long id, long budgetMs, Request request) {}
+
+        @Override
+        public void invalid(long id, Answer answer) {}
+      };
+
+  private IrregularDecoders() {}
+
+  static List<Decoder> all() {
+    return List.of(
+        new Decoder("wire.Hello.read", bytes -> Hello.read(bytes, 0, bytes.length)),
+        new Decoder(
+            "wire.Frames.readRequests",
+            bytes -> {
+              Frames.readRequests(bytes, 0, bytes.length, IGNORE);
+              return bytes;
+            }),
+        new Decoder(
+            "wire.Frames.readAnswers",
+            bytes -> {
+              Frames.readAnswers(bytes, 0, bytes.length, (_, _) -> {});
+              return bytes;
+            }),
+        new Decoder(
+            "ledger.KeyRecord.read",
+            bytes -> KeyRecord.read(1_000, new ByteReader(bytes)),
+            record -> Decoders.written(out -> ((KeyRecord) record).write(1_000, out))),
+        new Decoder(
+            "ledger.LedgerImage.restore",
+            bytes ->
+                LedgerImage.restore(
+                    Bounds.ALL, (_, _, _) -> {}, List.of(new byte[] {1, 0}, bytes).iterator())));
+  }
+}
