@@ -56,9 +56,10 @@ final class Decoders {
   }
 
   /** A private one reads only a part of what its type writes, and is reached through its caller. */
-private static boolean isDecoder(Method method) {
+  private static boolean isDecoder(Method method) {
     return Modifier.isStatic(method.getModifiers())
-        && !Modifier.isPrivate(method.getModifiers()) && READ_NAMES.contains(method.getName())
+        && !Modifier.isPrivate(method.getModifiers())
+        && READ_NAMES.contains(method.getName())
         && method.getParameterCount() == 1
         && Set.of(ByteReader.class, byte[].class).contains(method.getParameterTypes()[0]);
   }

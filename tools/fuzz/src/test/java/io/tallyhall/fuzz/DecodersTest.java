@@ -32,7 +32,7 @@ class DecodersTest {
   @MethodSource("decoders")
   void anyBytesAreRefusedCleanlyOrGiveAValueThatSurvivesARoundTrip(Decoder decoder) {
     List<byte[]> samples = new ArrayList<>(Samples.find(decoder, traffic));
-    
+
     samples.add(new byte[64]);
     SplittableRandom random = new SplittableRandom(decoder.name().hashCode());
     for (int i = 0; i < MUTANTS; i++) {

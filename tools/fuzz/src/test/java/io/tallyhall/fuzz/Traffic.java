@@ -68,10 +68,16 @@ final class Traffic {
     decide();
     startNode();
     runMillis(15_000);
-for (AdminRequest request : List.of(new AdminRequest.ListNodes(), new AdminRequest.ListRanges(null), new AdminRequest.ReadStatus(), new AdminRequest.Vouch(null), new AdminRequest.Split(WORKSPACE, 4, true, 0))) {
-  nodes.getLast().admin(request, _ -> {});
-  runMillis(500);
-}
+    for (AdminRequest request :
+        List.of(
+            new AdminRequest.ListNodes(),
+            new AdminRequest.ListRanges(null),
+            new AdminRequest.ReadStatus(),
+            new AdminRequest.Vouch(null),
+            new AdminRequest.Split(WORKSPACE, 4, true, 0))) {
+      nodes.getLast().admin(request, _ -> {});
+      runMillis(500);
+    }
     whole.add(
         Arrays.copyOfRange(
             Hello.of("token").toFrame(), Frames.LENGTH_BYTES, Hello.of("token").toFrame().length));
