@@ -13,6 +13,11 @@ public final class FuzzTarget {
 
   private FuzzTarget() {}
 
+  /** Finding the decoders takes seconds, which must not count against the first input. */
+  public static void fuzzerInitialize() {
+    System.out.println(DECODERS.size() + " decoders");
+  }
+
   public static void fuzzerTestOneInput(byte[] input) {
     if (input.length > 0) {
       DECODERS
@@ -32,6 +37,5 @@ public final class FuzzTarget {
             new ByteWriter().u8(i).raw(sample, 0, sample.length).toArray());
       }
     }
-    System.out.println(DECODERS.size() + " decoders");
   }
 }
