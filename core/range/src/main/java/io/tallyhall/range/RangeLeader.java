@@ -55,6 +55,10 @@ final class RangeLeader implements LedRange {
   }
 
   private void start(Call call) {
+    if (!term.knowsTime()) {
+      term.refuseAsBusy(call, Term.NO_TIME);
+      return;
+    }
     keyCalls.sweep();
     Ledger ledger = term.ledger();
     switch (call.request()) {
@@ -73,8 +77,10 @@ final class RangeLeader implements LedRange {
   }
 
   void receive(Position to, byte[] letter) {
-    keyCalls.sweep();
-    escrow.receive(to, letter);
+    if (term.knowsTime()) {
+      keyCalls.sweep();
+      escrow.receive(to, letter);
+    }
   }
 
   /** True while something here waits on a timer. */

@@ -214,6 +214,16 @@ class DecidingTest {
   }
 
   @Test
+  void aLeaderWithoutAgreedTimeDoesNotTakeAForgottenKeyForNew() {
+    rig.timeAgreed = false;
+    rig.skipTo(Rig.START_MS + 2 * Rules.MAX_TTL_MS);
+    List<Answer> answers = rig.send(Decide.charge(SHOP, "a", tokens(1)).firstSentAt(Rig.START_MS));
+    rig.timeAgreed = true;
+
+    assertThat(rig.await(answers).status()).isEqualTo(Status.BUSY);
+  }
+
+  @Test
   void refusedCallersGetDifferentTimesAfterTheStall() {
     rig.service.led(1).stall(1_000);
     List<Long> waits =

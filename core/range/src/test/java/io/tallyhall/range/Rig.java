@@ -92,6 +92,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords {
   final RangeService service;
   Predicate<Mail> delivers = _ -> true;
   boolean slowDisk;
+  boolean timeAgreed = true;
   private final Map<Position, Stored> stored = new HashMap<>();
   private final Timers timers = new Timers(this);
   private long elapsedMs;
@@ -268,7 +269,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords {
 
   @Override
   public boolean isKnown() {
-    return true;
+    return timeAgreed;
   }
 
   @Override

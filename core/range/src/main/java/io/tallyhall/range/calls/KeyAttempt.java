@@ -77,7 +77,9 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
       return;
     }
     boolean admits = request.op() == Op.CHARGE || request.op() == Op.RESERVE;
-    if (isTooOld()) {
+    if (!term.knowsTime()) {
+      refuse(Term.NO_TIME);
+    } else if (isTooOld()) {
       propose(null);
     } else if (request.finishOnly() || request.op() == Op.RELEASE) {
       proposeNew(new Command.Close(call.position()));

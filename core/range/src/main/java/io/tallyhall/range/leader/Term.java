@@ -21,6 +21,8 @@ public final class Term {
   /** A step that has not been proposed by then is answered busy. */
   public static final long MAX_WAIT_NANOS = 500_000_000;
 
+  public static final String NO_TIME = "busy: this node and its peers have not agreed on the time";
+
   private static final int BATCH_STEPS = 1_024;
   private static final int BATCH_BYTES = 128 << 10;
 
@@ -61,6 +63,11 @@ public final class Term {
 
   public boolean owns(Position position) {
     return !over && ledger.bounds().contains(position);
+  }
+
+  /** Without the time, neither a hold's expiry nor a key's age can be judged. */
+  public boolean knowsTime() {
+    return node.millis() != 0;
   }
 
   /** The least that the next entry will be stamped with. */
@@ -138,7 +145,7 @@ public final class Term {
   public void flush() {
     awake = false;
     while (!queued.isEmpty()
-        && node.millis() != 0
+        && knowsTime()
         && replica.canPropose()
         && inFlight.size()
             < (queued.size() < BATCH_STEPS ? SPARSE_ENTRIES_IN_FLIGHT : FULL_ENTRIES_IN_FLIGHT)) {
