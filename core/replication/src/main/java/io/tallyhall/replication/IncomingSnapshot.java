@@ -3,7 +3,6 @@ package io.tallyhall.replication;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.platform.Workers;
-import io.tallyhall.replication.SnapshotMessage.Kind;
 import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.records.RecordImport;
 import java.io.IOException;
@@ -19,7 +18,12 @@ import org.slf4j.LoggerFactory;
 final class IncomingSnapshot {
   /** The receiving node's say in a transfer. */
   interface Destination {
+    /** The entry through which this node has every record of the group. */
+    long recordsThrough(long group);
+
     boolean wants(long group, SnapshotHeader header);
+
+    void recordsImported(long group, SnapshotHeader header);
 
     boolean install(long group, long snapshot, SnapshotHeader header, AppliedState state);
   }
@@ -84,7 +88,7 @@ final class IncomingSnapshot {
       records.abandon();
       records = null;
     }
-    offer.reply(Kind.CLOSED, 0).send(host.peers(), from);
+    offer.closed().send(host.peers(), from);
   }
 
   private void take(SnapshotMessage chunk) {
@@ -95,14 +99,8 @@ final class IncomingSnapshot {
         requireNonNull(records).add(chunk.payload(), this::recordsAdded, this::failed);
       }
       case IMAGE -> image.add(chunk.payload());
-      case END -> {
-        unfinished++;
-        if (records == null) {
-          saveImage();
-        } else {
-          records.finish(this::saveImage, this::failed);
-        }
-      }
+      case END -> finishRecords(this::saveImage);
+      case END_OF_RECORDS -> finishRecords(this::close);
       default -> {}
     }
   }
@@ -112,7 +110,8 @@ final class IncomingSnapshot {
     if (!destination.wants(offer.group(), offered)) {
       close();
     } else if (offer.group() != ReplicaHost.DIRECTORY) {
-      records = host.records().beginImport(offered.descriptor().bounds());
+      records =
+          host.records().beginImport(offered.descriptor().bounds(), offered.recordsAfter() == 0);
     }
   }
 
@@ -123,12 +122,29 @@ final class IncomingSnapshot {
 
   private void acknowledge() {
     if (!over) {
-      offer.reply(Kind.ACK, taken - unfinished).send(host.peers(), from);
+      offer
+          .ack(taken - unfinished, destination.recordsThrough(offer.group()))
+          .send(host.peers(), from);
     }
   }
 
+  private void finishRecords(Runnable then) {
+    unfinished++;
+    if (records == null) {
+      then.run();
+      return;
+    }
+    Runnable imported =
+        () -> {
+          records = null;
+          destination.recordsImported(offer.group(), requireNonNull(header));
+          // Records that the snapshot left out may so far be only in the log that it will replace.
+          host.records().flush(then);
+        };
+    records.finish(imported, this::failed);
+  }
+
   private void saveImage() {
-    records = null;
     Descriptor descriptor = requireNonNull(header).descriptor();
     Workers.Job<AppliedState> job =
         () -> {

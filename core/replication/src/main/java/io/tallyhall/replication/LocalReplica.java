@@ -45,6 +45,7 @@ final class LocalReplica implements Replica, RaftHost {
   private final Owner owner;
   private final Raft raft;
   private final Queue<Proposal> proposals = new ArrayDeque<>();
+  private final RecordMarks recordMarks = new RecordMarks();
   private @Nullable AppliedState state;
 
   /** The term in which the machine was told to lead, or 0 while it follows. */
@@ -87,6 +88,16 @@ final class LocalReplica implements Replica, RaftHost {
   /** The positions whose records this replica needs: none if it is empty or the directory's. */
   @Nullable Bounds positions() {
     return state == null || group == ReplicaHost.DIRECTORY ? null : state.bounds();
+  }
+
+  RecordMarks recordMarks() {
+    return recordMarks;
+  }
+
+  void markRecords() {
+    if (positions() != null) {
+      recordMarks.add(raft.applied().index(), host.records().mark());
+    }
   }
 
   boolean isServing() {
@@ -220,6 +231,7 @@ final class LocalReplica implements Replica, RaftHost {
     }
     follow();
     state = restored;
+    recordMarks.clear();
     host.journal().write(new Started(save(), snapshot));
     installUnsynced = true;
     host.journal().whenDurable(() -> installUnsynced = false);

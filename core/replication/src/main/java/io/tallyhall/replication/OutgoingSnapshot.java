@@ -18,13 +18,19 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One attempt to ship a replica's image and records to one node, while the replica goes on. */
+/**
+ * One attempt to ship a replica's records and image to one node, while the replica goes on.
+ *
+ * <p>The log since the image is kept in memory for the receiver. If the records take so long that
+ * too much gathers, the image is given up and they are delivered alone. The next attempt sends only
+ * the newer records, so it is quicker.
+ */
 final class OutgoingSnapshot {
   private static final Logger LOG = LoggerFactory.getLogger(OutgoingSnapshot.class);
   private static final long RESEND_MILLIS = 250;
   private static final long SILENCE_MILLIS = 3_000;
 
-  /** The log that the receiver will need stays in memory, but only up to this. */
+  /** The most log that is kept while the image itself is on its way. */
   private static final long MAX_PINNED_LOG_BYTES = 256 << 20;
 
   private final Host host;
@@ -38,6 +44,7 @@ final class OutgoingSnapshot {
   private @Nullable RecordExport export;
   private StateMachine.@Nullable Image image;
   private long chunks;
+  private long logBytesAllowed;
   private long heardNanos;
   private long progressNanos;
   private boolean reading;
@@ -55,10 +62,6 @@ final class OutgoingSnapshot {
     add(Kind.OFFER, SnapshotMessage.NOTHING);
   }
 
-  boolean isFor(long group, long receiver) {
-    return replica.group() == group && node == receiver;
-  }
-
   void receive(SnapshotMessage message) {
     if (message.transfer() != transfer) {
       return;
@@ -68,7 +71,7 @@ final class OutgoingSnapshot {
     while (!unacknowledged.isEmpty() && unacknowledged.element().number() < message.number()) {
       progressNanos = heardNanos;
       if (unacknowledged.remove().kind() == Kind.OFFER && !isOver()) {
-        freeze();
+        freeze(message.recordsThrough());
       }
     }
   }
@@ -100,11 +103,23 @@ final class OutgoingSnapshot {
   boolean isOver() {
     return over
         || replica.isRetired()
-        || replica.raft().logBytes() > MAX_PINNED_LOG_BYTES
+        || (export == null && replica.raft().logBytes() > logBytesAllowed + MAX_PINNED_LOG_BYTES)
         || replica.raft().term() != term
         || replica.raft().leader() != host.self()
         || !replica.raft().membership().contains(node)
         || (!unacknowledged.isEmpty() && host.hasPassed(SILENCE_MILLIS, heardNanos));
+  }
+
+  SnapshotRequests.Request request() {
+    return new SnapshotRequests.Request(replica.group(), node);
+  }
+
+  /** Lets the log go, and with it the image, if the records are taking too long. */
+  void releaseLogIfTooLong() {
+    if (export != null && (image == null || replica.raft().logBytes() > logBytesAllowed)) {
+      image = null;
+      replica.drive().snapshotEnded(node);
+    }
   }
 
   void close() {
@@ -116,15 +131,20 @@ final class OutgoingSnapshot {
   }
 
   /** The image and the export begin in one instant, so the records are complete for the image. */
-  private void freeze() {
+  private void freeze(long receiversRecordsThrough) {
     AppliedState state = requireNonNull(replica.state());
     Raft raft = replica.raft();
-    var header = new SnapshotHeader(raft.applied(), raft.appliedMembership(), state.descriptor());
+    replica.markRecords();
+    RecordMarks.Mark since = replica.recordMarks().atOrBefore(receiversRecordsThrough);
+    logBytesAllowed = raft.logBytes() + host.settings().keptLogBytes();
+    var header =
+        new SnapshotHeader(
+            raft.applied(), raft.appliedMembership(), state.descriptor(), since.index());
     LOG.debug("Sending group {} at {} to {}", replica.group(), header.last(), node);
     add(Kind.HEADER, header.encode());
     image = state.machine().freeze();
     Bounds positions = replica.positions();
-    export = positions == null ? null : host.records().export(positions);
+    export = positions == null ? null : host.records().export(positions, since.storeMark());
   }
 
   private void readMore() {
@@ -140,7 +160,14 @@ final class OutgoingSnapshot {
 
   private void recordsRead(Optional<byte[]> chunk) {
     reading = false;
-    chunk.ifPresentOrElse(records -> add(Kind.RECORDS, records), this::closeExport);
+    if (chunk.isPresent()) {
+      add(Kind.RECORDS, chunk.get());
+    } else {
+      closeExport();
+      if (image == null) {
+        add(Kind.END_OF_RECORDS, SnapshotMessage.NOTHING);
+      }
+    }
     onProgress.run();
   }
 

@@ -81,6 +81,7 @@ public final class ReplicaHost {
             });
     host.environment().timers().every(Raft.TICK_MILLIS, this::tick);
     host.environment().timers().every(Upkeep.INTERVAL_MILLIS, upkeep::run);
+    host.environment().timers().every(Upkeep.INTERVAL_MILLIS, sender::releaseLogs);
   }
 
   /** A node that hears nothing can promise nothing. */
@@ -106,7 +107,7 @@ public final class ReplicaHost {
   private void receiveSnapshot(long from, byte[] bytes) {
     SnapshotMessage message = SnapshotMessage.decode(bytes);
     switch (message.kind()) {
-      case OFFER, HEADER, RECORDS, IMAGE, END -> receiver.receive(from, message);
+      case OFFER, HEADER, RECORDS, IMAGE, END, END_OF_RECORDS -> receiver.receive(from, message);
       case ACK, CLOSED, WANTED -> sender.receive(from, message);
     }
   }
@@ -219,7 +220,8 @@ public final class ReplicaHost {
         && state != null
         && replica.raft().leader() == Raft.NOBODY
         && state.descriptor().generation() < generation) {
-      replicas.drop(replica, Membership.NONE);
+      // An old disk that asks must still learn of the voters that this replica knew.
+      replicas.drop(replica, replica.raft().appliedMembership());
     }
   }
 

@@ -193,6 +193,7 @@ final class Replicas implements LocalReplica.Owner {
     if (state != null) {
       tombstones.remove(group);
     }
+    replica.markRecords();
     wake(replica);
     earlyMessages.take(group).forEach(m -> replica.raft().receive(m.from(), m.message()));
     return replica;

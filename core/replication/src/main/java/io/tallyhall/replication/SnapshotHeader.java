@@ -5,18 +5,23 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.raft.LogId;
 import io.tallyhall.raft.Membership;
 
-/** Which state a snapshot holds: that of the group once {@code last} is applied. */
-record SnapshotHeader(LogId last, Membership membership, Descriptor descriptor) {
+/**
+ * Which state a snapshot holds: that of the group once {@code last} is applied.
+ *
+ * @param recordsAfter records of this entry and earlier ones may be left out; 0 if none is
+ */
+record SnapshotHeader(LogId last, Membership membership, Descriptor descriptor, long recordsAfter) {
   byte[] encode() {
     ByteWriter out = new ByteWriter();
     last.write(out);
     membership.write(out);
     descriptor.write(out);
-    return out.toArray();
+    return out.varint(recordsAfter).toArray();
   }
 
   static SnapshotHeader decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return new SnapshotHeader(LogId.read(in), Membership.read(in), Descriptor.read(in));
+    return new SnapshotHeader(
+        LogId.read(in), Membership.read(in), Descriptor.read(in), in.varint());
   }
 }

@@ -5,8 +5,8 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Peers;
 
 /**
- * One message of a snapshot's transfer. The sender numbers its chunks from 0, in the order of the
- * first five kinds, and repeats them until they are acknowledged.
+ * One message of a snapshot's transfer. The sender numbers its chunks from 0, in the order of the *
+ * first six kinds, and repeats them until they are acknowledged.
  *
  * @param transfer random, and different for each attempt
  */
@@ -24,7 +24,9 @@ record SnapshotMessage(Kind kind, long group, long transfer, long number, byte[]
     RECORDS,
     IMAGE,
     END,
-    /** The receiver has dealt with {@code number} chunks. */
+    /** In place of the image, when the records took so long that the log since was not kept. */
+    END_OF_RECORDS,
+    /** The receiver has dealt with {@code number} chunks. It says what records it had before. */
     ACK,
     /** The receiver has installed the snapshot, or will not. */
     CLOSED,
@@ -32,8 +34,18 @@ record SnapshotMessage(Kind kind, long group, long transfer, long number, byte[]
     WANTED
   }
 
-  SnapshotMessage reply(Kind replyKind, long replyNumber) {
-    return new SnapshotMessage(replyKind, group, transfer, replyNumber, NOTHING);
+  SnapshotMessage closed() {
+    return new SnapshotMessage(Kind.CLOSED, group, transfer, 0, NOTHING);
+  }
+
+  SnapshotMessage ack(long chunks, long recordsThrough) {
+    byte[] held = new ByteWriter().varint(recordsThrough).toArray();
+    return new SnapshotMessage(Kind.ACK, group, transfer, chunks, held);
+  }
+
+  /** Of an ACK: the entry through which the receiver has every record. */
+  long recordsThrough() {
+    return new ByteReader(payload).varint();
   }
 
   void send(Peers peers, long node) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.replication.SnapshotMessage.Kind;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -21,6 +22,9 @@ final class SnapshotReceiver implements IncomingSnapshot.Destination {
   private final RecordRepair repair;
   private final Map<Long, IncomingSnapshot> byGroup = new LinkedHashMap<>();
 
+  /** By group: records have been imported through this entry, though its state has not come. */
+  private final Map<Long, Long> importedThrough = new HashMap<>();
+
   SnapshotReceiver(Host host, Replicas replicas, SnapshotFiles files, RecordRepair repair) {
     this.host = host;
     this.replicas = replicas;
@@ -36,7 +40,7 @@ final class SnapshotReceiver implements IncomingSnapshot.Destination {
       snapshot = null;
     }
     if (snapshot == null) {
-      chunk.reply(Kind.CLOSED, 0).send(host.peers(), from);
+      chunk.closed().send(host.peers(), from);
     } else {
       snapshot.receive(chunk);
     }
@@ -44,12 +48,14 @@ final class SnapshotReceiver implements IncomingSnapshot.Destination {
 
   /** Gives up on what has ended, and on what comes from a node that no longer leads. */
   void sweep() {
+    importedThrough.keySet().removeIf(group -> replicas.get(group) == null);
     closeIf((group, snapshot) -> snapshot.isOver() || !isLeader(snapshot.sender(), group));
   }
 
   /** What was imported so far may be among the records that were lost. */
   void recordsDamaged() {
     closeIf((_, _) -> true);
+    importedThrough.clear();
   }
 
   private @Nullable IncomingSnapshot admit(long from, SnapshotMessage offer) {
@@ -83,9 +89,25 @@ final class SnapshotReceiver implements IncomingSnapshot.Destination {
   }
 
   @Override
+  public long recordsThrough(long group) {
+    LocalReplica replica = replicas.get(group);
+    if (replica == null || repair.isNeededBy(replica)) {
+      return 0;
+    }
+    return Math.max(replica.raft().applied().index(), importedThrough.getOrDefault(group, 0L));
+  }
+
+  @Override
+  public void recordsImported(long group, SnapshotHeader header) {
+    importedThrough.merge(group, header.last().index(), Math::max);
+  }
+
+  @Override
   public boolean wants(long group, SnapshotHeader header) {
     LocalReplica replica = replicas.get(group);
-    if (replica == null || predatesLocalReplica(group, header.descriptor())) {
+    if (replica == null
+        || header.recordsAfter() > recordsThrough(group)
+        || predatesLocalReplica(group, header.descriptor())) {
       return false;
     }
     long index = header.last().index();
@@ -116,6 +138,7 @@ final class SnapshotReceiver implements IncomingSnapshot.Destination {
     }
     LOG.info("Installed a snapshot of group {} at entry {}", group, header.last().index());
     replicas.installed(group);
+    importedThrough.remove(group);
     return true;
   }
 }

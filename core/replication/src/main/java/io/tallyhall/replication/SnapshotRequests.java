@@ -1,6 +1,7 @@
 package io.tallyhall.replication;
 
 import java.util.LinkedHashSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The followers that wait for a snapshot from this node, longest wait first, each at most once. */
@@ -11,6 +12,14 @@ final class SnapshotRequests {
 
   void add(long group, long node) {
     waiting.add(new Request(group, node));
+  }
+
+  void remove(Request request) {
+    waiting.remove(request);
+  }
+
+  List<Request> all() {
+    return List.copyOf(waiting);
   }
 
   @Nullable Request poll() {

@@ -29,6 +29,17 @@ final class SnapshotSender {
     advance();
   }
 
+  /** Raft keeps the log from the moment it asks. Told that an attempt has ended, it asks afresh. */
+  void releaseLogs() {
+    running.forEach(OutgoingSnapshot::releaseLogIfTooLong);
+    for (SnapshotRequests.Request request : requests.all()) {
+      LocalReplica replica = replicas.get(request.group());
+      if (replica != null && !isRunning(request)) {
+        replica.drive().snapshotEnded(request.node());
+      }
+    }
+  }
+
   void receive(long from, SnapshotMessage message) {
     if (message.kind() == SnapshotMessage.Kind.WANTED) {
       requests.add(message.group(), from);
@@ -38,27 +49,33 @@ final class SnapshotSender {
     advance();
   }
 
+  private boolean isRunning(SnapshotRequests.Request request) {
+    return running.stream().anyMatch(snapshot -> snapshot.request().equals(request));
+  }
+
   private void advance() {
     for (Iterator<OutgoingSnapshot> each = running.iterator(); each.hasNext(); ) {
       OutgoingSnapshot snapshot = each.next();
       if (snapshot.isOver()) {
         each.remove();
         snapshot.close();
+        requests.remove(snapshot.request());
       }
     }
     SnapshotRequests.Request request;
     while (running.size() < host.settings().snapshotsAtOnce()
         && (request = requests.poll()) != null) {
-      begin(request.group(), request.node());
+      begin(request);
     }
     for (OutgoingSnapshot snapshot : running) {
       allowance -= snapshot.send(allowance);
     }
   }
 
-  private void begin(long group, long node) {
-    LocalReplica replica = replicas.get(group);
-    if (replica == null || running.stream().anyMatch(snapshot -> snapshot.isFor(group, node))) {
+  private void begin(SnapshotRequests.Request request) {
+    long node = request.node();
+    LocalReplica replica = replicas.get(request.group());
+    if (replica == null || isRunning(request)) {
       return;
     }
     Bounds positions = replica.positions();

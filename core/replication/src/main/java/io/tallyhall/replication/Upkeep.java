@@ -47,6 +47,7 @@ final class Upkeep {
       if (roundsWithoutRoom > 2 || repair.isNeededBy(replica)) {
         handOver(replica);
       }
+      replica.markRecords();
       dropIfStray(replica);
     }
     repair.askLeaders();

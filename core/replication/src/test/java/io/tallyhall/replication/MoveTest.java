@@ -101,21 +101,65 @@ class MoveTest {
 
   @Test
   void snapshotsKeepToTheirRateWhileTheRangeServes() {
-    TestCluster slow = new TestCluster(1, new ReplicationSettings(8 << 10, 8 << 10, 4_000, 2));
+    TestCluster slow = new TestCluster(1, new ReplicationSettings(8 << 10, 1 << 20, 4_000, 2));
     slow.add(0, 1_000);
-    long[] bytes = {0};
-    slow.loses =
-        packet -> {
-          bytes[0] += packet.topic() == Peers.Topic.SNAPSHOT ? packet.bytes().length : 0;
-          return false;
-        };
+    long[] bytes = countRecordBytes(slow);
     slow.lead(RANGE, host -> host.addLearner(RANGE, 4));
     slow.add(1_000, 1_200);
     assertThat(slow.node(4).view(RANGE).bounds()).isNull();
 
     int millis = slow.await("the snapshot", () -> slow.node(4).view(RANGE).bounds() != null);
-    assertThat(millis).isGreaterThan(2_000);
+    assertThat(bytes[0]).isBetween(8_000L, 4L * (millis + 1_000) + 8_000);
     slow.assertComplete(slow.node(4));
+  }
+
+  @Test
+  void aFollowerThatWasAwayIsSentOnlyTheRecordsItMissed() {
+    cluster.add(0, 4_000);
+    cluster.run(1_000);
+    c.kill();
+    cluster.add(4_000, 4_300);
+    cluster.run(1_000);
+    long[] bytes = countRecordBytes(cluster);
+    c.start();
+    cluster.await("the snapshot", () -> a.host().hasCaughtUp(RANGE, c.id));
+    long toCatchUp = bytes[0];
+    c.cutPower();
+    c.start();
+    cluster.assertComplete(c);
+
+    move(c, d);
+    assertThat(toCatchUp).isPositive().isLessThan((bytes[0] - toCatchUp) / 2);
+  }
+
+  @Test
+  void aMoveThatOutlastsTheLogKeptForItStillEndsUnderLoad() {
+    TestCluster slow = new TestCluster(1, new ReplicationSettings(8 << 10, 16 << 10, 20_000, 2));
+    slow.add(0, 4_000);
+    boolean[] recordsAlone = {false};
+    slow.loses =
+        packet -> {
+          recordsAlone[0] |= packet.isSnapshot(SnapshotMessage.Kind.END_OF_RECORDS);
+          return false;
+        };
+    slow.lead(RANGE, host -> host.addLearner(RANGE, 4));
+    for (long key = 4_000; key < 8_000 && !slow.node(1).host().hasCaughtUp(RANGE, 4); key++) {
+      slow.add(key, key + 1);
+      slow.run(10);
+    }
+    assertThat(recordsAlone[0]).isTrue();
+    assertThat(slow.node(1).host().hasCaughtUp(RANGE, 4)).isTrue();
+    slow.assertComplete(slow.node(4));
+  }
+
+  private static long[] countRecordBytes(TestCluster watched) {
+    long[] bytes = {0};
+    watched.loses =
+        packet -> {
+          bytes[0] += packet.isSnapshot(SnapshotMessage.Kind.RECORDS) ? packet.bytes().length : 0;
+          return false;
+        };
+    return bytes;
   }
 
   private void move(TestNode from, TestNode to) {
