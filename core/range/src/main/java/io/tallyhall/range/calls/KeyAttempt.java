@@ -20,6 +20,7 @@ import io.tallyhall.ledger.plan.Plan;
 import io.tallyhall.range.escrow.Parked;
 import io.tallyhall.range.leader.Call;
 import io.tallyhall.range.leader.CallStep;
+import io.tallyhall.range.leader.Term;
 import io.tallyhall.storage.KeyRecords;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
