@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
     name = "day",
     description = "Fill one store with a day of keys; compare it with an empty one; restart it.")
 final class DayCommand implements Callable<Integer> {
-  private static final int KEYS_PER_TURN = 1_024;
+
   private static final int REPLAY_KEYS_PER_SECOND = 30_000;
   private static final int REPEATS = 3;
 
@@ -93,13 +93,7 @@ final class DayCommand implements Callable<Integer> {
   private static Cost measure(DrivenStore store, Runnable oneKey, long count) throws IOException {
     long thread = threadNanos();
     long process = processNanos();
-    for (long i = 1; i <= count; i++) {
-      oneKey.run();
-      if (i % KEYS_PER_TURN == 0) {
-        store.turnAndKeepPace();
-      }
-    }
-    store.settle();
+    store.repeat(oneKey, count);
     return new Cost(
         (double) (threadNanos() - thread) / count, (double) (processNanos() - process) / count);
   }

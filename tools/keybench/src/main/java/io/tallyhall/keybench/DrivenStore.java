@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
   private static final long NAP_NANOS = 200_000;
+  private static final int KEYS_PER_TURN = 1_024;
   private static final int MAX_FILES = 48;
 
   final Keys keys;
@@ -89,8 +90,18 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
     timers.runDue();
   }
 
-  /** A turn that waits while the background work is far behind. */
-  void turnAndKeepPace() throws IOException {
+  /** Adds keys as fast as the background work allows, and then lets it finish. */
+  void repeat(Runnable oneKey, long count) throws IOException {
+    for (long i = 1; i <= count; i++) {
+      oneKey.run();
+      if (i % KEYS_PER_TURN == 0) {
+        turnAndKeepPace();
+      }
+    }
+    settle();
+  }
+
+  private void turnAndKeepPace() throws IOException {
     turn();
     while (!store.hasRoom() || (jobs > 0 && store.stats().files() > MAX_FILES)) {
       if (jobs == 0) {
@@ -151,11 +162,15 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
     return keys.timeMs(next);
   }
 
-  @Override
-  public void close() throws IOException {
+  void closeAndKeepFiles() throws IOException {
     evictor.close();
     store.close();
     disk.close();
+  }
+
+  @Override
+  public void close() throws IOException {
+    closeAndKeepFiles();
     try (Stream<Path> files = Files.list(folder)) {
       for (Path file : files.toList()) {
         Files.delete(file);

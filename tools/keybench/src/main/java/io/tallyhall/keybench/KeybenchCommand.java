@@ -5,5 +5,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "keybench",
     description = "Measure the key record store alone.",
-    subcommands = {DayCommand.class, SoakCommand.class})
+    subcommands = {DayCommand.class, SoakCommand.class, FillCommand.class})
 public final class KeybenchCommand {}

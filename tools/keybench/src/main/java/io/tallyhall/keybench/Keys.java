@@ -9,11 +9,15 @@ import java.util.concurrent.TimeUnit;
  * A numbered stream of keys spread evenly over time. Everything about a key follows from its
  * number, so any of a billion can be checked without keeping them.
  */
-record Keys(long perDay, int workspaces) {
+record Keys(long startMs, long perDay, int workspaces) {
   static final long DAY_MS = TimeUnit.DAYS.toMillis(1);
   static final int PAYLOAD_BYTES = 5;
 
-  private static final long START_MS = 20_000 * DAY_MS;
+  Keys {
+    if (workspaces < 1 || perDay < 1) {
+      throw new IllegalArgumentException("the numbers of workspaces and keys must be at least 1");
+    }
+  }
 
   Position position(long number) {
     long high = scramble(number + 1);
@@ -22,7 +26,7 @@ record Keys(long perDay, int workspaces) {
   }
 
   long timeMs(long number) {
-    return START_MS + number * DAY_MS / perDay;
+    return startMs + number * DAY_MS / perDay;
   }
 
   static byte[] payload(long number, byte[] into) {

@@ -7,6 +7,8 @@ import picocli.CommandLine.Option;
 
 /** What both measurements ask for. */
 final class StoreOptions {
+  private static final long START_MS = 20_000 * Keys.DAY_MS;
+
   @Option(
       names = "--in",
       description = "Where to make, and then delete, a folder for the files (default: here).")
@@ -23,10 +25,7 @@ final class StoreOptions {
   boolean cold;
 
   DrivenStore open(long keysPerDay) throws IOException {
-    if (workspaces < 1 || keysPerDay < 1) {
-      throw new IllegalArgumentException("the numbers of workspaces and keys must be at least 1");
-    }
-    return new DrivenStore(
-        Files.createTempDirectory(parent, "keybench-"), new Keys(keysPerDay, workspaces), cold);
+    Keys keys = new Keys(START_MS, keysPerDay, workspaces);
+    return new DrivenStore(Files.createTempDirectory(parent, "keybench-"), keys, cold);
   }
 }
