@@ -7,7 +7,6 @@ import io.tallyhall.bench.cluster.ClusterOptions;
 import io.tallyhall.bench.plan.Part;
 import io.tallyhall.bench.report.Merger;
 import io.tallyhall.bench.report.Outcome;
-import io.tallyhall.bench.report.Report;
 import io.tallyhall.bench.run.Run;
 import io.tallyhall.bench.run.RunOptions;
 import io.tallyhall.bench.workload.Workload;
@@ -47,14 +46,14 @@ public final class BenchCommand implements Callable<Integer> {
     runOptions.check(clusterOptions);
     reportOptions.check();
     boolean whole = Part.parse(runOptions.part).of() == 1;
-    if (!whole && reportOptions.json == null) {
-      throw new IllegalArgumentException("--part needs --report");
+    if (!whole && (reportOptions.json == null || reportOptions.html != null)) {
+      throw new IllegalArgumentException("--part needs --report, and leaves --html to bench merge");
     }
     try (Cluster cluster = Cluster.open(clusterOptions, Run.nodesFor(workload))) {
       Outcome outcome =
           new Run(workload, runOptions, cluster, System.out).perform(Run.Sideshow.NONE);
       if (whole) {
-        return conclude(outcome, reportOptions, cluster);
+        return reportOptions.publish(new Merger(outcome).report(), cluster);
       }
       outcome.write(requireNonNull(reportOptions.json));
       outcome
@@ -65,17 +64,5 @@ public final class BenchCommand implements Callable<Integer> {
           "wrote part " + runOptions.part + "; 'tallyhall bench merge' gives the verdict");
       return outcome.skipped().isEmpty() && outcome.findings().violations() == 0 ? 0 : 1;
     }
-  }
-
-  /** Reports a whole run. The nodes' data and logs outlive a violation. */
-  static int conclude(Outcome outcome, ReportOptions options, Cluster cluster) throws IOException {
-    Report report = new Merger(outcome).report();
-    int exitCode = options.publish(report);
-    if (report.violations() > 0) {
-      cluster
-          .keepData()
-          .ifPresent(dir -> System.out.println("the nodes' data and logs are in " + dir));
-    }
-    return exitCode;
   }
 }

@@ -1,6 +1,8 @@
 package io.tallyhall.bench;
 
+import io.tallyhall.bench.cluster.Cluster;
 import io.tallyhall.bench.json.Json;
+import io.tallyhall.bench.report.HtmlPage;
 import io.tallyhall.bench.report.Report;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,9 +20,15 @@ final class ReportOptions {
       description = "Write the report as JSON; with --part, the part to merge.")
   @Nullable Path json;
 
+  @Option(
+      names = "--html",
+      paramLabel = "OUT",
+      description = "Write the report as one page with plots.")
+  @Nullable Path html;
+
   /** A long run should not end by finding that its report has nowhere to go. */
   void check() {
-    Stream.of(json)
+    Stream.of(json, html)
         .filter(Objects::nonNull)
         .map(Path::toAbsolutePath)
         .filter(file -> Files.isDirectory(file) || !Files.isWritable(file.resolveSibling(".")))
@@ -37,6 +45,19 @@ final class ReportOptions {
     if (json != null) {
       Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(json.toFile(), report);
     }
+    if (html != null) {
+      Files.writeString(html, HtmlPage.of(report));
+    }
     return report.passed() ? 0 : 1;
+  }
+
+  /** The same, and keeps the nodes' data and logs if the run failed. */
+  int publish(Report report, Cluster cluster) throws IOException {
+    if (!report.passed()) {
+      cluster
+          .keepData()
+          .ifPresent(dir -> System.out.println("the nodes' data and logs are kept in " + dir));
+    }
+    return publish(report);
   }
 }

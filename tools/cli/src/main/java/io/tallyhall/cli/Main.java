@@ -1,6 +1,8 @@
 package io.tallyhall.cli;
 
 import io.tallyhall.bench.BenchCommand;
+import io.tallyhall.bench.ChaosCommand;
+import io.tallyhall.bench.DemoCommand;
 import io.tallyhall.cli.remote.ClusterCommands;
 import io.tallyhall.cli.remote.ExportCommand;
 import io.tallyhall.cli.remote.LimitsCommand;
@@ -44,7 +46,9 @@ import picocli.CommandLine.ScopeType;
       ClusterCommands.Remove.class,
       ClusterCommands.Vouch.class,
       TokensCommand.class,
+      DemoCommand.class,
       BenchCommand.class,
+      ChaosCommand.class,
       KeybenchCommand.class,
       SimulateCommand.class,
     })

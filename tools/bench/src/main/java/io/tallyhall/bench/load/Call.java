@@ -42,6 +42,9 @@ abstract class Call {
   /** The caller has its final answer. */
   void decided(Answer answer, boolean afterRefusal, long now) {}
 
+  /** The caller has its final answer, or has given up. */
+  void ended() {}
+
   final void start() {
     Lane lane = load.lane;
     figures.offered++;
@@ -97,6 +100,7 @@ abstract class Call {
 
   private void end() {
     ended = true;
+    ended();
     load.lane.unfinished--;
     if (refused) {
       figures.refused++;

@@ -43,7 +43,13 @@ final class FirstCall extends KeyedCall {
         call.planResend(resends.get(i), tenant, holds, asked, startAt);
       }
     }
+    load.waiting++;
     call.start();
+  }
+
+  @Override
+  void ended() {
+    load.waiting--;
   }
 
   @Override

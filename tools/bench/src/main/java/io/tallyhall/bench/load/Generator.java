@@ -11,9 +11,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.Plan;
 import io.tallyhall.bench.plan.Tenant;
-import io.tallyhall.bench.stats.Calls;
 import io.tallyhall.bench.stats.GroupStats;
-import io.tallyhall.bench.stats.Traffic;
 import io.tallyhall.bench.stats.Waits;
 import io.tallyhall.client.LoopClient;
 import java.time.Duration;
@@ -25,6 +23,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -147,17 +146,14 @@ public final class Generator implements AutoCloseable {
     return !onLanes(Lane::isDrained).contains(false);
   }
 
-  /** The first-time requests of a group's second, as far as they have got. */
-  public Calls peek(String group, int second) {
-    Calls sum = new Calls();
-    double warmupS = plan.workload.warmupS();
-    onLanes(
-            lane ->
-                Stream.ofNullable(lane.groups.get(group))
-                    .map(load -> load.stats.inSecond(Traffic.DECISIONS, second, warmupS))
-                    .toList())
-        .forEach(calls -> calls.forEach(sum::add));
-    return sum;
+  /** How a group stands shortly after one of its seconds. */
+  public Glimpse peek(String group, int second) {
+    return onLanes(
+            lane -> Optional.ofNullable(lane.groups.get(group)).map(it -> it.glimpse(second)))
+        .stream()
+        .flatMap(Optional::stream)
+        .reduce(Glimpse::plus)
+        .orElseThrow();
   }
 
   /** Call after {@link #close}. */

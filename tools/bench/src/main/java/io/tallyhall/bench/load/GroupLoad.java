@@ -26,6 +26,9 @@ final class GroupLoad {
   final RandomGenerator draws;
   final GroupStats stats = new GroupStats();
 
+  /** First-time requests under way. */
+  long waiting;
+
   GroupLoad(Lane lane, GroupPlan plan, List<LoopClient> callers, RandomGenerator draws) {
     this.lane = lane;
     this.plan = plan;
@@ -77,6 +80,14 @@ final class GroupLoad {
   void sendOrphan(Tenant tenant, Decide request, long startAt) {
     KeyStory story = lane.witness.newKey(tenant.account, request.key());
     new KeyedCall(this, Traffic.RESENDS, request, request.position(), story, startAt).start();
+  }
+
+  Glimpse glimpse(int second) {
+    return new Glimpse(
+        stats.inSecond(Traffic.DECISIONS, second, lane.warmupNanos / 1e9),
+        stats.decisions.inSecond(second),
+        stats.refusals.inSecond(second),
+        waiting);
   }
 
   /** Call once. The library's own resends are seen only in its counters. */

@@ -51,7 +51,7 @@ public final class Lane {
   private final List<Arrivals> arrivals = new ArrayList<>();
   private final AtomicBoolean nudged = new AtomicBoolean();
   private final Runnable turn = this::turn;
-  private final Runnable rearm = () -> nudged.set(false);
+  private final Runnable rearm = this::rearm;
   private long zeroNanos = System.nanoTime();
   private long zeroMs;
   private long lastKeyNumber;
@@ -150,6 +150,10 @@ public final class Lane {
     timers.fireDue(now);
     // Netty runs tasks for up to a second before it reads, but a scheduled one only after a read.
     var _ = loop.schedule(rearm, 0, TimeUnit.NANOSECONDS);
+  }
+
+  private void rearm() {
+    nudged.set(false);
   }
 
   private LoopClient newClient() {

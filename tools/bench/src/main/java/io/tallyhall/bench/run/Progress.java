@@ -2,6 +2,7 @@ package io.tallyhall.bench.run;
 
 import io.tallyhall.bench.cluster.Cluster;
 import io.tallyhall.bench.load.Generator;
+import io.tallyhall.bench.load.Glimpse;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.Plan;
 import io.tallyhall.bench.report.Outcome;
@@ -45,20 +46,20 @@ final class Progress {
       generator.sleepUntil(second + 1 + SETTLE_S);
       for (GroupPlan group : plan.groups) {
         String name = group.group.name();
-        Calls calls = generator.peek(name, second);
-        long waiting = calls.offered - calls.waits.decided();
-        LongStream.range(calls.waits.undecided(), waiting)
+        Glimpse glimpse = generator.peek(name, second);
+        Calls calls = glimpse.started();
+        LongStream.range(calls.waits.undecided(), calls.offered - calls.waits.decided())
             .forEach(_ -> calls.waits.recordUndecided());
         List<Outcome.Spread> spread = spreads.getOrDefault(name, List.of());
         out.printf(
             format,
             second,
             name,
-            Report.count(calls.waits.decided()),
+            Report.count(glimpse.decisions()),
             millis(calls.waits.percentileMs(50)),
             millis(calls.waits.percentileMs(99)),
-            Report.count(waiting),
-            Report.count(calls.moving + calls.busy),
+            Report.count(glimpse.waiting()),
+            Report.count(glimpse.refusals()),
             Report.count(calls.denied),
             spread.isEmpty() ? "" : spread.getLast().ranges());
       }

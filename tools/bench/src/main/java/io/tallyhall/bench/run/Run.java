@@ -24,9 +24,10 @@ import java.util.concurrent.TimeUnit;
 public final class Run {
   /** Something done beside the workload's own events, for as long as the load lasts. */
   public interface Sideshow {
-    Sideshow NONE = (_, _) -> {};
+    Sideshow NONE = (_, _, _) -> {};
 
-    void run(Generator generator, Happenings happenings) throws IOException, InterruptedException;
+    void run(Plan plan, Generator generator, Happenings happenings)
+        throws IOException, InterruptedException;
   }
 
   /** Hourly periods must begin before set-up, yet outlast the run; parts agree on this lead. */
@@ -115,7 +116,7 @@ public final class Run {
     Future<?> events =
         threads.submit(new EventRunner(plan, cluster, generator, happenings, threads)::run);
     Future<Double> cpu = threads.submit(() -> part.first() ? cpuAfterWarmup(generator) : 0);
-    threads.execute(() -> attempt(happenings, () -> sideshow.run(generator, happenings)));
+    threads.execute(() -> attempt(happenings, () -> sideshow.run(plan, generator, happenings)));
     if (part.first()) {
       threads.execute(() -> attempt(happenings, progress::watchRanges));
     }

@@ -1,10 +1,12 @@
 package io.tallyhall.bench.stats;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.stream.IntStream;
 
 /** Counts by tenth of a second from time zero. */
 public final class Series {
-  public static final long STEP_NANOS = 100_000_000;
+  private static final int STEPS_PER_SECOND = 10;
+  private static final long STEP_NANOS = 1_000_000_000 / STEPS_PER_SECOND;
 
   public final LongArrayList counts = new LongArrayList();
 
@@ -16,6 +18,11 @@ public final class Series {
     for (int step = 0; step < other.counts.size(); step++) {
       add(step, other.counts.getLong(step));
     }
+  }
+
+  public long inSecond(int second) {
+    int end = Math.min(counts.size(), (second + 1) * STEPS_PER_SECOND);
+    return IntStream.range(second * STEPS_PER_SECOND, end).mapToLong(counts::getLong).sum();
   }
 
   private void add(int step, long count) {

@@ -1,0 +1,80 @@
+package io.tallyhall.bench;
+
+import io.tallyhall.bench.cluster.Cluster;
+import io.tallyhall.bench.cluster.ClusterOptions;
+import io.tallyhall.bench.report.GroupReport;
+import io.tallyhall.bench.report.Merger;
+import io.tallyhall.bench.report.Outcome;
+import io.tallyhall.bench.report.Report;
+import io.tallyhall.bench.run.RandomFaults;
+import io.tallyhall.bench.run.Run;
+import io.tallyhall.bench.run.RunOptions;
+import io.tallyhall.bench.workload.Workload;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code tallyhall chaos}. */
+@Command(
+    name = "chaos",
+    sortOptions = false,
+    description =
+        "Kills, freezes, cuts off, wipes and restores real nodes at random under load, and audits the history.")
+public final class ChaosCommand implements Callable<Integer> {
+  private static final int DEFAULT_NODES = 5;
+
+  @Option(
+      names = "--seconds",
+      description = "How long the load and the faults last (default: ${DEFAULT-VALUE}).")
+  private int seconds = 1_800;
+
+  @Option(
+      names = "--seed",
+      description = "Fixes the order of faults (default: random, and printed).")
+  private long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  @Option(
+      names = "--scale",
+      description = "Multiplies the rate of 1,500 requests a second (default: 1).")
+  private double scale = 1;
+
+  @Mixin private ReportOptions reportOptions = new ReportOptions();
+  @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (seconds < 1 || seconds > 86_400) {
+      throw new IllegalArgumentException("--seconds must be from 1 to 86400");
+    }
+    if (clusterOptions.cluster != null
+        || Objects.requireNonNullElse(clusterOptions.nodes, DEFAULT_NODES) < 3) {
+      throw new IllegalArgumentException(
+          "chaos destroys disks, so it starts its own cluster, of 3 nodes or more");
+    }
+    RunOptions runOptions = new RunOptions();
+    runOptions.scale = scale;
+    runOptions.check(clusterOptions);
+    reportOptions.check();
+    System.out.println("seed " + seed);
+    Workload workload = BuiltIn.workload("chaos").lasting(seconds, 0);
+    try (Cluster cluster = Cluster.open(clusterOptions, DEFAULT_NODES)) {
+      Outcome outcome =
+          new Run(workload, runOptions, cluster, System.out)
+              .perform(
+                  (plan, generator, happenings) ->
+                      new RandomFaults(plan, cluster, generator, happenings, seed).run());
+      Report report = new Merger(outcome).report();
+      int exitCode = reportOptions.publish(report, cluster);
+      // Refusing everything would pass the audit.
+      long undecided = report.groups().values().stream().mapToLong(GroupReport::undecided).sum();
+      if (undecided > 0) {
+        System.out.println("FAILED: " + undecided + " requests were never decided");
+      }
+      return undecided > 0 ? 1 : exitCode;
+    }
+  }
+}
