@@ -3,6 +3,8 @@ package io.tallyhall.bench.load;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 
 /**
  * A request outside the measured load, such as putting a limit, which the library resends until it
@@ -14,13 +16,18 @@ public record Errand(Request request, Listener listener) {
     void answered(Answer answer, long sentAt, long now);
   }
 
+  public static UncheckedIOException failure(Request request, Answer answer) {
+    String message = request + " was answered " + answer;
+    return new UncheckedIOException(message, new IOException(message));
+  }
+
   /** An errand that must end in that status. */
   public static Errand expecting(Status status, Request request, Listener listener) {
     return new Errand(
         request,
         (answer, sentAt, now) -> {
           if (answer.status() != status) {
-            throw new IllegalStateException(request + " was answered " + answer);
+            throw failure(request, answer);
           }
           listener.answered(answer, sentAt, now);
         });

@@ -133,7 +133,7 @@ final class SetUp {
                   .acknowledge(-AuditSettings.NEVER);
               Request put =
                   new Request.PutLimit(
-                      tenant.workspace(), spec.meter(), spec, tenant.sizes[i], null, 1);
+                      tenant.workspace(), spec.meter(), spec, tenant.sizes[i], null, i + 1L);
               return Errand.expecting(Status.OK, put, (_, _, _) -> {});
             });
   }

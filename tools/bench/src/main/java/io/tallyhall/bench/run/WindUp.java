@@ -73,7 +73,7 @@ final class WindUp {
             (answer, sentAt, now) -> {
               story.answered(question, answer, sentAt, now);
               if (answer instanceof Answer.Retry) {
-                throw new IllegalStateException(question + " was answered " + answer);
+                throw Errand.failure(question, answer);
               }
             }));
   }
