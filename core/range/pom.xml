@@ -18,5 +18,9 @@
       <groupId>io.tallyhall</groupId>
       <artifactId>tallyhall-replication</artifactId>
     </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
   </dependencies>
 </project>

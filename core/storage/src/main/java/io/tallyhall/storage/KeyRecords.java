@@ -31,6 +31,9 @@ public interface KeyRecords {
    */
   void find(Position position, Lookup lookup);
 
+  /** A hint that these will be looked up next, so that their cache misses can overlap. */
+  default void warm(Position[] positions, int count) {}
+
   /** False while memory or disk is short, when new decisions must be refused as busy. */
   boolean hasRoom();
 }

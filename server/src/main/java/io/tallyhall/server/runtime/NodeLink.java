@@ -1,7 +1,5 @@
 package io.tallyhall.server.runtime;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -14,7 +12,6 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Carries attempts from one I/O thread to the decision thread, and their answers back. All that one
@@ -46,7 +43,7 @@ public final class NodeLink implements LocalNode {
   private long askedNanos;
 
   // The decision thread's.
-  private List<Attempt> answered = new ArrayList<>();
+  private List<Answered> answered = new ArrayList<>();
 
   public NodeLink(RunningNode node, Executor ioThread, Clock clock, Observer observer) {
     this.node = node;
@@ -91,18 +88,21 @@ public final class NodeLink implements LocalNode {
   }
 
   private void sendAnswered() {
-    List<Attempt> batch = answered;
+    List<Answered> batch = answered;
     answered = new ArrayList<>();
     ioThread.execute(() -> deliver(batch));
   }
 
-  private void deliver(List<Attempt> batch) {
+  private void deliver(List<Answered> batch) {
     long now = clock.nanos();
-    for (Attempt attempt : batch) {
-      crowd.leave(attempt.position);
-      attempt.deliver(requireNonNull(attempt.answer), now);
+    for (Answered each : batch) {
+      crowd.leave(each.attempt().position);
+      each.attempt().deliver(each.answer(), now);
     }
   }
+
+  /** Apart from the attempt, so that its cache lines stay with the I/O thread. */
+  private record Answered(Attempt attempt, Answer answer) {}
 
   private final class Attempt implements Consumer<Answer> {
     final Request request;
@@ -110,7 +110,7 @@ public final class NodeLink implements LocalNode {
     final long arrivedNanos;
     final long budgetMs;
     final Consumer<Answer> caller;
-    @Nullable Answer answer;
+    boolean delivered;
 
     Attempt(
         Request request,
@@ -126,6 +126,12 @@ public final class NodeLink implements LocalNode {
     }
 
     void deliver(Answer result, long nowNanos) {
+      if (delivered) {
+        Halt.because(
+            Thread.currentThread(),
+            new AssertionError("an attempt got a second answer: " + result));
+      }
+      delivered = true;
       observer.answered(request, result, nowNanos - arrivedNanos);
       caller.accept(result);
     }
@@ -137,14 +143,11 @@ public final class NodeLink implements LocalNode {
 
     @Override
     public void accept(Answer result) {
-      if (answer != null) {
-        throw new AssertionError("an attempt was answered " + answer + " and then " + result);
-      }
-      answer = result;
+
       if (answered.isEmpty()) {
         node.thread().afterTurn(sendAnswered);
       }
-      answered.add(this);
+      answered.add(new Answered(this, result));
     }
   }
 }

@@ -5,10 +5,9 @@ import io.tallyhall.ledger.Command;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.Call;
 import io.tallyhall.range.leader.Term;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /**
@@ -22,7 +21,10 @@ public final class KeyCalls {
 
   final Term term;
   final Escrow escrow;
-  private final Map<Position, KeyAttempt> inFlight = new HashMap<>();
+
+  /** By 64 bits of position: two keys that share them would merely take turns. */
+  private final Long2ObjectOpenHashMap<KeyAttempt> inFlight = new Long2ObjectOpenHashMap<>();
+
   private final Set<Position> expiring = new HashSet<>();
   private long sweptAtMs;
 
@@ -33,7 +35,7 @@ public final class KeyCalls {
 
   public void accept(Call call) {
     KeyAttempt attempt = new KeyAttempt(this, call);
-    KeyAttempt earlier = inFlight.putIfAbsent(call.position(), attempt);
+    KeyAttempt earlier = inFlight.putIfAbsent(call.position().keyLow(), attempt);
     if (earlier == null) {
       attempt.lookUp();
     } else if (!earlier.keepWaiting(call, MAX_DUPLICATES)) {
@@ -54,7 +56,7 @@ public final class KeyCalls {
             nowMs,
             hold -> {
               Position position = hold.position();
-              if (!inFlight.containsKey(position) && expiring.add(position)) {
+              if (!inFlight.containsKey(position.keyLow()) && expiring.add(position)) {
                 term.submit(new Command.Review(position), _ -> expiring.remove(position));
               }
               return expiring.size() < MAX_EXPIRING;
@@ -67,7 +69,7 @@ public final class KeyCalls {
 
   /** Lets the copies that waited for an attempt start over, now that its outcome can be found. */
   void release(Position position, List<Call> duplicates) {
-    inFlight.remove(position);
+    inFlight.remove(position.keyLow());
     for (int i = 0; i < duplicates.size(); i++) {
       term.node().aimAgain(duplicates.get(i));
     }

@@ -1,5 +1,7 @@
 package io.tallyhall.range.leader;
 
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
 import java.util.function.Consumer;
 
 /**
@@ -9,10 +11,20 @@ import java.util.function.Consumer;
  */
 public final class Intake {
   private static final int STARTS_PER_TURN = 1_024;
+  private static final int GROUP = 32;
 
   private final Term term;
   private final Consumer<Call> start;
   private final Backlog backlog;
+  private final Call[] group = new Call[GROUP];
+  private final Position[] positions = new Position[GROUP];
+  private final Runnable startGroup = this::startGroup;
+  private int grouped;
+
+  /** Never read: storing it keeps the compiler from removing the loads that warm the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmth;
+
   private long turn;
   private int startedInTurn;
   private boolean drainDue;
@@ -29,7 +41,7 @@ public final class Intake {
 
   public void offer(Call call) {
     if (backlog.isEmpty() && takeSlot()) {
-      start.accept(call);
+      gather(call);
     } else {
       backlog.add(call, term.node().nanos());
       drainSoon();
@@ -61,9 +73,45 @@ public final class Intake {
     drainDue = false;
     for (Call call;
         !backlog.isEmpty() && takeSlot() && (call = backlog.poll(term.node().nanos())) != null; ) {
-      start.accept(call);
+      gather(call);
     }
     drainSoon();
+  }
+
+  private void gather(Call call) {
+    if (grouped == 0) {
+      term.node().soon(startGroup);
+    }
+    group[grouped++] = call;
+    if (grouped == GROUP) {
+      startGroup();
+    }
+  }
+
+  /**
+   * A call's time goes mostly to cache misses, on what another thread decoded and on the filters.
+   * Loading those for a whole group first lets the misses overlap.
+   */
+  private void startGroup() {
+    int count = grouped;
+    grouped = 0;
+    for (int i = 0; i < count; i++) {
+      positions[i] = group[i].position();
+      if (group[i].request() instanceof Request.Decide decide && !decide.amounts().isEmpty()) {
+        warmth +=
+            decide.workspace().charAt(0)
+                + decide.amounts().meter(0).charAt(0)
+                + decide.amounts().value(0);
+      }
+    }
+    term.node().records().warm(positions, count);
+    for (int i = 0; i < count; i++) {
+      if (term.owns(positions[i])) {
+        start.accept(group[i]);
+      } else {
+        term.node().aimAgain(group[i]);
+      }
+    }
   }
 
   private boolean takeSlot() {

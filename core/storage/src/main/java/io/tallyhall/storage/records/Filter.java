@@ -38,12 +38,17 @@ final class Filter {
     return new Filter((bits / (LINE_BYTES * Byte.SIZE) + 1) * LINE_BYTES);
   }
 
-  /** Touches every line before changing any, so that the cache misses overlap. */
-  long addAll(long[] hashes, int count) {
+  /** Loads each key's line, with the cache misses overlapping. The result means nothing. */
+  long warm(long[] hashes, int count) {
     long touched = 0;
     for (int i = 0; i < count; i++) {
       touched += words.get(WORD, lineOf(hashes[i]));
     }
+    return touched;
+  }
+
+  long addAll(long[] hashes, int count) {
+    long touched = warm(hashes, count);
     for (int i = 0; i < count; i++) {
       long line = lineOf(hashes[i]);
       long choices = Row.mix(hashes[i]);

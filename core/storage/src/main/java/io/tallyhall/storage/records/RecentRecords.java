@@ -71,6 +71,14 @@ final class RecentRecords {
     return newest;
   }
 
+  long warm(long[] hashes, int count) {
+    long touched = active.warm(hashes, count);
+    for (int i = 0; i < sealed.size(); i++) {
+      touched += sealed.get(i).warm(hashes, count);
+    }
+    return touched;
+  }
+
   boolean hasRoom() {
     return !diskFull
         && sealedRecords

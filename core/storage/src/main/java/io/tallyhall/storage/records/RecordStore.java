@@ -42,6 +42,12 @@ public final class RecordStore implements KeyRecords {
   private final Catalog catalog;
   private final RecentRecords recent;
   private final Finder finder;
+  private final long[] warmHashes = new long[64];
+
+  /** Never read: storing it keeps the compiler from removing the loads that warm the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmth;
+
   private final Merger merger;
   private long freeBytes;
   private boolean checkingDisk;
@@ -81,6 +87,18 @@ public final class RecordStore implements KeyRecords {
     }
     long hash = Row.hash(position);
     finder.find(position, hash, recent.newest(position, hash), lookup);
+  }
+
+  @Override
+  public void warm(Position[] positions, int count) {
+    int warmed = Math.min(count, warmHashes.length);
+    for (int i = 0; i < warmed; i++) {
+      warmHashes[i] = Row.hash(positions[i]);
+    }
+    warmth += recent.warm(warmHashes, warmed);
+    for (Filter filter : catalog.filters()) {
+      warmth += filter.warm(warmHashes, warmed);
+    }
   }
 
   @Override

@@ -96,6 +96,15 @@ final class Table {
     return newest;
   }
 
+  /** As {@link Filter#warm}. */
+  long warm(long[] hashes, int count) {
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += slots[firstSlot(hashes[i])];
+    }
+    return touched;
+  }
+
   long cell(int number, int column) {
     return rows[number * STRIDE + column];
   }
@@ -120,12 +129,9 @@ final class Table {
 
   private void index() {
     int count = size - indexed;
-    int touched = 0;
-    for (int i = 0; i < count; i++) {
-      touched += slots[firstSlot(unindexedHashes[i])];
-    }
+
     // Storing the sum keeps the compiler from removing the loads that warm the cache.
-    unindexedHashes[INDEX_BATCH] = touched;
+    unindexedHashes[INDEX_BATCH] = warm(unindexedHashes, count);
     for (int i = 0; i < count; i++) {
       int slot = firstSlot(unindexedHashes[i]);
       while (slots[slot] != 0) {
