@@ -168,7 +168,7 @@ final class Election {
   }
 
   private boolean mayStand() {
-    return isEligible() && recovery.allowsVoteFor(log.last());
+    return !log.isEmpty() && isEligible() && recovery.allowsVoteFor(log.last());
   }
 
   private void stand() {

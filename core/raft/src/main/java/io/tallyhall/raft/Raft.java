@@ -55,9 +55,7 @@ public interface Raft {
   /** Only while {@link #canPropose}. Returns the index; the entry's term is {@link #term}. */
   long propose(int kind, byte[] command);
 
-  /**
-   * The host knows from elsewhere that this entry is committed. Ignored unless the log holds it.
-   */
+  /** The host knows from elsewhere that this entry is committed. The log need not hold it. */
   void learnCommitted(LogId id);
 
   /** Makes the next {@link #flush} tell followers the commit index, even with no entry to send. */

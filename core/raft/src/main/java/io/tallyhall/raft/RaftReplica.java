@@ -174,8 +174,10 @@ final class RaftReplica implements Raft {
 
   @Override
   public void learnCommitted(LogId id) {
-    if (log.contains(id)) {
-      durability.commit(id.index());
+    // Whatever the same leader logged before a committed entry is committed too.
+    long index = log.lastPossibleMatch(id);
+    if (index > log.committed() && log.idAt(index).term() == id.term()) {
+      durability.commit(index);
     }
   }
 
@@ -352,6 +354,8 @@ final class RaftReplica implements Raft {
     if (log.settledMembership().since().isBefore(report.settled().since())
         && excludes(report.settled())) {
       reportedRemoval = report.settled();
+      // The host applies what it can before it drops the replica: a split may be among it.
+      learnCommitted(reportedRemoval.since());
     }
     if (!recovery.isDone() && report.askerIncarnation() == self.incarnation()) {
       observe(report.term());

@@ -63,6 +63,17 @@ class MembershipTest {
   }
 
   @Test
+  void aRemovedReplicaStillAppliesWhatItHelpedToCommit() {
+    group.commit(1, "split");
+    group.blocked = envelope -> envelope.to() == 3 && envelope.message() instanceof Message.Append;
+
+    group.change(1, REMOVE, 3);
+    group.await(() -> !group.node(3).hasReplica());
+
+    assertThat(group.node(3).applied).containsExactly("split");
+  }
+
+  @Test
   void anUncommittedChangeIsUndoneWithItsEntry() {
     group.isolate(1);
     assertThat(group.raft(1).changeMembership(REMOVE, 2)).isTrue();
