@@ -71,14 +71,10 @@ final class Durability {
     sendAfter(lastTicket, node, message);
   }
 
-  boolean holdsMessages() {
-    return !held.isEmpty();
-  }
-
   void persisted(long ticket) {
     syncedTicket = Math.max(syncedTicket, ticket);
     log.markSynced(syncedTicket);
-    if (holdsMessages()) {
+    if (!held.isEmpty()) {
       List<Held> waiting = List.copyOf(held);
       held.clear();
       waiting.forEach(one -> sendAfter(one.ticket(), one.node(), one.message()));

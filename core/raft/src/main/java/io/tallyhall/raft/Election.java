@@ -162,13 +162,10 @@ final class Election {
     return !votes.isEmpty() && durability.isVoteSynced() && isMajority(votes);
   }
 
-  /** A voter whose removal is uncommitted may hold the only log that can win. */
-  private boolean isEligible() {
-    return log.membership().isVoter(self.node()) || log.settledMembership().isVoter(self.node());
-  }
-
   private boolean mayStand() {
-    return !log.isEmpty() && isEligible() && recovery.allowsVoteFor(log.last());
+    return !log.isEmpty()
+        && log.membership().isVoter(self.node())
+        && recovery.allowsVoteFor(log.last());
   }
 
   private void stand() {

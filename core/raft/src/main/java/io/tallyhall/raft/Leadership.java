@@ -50,7 +50,7 @@ final class Leadership {
   }
 
   boolean canPropose() {
-    return isServing() && successor == Raft.NOBODY && log.membership().isVoter(self);
+    return isServing() && successor == Raft.NOBODY;
   }
 
   long propose(int kind, byte[] command) {
@@ -70,7 +70,9 @@ final class Leadership {
         switch (change) {
           case ADD_LEARNER -> !now.contains(node);
           case PROMOTE -> now.learners().contains(node) && isCaughtUp(node);
-          case REMOVE -> now.contains(node);
+          // Recovering voters must ask whoever counts their acknowledgements, but skip removed
+          // nodes.
+          case REMOVE -> now.contains(node) && node != self;
         };
     if (!applies || !hasQuorum(next, Ticks.LIVE)) {
       return false;
@@ -91,21 +93,13 @@ final class Leadership {
     return true;
   }
 
-  /**
-   * The follower to hand over to now, if any: the chosen one, or any once the leader is removed.
-   */
+  /** The chosen successor, once everything is applied here and logged there. */
   @Nullable Progress readySuccessor() {
-    if ((successor == Raft.NOBODY && !isRemoved()) || log.applied() < log.lastIndex()) {
-      return null;
-    }
-    for (Progress follower : followers) {
-      boolean wanted =
-          isRemoved() ? log.membership().isVoter(follower.node()) : follower.node() == successor;
-      if (wanted && follower.countedIndex() == log.lastIndex()) {
-        return follower;
-      }
-    }
-    return null;
+    Progress follower = successor == Raft.NOBODY ? null : find(successor);
+    long last = log.lastIndex();
+    return follower != null && follower.countedIndex() == last && log.applied() == last
+        ? follower
+        : null;
   }
 
   boolean isCaughtUp(long node) {
@@ -156,8 +150,7 @@ final class Leadership {
       successor = Raft.NOBODY;
     }
     ticksLed = Math.min(ticksLed + 1, Ticks.ELECTION);
-    return ticksLed < Ticks.ELECTION
-        || (!isRemoved() && hasQuorum(log.membership(), Ticks.ELECTION));
+    return ticksLed < Ticks.ELECTION || hasQuorum(log.membership(), Ticks.ELECTION);
   }
 
   void requestHeartbeats() {
@@ -176,11 +169,6 @@ final class Leadership {
     return through;
   }
 
-  private boolean isRemoved() {
-    return !log.isChangingMembership() && !log.membership().isVoter(self);
-  }
-
-  /** The highest index on a majority of voters, among whom a removed leader is not. */
   private long majorityIndexAbove(long floor, Membership membership) {
     long best = floor;
     for (long candidate : membership.voters()) {
@@ -201,7 +189,7 @@ final class Leadership {
   }
 
   private boolean hasQuorum(Membership membership, int withinTicks) {
-    int heard = membership.isVoter(self) ? 1 : 0;
+    int heard = 1;
     for (Progress follower : followers) {
       heard += membership.isVoter(follower.node()) && follower.countsWithin(withinTicks) ? 1 : 0;
     }

@@ -40,15 +40,29 @@ public sealed interface Message {
   record Handover(long term, long successorIncarnation, LogId last) implements Message {}
 
   /** Asks what the receiver knows of the group. */
-  record Question(long incarnation) implements Message {}
+  record Question(long incarnation, long round) implements Message {
+    /** Matches no incarnation, for a report that is only to tell a replica of its removal. */
+    static final Question IDLE = new Question(0, 0);
+  }
 
-  /** Answers a {@link Question} with the newest membership known to be committed, and the last. */
-  record Report(long term, long askerIncarnation, LogId last, Membership settled, Membership latest)
+  /**
+   * Answers {@code question}.
+   *
+   * @param recoveringRun the sender's incarnation while it is recovering, and otherwise 0
+   * @param settled the newest membership known to be committed
+   */
+  record Report(
+      long term,
+      Question question,
+      long recoveringRun,
+      LogId last,
+      Membership settled,
+      Membership latest)
       implements Message {
 
     /** The answer of a node that dropped its replica because of {@code removedBy}. */
     public static Report ofDropped(Question question, Membership removedBy) {
-      return new Report(0, question.incarnation(), LogId.NONE, removedBy, removedBy);
+      return new Report(0, question, 0, LogId.NONE, removedBy, removedBy);
     }
   }
 

@@ -49,9 +49,10 @@ final class MessageCodec {
       }
       case Handover m ->
           m.last().write(out.u8(HANDOVER).varint(m.term()).fixed64(m.successorIncarnation()));
-      case Question m -> out.u8(QUESTION).fixed64(m.incarnation());
+      case Question m -> writeQuestion(m, out.u8(QUESTION));
       case Report m -> {
-        m.last().write(out.u8(REPORT).varint(m.term()).fixed64(m.askerIncarnation()));
+        writeQuestion(m.question(), out.u8(REPORT).varint(m.term()));
+        m.last().write(out.fixed64(m.recoveringRun()));
         m.settled().write(out);
         m.latest().write(out);
       }
@@ -67,12 +68,25 @@ final class MessageCodec {
       case VOTE_REQUEST -> new VoteRequest(in.varint(), in.fixed64(), LogId.read(in), in.bool());
       case VOTE_REPLY -> new VoteReply(in.varint(), in.fixed64(), in.bool(), in.bool());
       case HANDOVER -> new Handover(in.varint(), in.fixed64(), LogId.read(in));
-      case QUESTION -> new Question(in.fixed64());
+      case QUESTION -> readQuestion(in);
       case REPORT ->
           new Report(
-              in.varint(), in.fixed64(), LogId.read(in), Membership.read(in), Membership.read(in));
+              in.varint(),
+              readQuestion(in),
+              in.fixed64(),
+              LogId.read(in),
+              Membership.read(in),
+              Membership.read(in));
       default -> throw new MalformedException("no Raft message has the tag " + tag);
     };
+  }
+
+  private static void writeQuestion(Question question, ByteWriter out) {
+    out.fixed64(question.incarnation()).varint(question.round());
+  }
+
+  private static Question readQuestion(ByteReader in) {
+    return new Question(in.fixed64(), in.varint());
   }
 
   private static Append readAppend(ByteReader in) {

@@ -49,7 +49,7 @@ public interface Raft {
    */
   @Nullable Entry nextCommitted();
 
-  /** True while serving, unless leadership is being handed over or the leader is being removed. */
+  /** True while serving, unless leadership is being handed over. */
   boolean canPropose();
 
   /** Only while {@link #canPropose}. Returns the index; the entry's term is {@link #term}. */
@@ -64,8 +64,9 @@ public interface Raft {
   /**
    * Proposes one change, which binds as soon as it is in a log. False, with nothing done, if it
    * does not apply or must wait: for the change before it, for a learner to catch up and finish
-   * recovering, or for enough live voters. To replace a dead voter, add a learner, remove the
-   * voter, then promote: a new replica recovers only by hearing from every voter.
+   * recovering, or for enough live voters. A leader cannot remove itself: hand over first. To
+   * replace a dead voter, add a learner, remove the voter, then promote: a new replica recovers
+   * only by hearing from every voter.
    */
   boolean changeMembership(Membership.Change change, long node);
 

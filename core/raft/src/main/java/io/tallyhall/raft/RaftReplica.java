@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class RaftReplica implements Raft {
   private static final int MAX_KIND = 255;
 
-  /** Matches no incarnation: marks a report that nobody asked for. */
-  private static final long UNASKED = 0;
-
   /** Before every round: marks a rejection that only carries a term. */
   private static final long NO_ROUND = -1;
 
@@ -81,7 +78,7 @@ final class RaftReplica implements Raft {
         observe(handover.term());
         election.takeOver(from, handover);
       }
-      case Question question -> report(from, question.incarnation());
+      case Question question -> report(from, question);
       case Report report -> receiveReport(from, report);
     }
     settle();
@@ -148,8 +145,8 @@ final class RaftReplica implements Raft {
     Entry entry = log.nextCommitted();
     if (leadership != null && entry != null && entry.kind() == Entry.MEMBERSHIP) {
       for (long node : log.membershipAt(entry.index() - 1).nodes()) {
-        if (node != self.node() && !log.membership().contains(node)) {
-          report(node, UNASKED);
+        if (!log.membership().contains(node)) {
+          report(node, Question.IDLE);
         }
       }
     }
@@ -259,14 +256,8 @@ final class RaftReplica implements Raft {
 
   @Override
   public @Nullable Membership removedBy() {
-    if (reportedRemoval != null && excludes(reportedRemoval)) {
-      return reportedRemoval;
-    }
-    // A leader that removed itself first gets its handover out.
-    boolean finished = leadership == null && !durability.holdsMessages();
-    boolean loggedRemoval =
-        !log.isEmpty() && !log.isChangingMembership() && excludes(log.membership());
-    return finished && loggedRemoval ? log.membership() : null;
+    // It may have been added again since the report.
+    return reportedRemoval != null && excludes(reportedRemoval) ? reportedRemoval : null;
   }
 
   @Override
@@ -347,6 +338,7 @@ final class RaftReplica implements Raft {
     if (!request.preVote()) {
       observe(request.term());
     }
+    recovery.askedForVoteBy(from);
     election.answer(from, request);
   }
 
@@ -357,24 +349,25 @@ final class RaftReplica implements Raft {
       // The host applies what it can before it drops the replica: a split may be among it.
       learnCommitted(reportedRemoval.since());
     }
-    if (!recovery.isDone() && report.askerIncarnation() == self.incarnation()) {
+    if (!recovery.isDone() && report.question().incarnation() == self.incarnation()) {
       observe(report.term());
-      recovery.hear(from, report);
+      questionsDue |= recovery.hear(from, report);
     }
   }
 
   /** Only what is synced is reported, or the asker might wait for a log that a crash has erased. */
-  private void report(long node, long incarnation) {
+  private void report(long node, Question question) {
+    long run = recovery.isDone() ? 0 : self.incarnation();
     durability.sendAfterAllWrites(
         node,
-        new Report(term(), incarnation, log.last(), log.settledMembership(), log.membership()));
+        new Report(term(), question, run, log.last(), log.settledMembership(), log.membership()));
   }
 
   /** A replica that missed its removal hears from no leader again. */
   private void askWhetherRemoved() {
     for (long node : log.membership().nodes()) {
       if (node != self.node()) {
-        durability.sendNow(node, new Question(UNASKED));
+        durability.sendNow(node, Question.IDLE);
       }
     }
   }

@@ -1,13 +1,13 @@
 package io.tallyhall.raft;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Report;
 import io.tallyhall.raft.RecoveryWait.Reason;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,9 +31,12 @@ final class Recovery {
   private final RaftLog log;
   private final Durability durability;
   private final Map<Long, Report> reports = new TreeMap<>();
+  private final Set<Long> recoveringRuns = new TreeSet<>();
+  private long round;
   private Stage stage;
   private Membership newestSettled = Membership.NONE;
   private LogId bestLog = LogId.NONE;
+  private List<Long> bestLogOwners = List.of();
 
   /** No earlier run of this replica can have applied an entry beyond this. */
   private long doubtfulThrough;
@@ -61,38 +64,48 @@ final class Recovery {
     return isAsking() || index <= doubtfulThrough;
   }
 
-  /** A replica that is behind asks again: the best log may since have been lost or removed. */
-  void ask() {
-    if (!isDone() && !log.isEmpty()) {
-      List<Long> nodes = isAsking() ? unheard() : ahead();
-      nodes.forEach(node -> durability.sendNow(node, new Question(self.incarnation())));
+  /**
+   * An empty replica knows of nobody to ask. A group that needs its vote has no leader to fill it,
+   * so the candidate is where it starts.
+   */
+  void askedForVoteBy(long candidate) {
+    if (!isDone() && log.isEmpty()) {
+      Stream.concat(Stream.of(candidate), unheard().stream()).distinct().forEach(this::question);
     }
   }
 
-  /** The caller has already taken on the report's term. */
-  void hear(long from, Report report) {
-    reports.put(from, report);
+  /** A replica that is behind asks again: the best log may since have been lost or removed. */
+  void ask() {
+    if (!isDone() && !log.isEmpty()) {
+      Stream.concat(unheard().stream(), bestLogOwners.stream()).distinct().forEach(this::question);
+    }
+  }
+
+  /** Returns true if everyone must be asked again. The caller has taken on the report's term. */
+  boolean hear(long from, Report report) {
     learnSettled(report.settled());
+    if (report.recoveringRun() != 0 && recoveringRuns.add(report.recoveringRun())) {
+      // What the sender may have forgotten may have reached the others after they answered.
+      round++;
+      reports.clear();
+      return true;
+    }
+    if (report.question().round() == round) {
+      reports.put(from, report);
+    }
+    return false;
   }
 
   /** Moves on as far as what has been heard and logged allows. */
   void advance() {
-    if (isDone() || log.isEmpty()) {
+    if (isDone() || (log.isEmpty() && !isOnlyEmptyVoter())) {
       return;
     }
     learnSettled(log.settledMembership());
-    if (isAsking() && !unheard().isEmpty()) {
-      return;
+    if (unheard().isEmpty()) {
+      conclude();
     }
-    bestLog = ahead().stream().map(this::logOf).reduce(LogId.NONE, Recovery::moreRecent);
-    if (isAsking()) {
-      if (durability.vote().votedFor() == Raft.NOBODY) {
-        durability.vote(durability.term(), self.node());
-      }
-      doubtfulThrough = Math.max(bestLog.index(), log.lastIndex());
-      stage = Stage.BEHIND;
-    }
-    if (!log.last().isBefore(bestLog)) {
+    if (stage == Stage.BEHIND && !log.last().isBefore(bestLog)) {
       finish();
     }
   }
@@ -108,13 +121,39 @@ final class Recovery {
     }
     return switch (stage) {
       case ASKING -> new RecoveryWait(Reason.UNHEARD_VOTERS, unheard());
-      case BEHIND -> new RecoveryWait(Reason.BETTER_LOG, ahead());
+      case BEHIND -> new RecoveryWait(Reason.BETTER_LOG, bestLogOwners);
       case DONE -> null;
     };
   }
 
+  private void conclude() {
+    bestLogOwners = ahead();
+    // The change that excuses a removed voter from answering comes after all that it knew of.
+    bestLog =
+        bestLogOwners.stream().map(this::logOf).reduce(newestSettled.since(), Recovery::moreRecent);
+    if (isAsking()) {
+      if (durability.vote().votedFor() == Raft.NOBODY) {
+        durability.vote(durability.term(), self.node());
+      }
+      doubtfulThrough = Math.max(bestLog.index(), log.lastIndex());
+      stage = Stage.BEHIND;
+    }
+  }
+
+  private void question(long node) {
+    durability.sendNow(node, new Question(self.incarnation(), round));
+  }
+
+  /** If another voter is empty too, what was committed may be gone; an operator must decide. */
+  private boolean isOnlyEmptyVoter() {
+    return newestSettled.isVoter(self.node())
+        && newestSettled.voters().stream()
+            .allMatch(node -> node == self.node() || !logOf(node).equals(LogId.NONE));
+  }
+
   private void finish() {
     stage = Stage.DONE;
+    recoveringRuns.clear();
     reports.clear();
   }
 
@@ -152,9 +191,7 @@ final class Recovery {
 
   private LogId logOf(long node) {
     Report report = reports.get(node);
-    boolean stands =
-        report != null && (report.latest().isVoter(node) || report.settled().isVoter(node));
-    return stands ? requireNonNull(report).last() : LogId.NONE;
+    return report != null && report.latest().isVoter(node) ? report.last() : LogId.NONE;
   }
 
   /**

@@ -70,15 +70,18 @@ class BorrowedBugsTest {
   }
 
   @Test
-  void microRaft4_aLeaderRemovingItselfDoesNotCountItself() {
+  void microRaft4_aRemovedLeaderDoesNotCount() {
     var group = new TestGroup(4);
-    group.isolate(1, 2);
-    assertThat(group.raft(1).changeMembership(REMOVE, 1)).isTrue();
+    assertThat(group.raft(1).changeMembership(REMOVE, 1)).as("while it leads").isFalse();
+    group.node(1).act(raft -> raft.transferTo(2));
+    group.await(group.node(2)::isServing);
+    group.run(10);
 
+    group.isolate(1, 2);
+    assertThat(group.raft(2).changeMembership(REMOVE, 1)).isTrue();
     group.run(500);
 
-    assertThat(group.raft(2).lastIndex()).isEqualTo(2);
-    assertThat(group.raft(1).committed()).isEqualTo(1);
+    assertThat(group.raft(2).committed()).isEqualTo(group.raft(2).lastIndex() - 1);
   }
 
   @Test

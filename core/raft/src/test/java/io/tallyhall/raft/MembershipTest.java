@@ -11,15 +11,15 @@ class MembershipTest {
   private final TestGroup group = new TestGroup(3);
 
   @Test
-  void aLeaderMovesItsOwnReplicaAndHandsOverAtOnce() {
+  void aLeadersReplicaMovesAfterAHandover() {
     group.commit(1, "before");
     group.change(1, ADD_LEARNER, 4);
     group.change(1, PROMOTE, 4);
-    group.change(1, REMOVE, 1);
+    group.await(() -> group.raft(1).transferTo(4));
 
-    int leaderless = group.await(() -> group.leader().isPresent());
+    group.change(4, REMOVE, 1);
+    group.run(5);
 
-    assertThat(leaderless).isLessThan(20);
     assertThat(group.node(1).hasReplica()).isFalse();
     assertThat(group.awaitLeader().raft().membership().voters()).containsExactly(2L, 3L, 4L);
   }
@@ -43,11 +43,6 @@ class MembershipTest {
     group.run(500);
 
     assertThat(group.raft(1).changeMembership(REMOVE, 2)).isFalse();
-  }
-
-  @Test
-  void theLastVoterStays() {
-    assertThat(new TestGroup(1).raft(1).changeMembership(REMOVE, 1)).isFalse();
   }
 
   @Test
@@ -83,19 +78,6 @@ class MembershipTest {
     group.await(() -> group.raft(1).applied().term() == 2);
 
     assertThat(group.raft(1).membership().voters()).containsExactly(1L, 2L, 3L);
-  }
-
-  @Test
-  void aLeaderWhoseRemovalIsUncommittedCanStillBeElected() {
-    var pair = new TestGroup(2);
-    pair.isolate(1);
-    assertThat(pair.raft(1).changeMembership(REMOVE, 1)).isTrue();
-    pair.run(2_000);
-
-    pair.heal();
-
-    pair.await(() -> pair.node(2).isServing());
-    assertThat(pair.raft(2).membership().voters()).containsExactly(2L);
   }
 
   @Test

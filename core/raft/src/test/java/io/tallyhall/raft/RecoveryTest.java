@@ -156,6 +156,28 @@ class RecoveryTest {
   }
 
   @Test
+  void oneOfTwoVotersThatLostEverythingVotesForTheOther() {
+    var pair = new TestGroup(2);
+    pair.commit(1, "a");
+    pair.node(1).restartFrom(new TestDisk());
+
+    assertThat(pair.awaitLeader().applied).containsExactly("a");
+  }
+
+  @Test
+  void twoEmptyVotersDoNotElectTheThird() {
+    commitOn1And2Only();
+    group.node(1).restartFrom(new TestDisk());
+    group.node(2).restartFrom(new TestDisk());
+
+    group.heal();
+    group.run(5_000);
+
+    assertThat(group.leader()).isEmpty();
+    assertWaits(group, 1, Reason.SNAPSHOT);
+  }
+
+  @Test
   void aWholeGroupRestartsWithoutTheVoterThatItRemoved() {
     group.node(3).crash();
     group.change(1, REMOVE, 3);
@@ -203,6 +225,21 @@ class RecoveryTest {
 
     assertThat(answers).hasSize(2);
     assertWaits(group, 2, Reason.UNHEARD_VOTERS, 1L, 3L);
+  }
+
+  @Test
+  void hearingOfAnotherRestartVoidsTheAnswersSoFar() {
+    var five = new TestGroup(5);
+    five.node(1).crash();
+    five.node(2).restartFrom(five.node(2).disk);
+    five.run(10);
+    assertWaits(five, 2, Reason.UNHEARD_VOTERS, 1L);
+
+    five.isolate(1, 2);
+    five.node(1).restart();
+    five.run(500);
+
+    assertWaits(five, 2, Reason.UNHEARD_VOTERS, 3L, 4L, 5L);
   }
 
   @Test

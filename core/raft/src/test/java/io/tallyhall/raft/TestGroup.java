@@ -135,7 +135,7 @@ final class TestGroup {
   }
 
   boolean connects(long from, long to) {
-    return !blocked.test(new Envelope(from, to, new Message.Question(0)));
+    return !blocked.test(new Envelope(from, to, Message.Question.IDLE));
   }
 
   /** Through the codec, so that every test checks it too. */
