@@ -24,6 +24,13 @@ public final class MemoryDisk implements Disk {
     }
   }
 
+  /** What {@link #failNextSync} throws. */
+  public static final class SyncFailure extends IOException {
+    SyncFailure() {
+      super("a planned failure of sync");
+    }
+  }
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final RandomGenerator random;
@@ -234,7 +241,7 @@ public final class MemoryDisk implements Disk {
       operate();
       if (failNextSync) {
         failNextSync = false;
-        throw new IOException("a planned failure of sync");
+        throw new SyncFailure();
       }
       live().sync();
     }

@@ -165,7 +165,7 @@ public final class Nemesis {
               () -> target.setDiskSlowdown(dice.scaleBetween(5, 1_000)),
               () -> target.setDiskSlowdown(1));
       case FULL_DISK -> fillDisk(target.disk());
-      case FAILED_SYNC -> once(() -> failSync(target));
+      case FAILED_SYNC -> once(target.disk()::failNextSync);
       case BIT_ROT -> until(() -> diskLoss.rot(victim), () -> restartSometimes(victim));
       case OLD_DISK -> until(() -> diskLoss.takeBackup(victim), () -> restore(victim));
       case EMPTY_DISK -> until(() -> diskLoss.wipe(victim), victim::start);
@@ -240,11 +240,6 @@ public final class Nemesis {
   private Runnable dieSoon(MemoryDisk disk) {
     disk.crashAfter(dice.between(0, 12));
     return () -> disk.crashAfter(Integer.MAX_VALUE);
-  }
-
-  private static void failSync(Machine target) {
-    target.expectDiskError();
-    target.disk().failNextSync();
   }
 
   private void restartSometimes(Machine victim) {

@@ -30,7 +30,6 @@ public final class Machine {
   private @Nullable NodeProcess process;
   private boolean powered = true;
   private boolean retired;
-  private boolean diskMayFail;
   private int rots;
   private long clockJumpMs;
   private long diskSlowdown = 1;
@@ -128,11 +127,6 @@ public final class Machine {
     disk = replacement;
   }
 
-  /** The process may stop once with an I/O error, which is otherwise a bug. */
-  public void expectDiskError() {
-    diskMayFail = true;
-  }
-
   /** Flips one bit in one file. */
   public void rotDisk() {
     rots++;
@@ -200,12 +194,10 @@ public final class Machine {
       throw violation;
     }
     boolean planted =
-        cause instanceof MemoryDisk.Crash
-            || (diskMayFail && cause.getCause() instanceof IOException);
+        cause instanceof MemoryDisk.Crash || cause.getCause() instanceof MemoryDisk.SyncFailure;
     if (!planted) {
       throw new Violation("crash", name() + " stopped with " + cause, cause);
     }
-    diskMayFail &= cause instanceof MemoryDisk.Crash;
     world.reached(cause.getCause() == null ? "died in a disk call" : "stopped by a disk error");
     restartAfter(cause);
   }
