@@ -66,7 +66,7 @@ public interface Raft {
    * does not apply or must wait: for the change before it, for a learner to catch up and finish
    * recovering, or for enough live voters. A leader cannot remove itself: hand over first. To
    * replace a dead voter, add a learner, remove the voter, then promote: a new replica recovers
-   * only by hearing from every voter.
+   * only by hearing from every member.
    */
   boolean changeMembership(Membership.Change change, long node);
 

@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a replica whose disk may be an old copy from breaking promises that it has forgotten.
  *
- * <p>Whatever it promised, it promised to another voter, who remembers. So it first <b>asks</b> all
- * of them, and until then neither votes nor counts. Then it counts as having voted in the highest
- * term heard, and is <b>behind</b>: it votes only for logs as recent as the best one heard, until
- * its own is.
+ * <p>Whatever it promised, it promised to another member, who remembers. So it first <b>asks</b>
+ * all of them, and until then neither votes nor counts. Then it counts as having voted in the
+ * highest term heard, and is <b>behind</b>: it votes only for logs as recent as the best one heard,
+ * until its own is.
  */
 final class Recovery {
 
@@ -163,9 +163,10 @@ final class Recovery {
     }
   }
 
+  /** Learners too: one may have been promoted, and stood for leader, without the others knowing. */
   private List<Long> unheard() {
     return memberships()
-        .flatMap(Recovery::witnesses)
+        .flatMap(membership -> membership.nodes().stream())
         .filter(node -> node != self.node() && !reports.containsKey(node))
         .distinct()
         .toList();
@@ -192,16 +193,6 @@ final class Recovery {
   private LogId logOf(long node) {
     Report report = reports.get(node);
     return report != null && report.latest().isVoter(node) ? report.last() : LogId.NONE;
-  }
-
-  /**
-   * Who must answer. Promoting a learner beside an even number of voters takes only half of them,
-   * and beside one takes only that one; if those forget it, the learner alone remembers.
-   */
-  private static Stream<Long> witnesses(Membership membership) {
-    int voters = membership.voters().size();
-    boolean votersSuffice = voters > 1 && voters % 2 == 1;
-    return (votersSuffice ? membership.voters() : membership.nodes()).stream();
   }
 
   private static LogId moreRecent(LogId one, LogId other) {

@@ -8,7 +8,7 @@ public record RecoveryWait(Reason reason, List<Long> nodes) {
   public enum Reason {
     /** It has no state, and no leader has sent any. */
     SNAPSHOT,
-    /** It has not heard from these voters since it started; it neither votes nor counts. */
+    /** It has not heard from these members since it started; it neither votes nor counts. */
     UNHEARD_VOTERS,
     /** These nodes reported a more recent log; it votes only for one as recent. */
     BETTER_LOG

@@ -144,15 +144,14 @@ class RecoveryTest {
   }
 
   @Test
-  void besideAnEvenNumberOfVotersALearnerMustAnswerToo() {
-    var four = new TestGroup(4);
-    four.change(1, ADD_LEARNER, 5);
-    four.node(5).crash();
+  void aLearnerMustAnswerToo() {
+    group.change(1, ADD_LEARNER, 4);
+    group.node(4).crash();
 
-    four.node(2).restartFrom(four.node(2).disk);
-    four.run(500);
+    group.node(2).restartFrom(oldCopyOf2);
+    group.run(500);
 
-    assertWaits(four, 2, Reason.UNHEARD_VOTERS, 5L);
+    assertWaits(group, 2, Reason.UNHEARD_VOTERS, 4L);
   }
 
   @Test
