@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -106,31 +105,6 @@ public final class Resender {
   /** The answer to a call that there is no room for. */
   public static Answer tooManyCalls(int maxCalls) {
     return Router.busy("this client has " + maxCalls + " requests under way");
-  }
-
-  /**
-   * Forwards a request, then reads its workspace's usage. The usage is null if the request was not
-   * decided, or if the read failed in the time left; the answer stands either way.
-   */
-  public void sendWithUsage(
-      Request.OnWorkspace request,
-      long timeoutMs,
-      BiConsumer<Answer, Answer.@Nullable Usage> done) {
-    long deadline = scheduler.nanos() + MILLISECONDS.toNanos(timeoutMs);
-    forward(
-        request,
-        request.position(),
-        timeoutMs,
-        answer -> {
-          if (answer instanceof Answer.Retry) {
-            done.accept(answer, null);
-            return;
-          }
-          send(
-              new Request.ReadUsage(request.workspace(), null),
-              remainingMs(deadline),
-              read -> done.accept(answer, read instanceof Answer.Usage usage ? usage : null));
-        });
   }
 
   private void dispatch(Call call, long remainingMs) {

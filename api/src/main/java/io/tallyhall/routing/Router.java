@@ -40,7 +40,7 @@ public final class Router {
   private final RandomGenerator random;
   private final List<String> seeds;
   private final int maxInFlight;
-  private final RangeMap<Route> routes = RangeMap.ofRoutes();
+  private final RouteMap routes = new RouteMap();
   private final Map<String, Link> links = new LinkedHashMap<>();
   private List<Attempt> awaitingRoutes = new ArrayList<>();
   private long lastId;

@@ -180,22 +180,6 @@ class ResenderTest {
     assertThat(stage.statuses()).containsExactly(Status.BUSY);
   }
 
-  @Test
-  void usageIsReadAfterTheDecisionAndItsFailureDoesNotHideIt() {
-    stage.resender.sendWithUsage(
-        Stage.charge("k"),
-        100,
-        (answer, usage) -> {
-          assertThat(usage).isNull();
-          stage.answers.add(answer);
-        });
-    assertThat(stage.sent).hasSize(1);
-    stage.answerNext(ALLOWED);
-    assertThat(stage.sent.element().request()).isEqualTo(new Request.ReadUsage("quillbyte", null));
-    stage.keepAnswering(busy(5), 200);
-    assertThat(stage.answers).containsExactly(ALLOWED);
-  }
-
   /** Whatever the network does, a call ends once, on time, and a refusal is true of all of it. */
   @Test
   void noRandomHistoryTurnsDoubtIntoARefusal() {

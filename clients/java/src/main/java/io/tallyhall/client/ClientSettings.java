@@ -57,6 +57,8 @@ public record ClientSettings(
           .trustManager(pem)
           .endpointIdentificationAlgorithm("HTTPS")
           .build();
+    } catch (IllegalArgumentException e) {
+      throw new IOException(caFile + " holds no certificate", e);
     }
   }
 

@@ -63,6 +63,7 @@ public final class Main {
     return new CommandLine(new Main())
         // A key or a workspace may begin with @.
         .setExpandAtFiles(false)
+        .registerConverter(String.class, Main::intact)
         // An export must not lose letters to the terminal's encoding.
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .setParameterExceptionHandler(
@@ -75,6 +76,15 @@ public final class Main {
               return CommandLine.ExitCode.USAGE;
             })
         .setExecutionExceptionHandler((failure, command, _) -> report(failure, command));
+  }
+
+  /** Outside a UTF-8 locale the JVM replaces letters, which would name another workspace. */
+  private static String intact(String argument) {
+    if (argument.indexOf(0xfffd) >= 0) {
+      throw new CommandLine.TypeConversionException(
+          "it is not UTF-8; try again with LC_ALL=C.UTF-8");
+    }
+    return argument;
   }
 
   /** What the user can put right gets one line; a bug keeps its stack trace. */

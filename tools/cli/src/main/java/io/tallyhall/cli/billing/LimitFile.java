@@ -38,6 +38,9 @@ public final class LimitFile {
 
   /** Throws {@link IllegalArgumentException} if anything in the file is wrong. */
   public static List<LimitRow> read(Path file, String thousands) throws IOException {
+    if (!Files.exists(file)) {
+      throw new IllegalArgumentException("there is no file named " + file);
+    }
     if (Files.size(file) > MAX_BYTES) {
       throw new IllegalArgumentException(file + " is over 64 MiB; import it in parts");
     }

@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP API, for any number of threads. Calls go to the given nodes in turn. */
@@ -100,7 +100,7 @@ final class Api {
       throws IOException {
     long deadline = System.nanoTime() + timeout.toNanos();
     IOException doubt = null;
-    for (int unreachable = 0; ; ) {
+    for (int unanswered = 0; ; ) {
       String url = urls.get(Math.floorMod(turn.getAndIncrement(), urls.size()));
       IOException failure;
       long pauseMs = MIN_PAUSE_MS;
@@ -112,26 +112,31 @@ final class Api {
         } else if (!refusal.is("moving") && !refusal.is("busy")) {
           throw refusal;
         }
-        unreachable = 0;
+        unanswered = 0;
         failure = refusal;
         pauseMs = Math.max(pauseMs, refusal.answer.path("retry_after_ms").asLong());
-      } catch (SSLHandshakeException e) {
+      } catch (SSLException e) {
         throw new IOException(
-            "TLS with " + url + " failed; is --ca the cluster's ca.pem? " + e.getMessage(), e);
+            "TLS with " + url + " failed, so check the scheme and --ca: " + e.getMessage(), e);
       } catch (ConnectException e) {
         failure =
             new IOException(
                 "cannot reach " + url + "; start a cluster with `tallyhall dev`, or give --url", e);
         pauseMs = 0;
-        unreachable++;
+        unanswered++;
       } catch (IOException e) {
         doubt =
             new IOException(
-                "no answer from " + url + ", so the outcome is unknown: " + e.getMessage(), e);
+                "no answer from "
+                    + url
+                    + " (is that its HTTP port and scheme?), so the outcome is unknown: "
+                    + e.getMessage(),
+                e);
         failure = doubt;
+        unanswered++;
       }
       boolean late = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(pauseMs) - deadline > 0;
-      if (late || unreachable >= 2 * urls.size() || (doubt != null && !repeatable)) {
+      if (late || unanswered >= 3 * urls.size() || (doubt != null && !repeatable)) {
         throw doubt != null ? doubt : failure;
       }
       pause(pauseMs);

@@ -4,6 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,6 +26,8 @@ public final class ClusterCommands {
       description =
           "Says whether every range can decide, and what any other waits for. Exits 1 if one waits.")
   public static final class ShowStatus extends RemoteCommand {
+    private static final int RANGES_NAMED = 4;
+
     @Override
     JsonNode ask(Api api) throws IOException {
       return api.get("/v1/admin/status");
@@ -38,7 +44,7 @@ public final class ClusterCommands {
               : whole ? "healthy" : "degraded, but every range decides");
       out.printf("nodes:      %s of %s up%n", health.path("nodes_up"), health.path("nodes"));
       out.printf(
-          "ranges:     %s (%s short of replicas, %s moving)%n",
+          "ranges:     %s and the directory (%s short of replicas, %s moving)%n",
           health.path("ranges"), health.path("under_replicated"), health.path("moving"));
       out.printf(
           "directory:  %s%n",
@@ -46,9 +52,27 @@ public final class ClusterCommands {
               ? "led by " + health.path("directory_leader").asText()
               : "no leader");
       if (!succeeded(health)) {
-        out.println();
-        Table.print(out, health.path("unavailable"), "range", "waits_for");
+        showWaits(health.path("unavailable"), out);
       }
+    }
+
+    /** One dead node stops many ranges for one reason, so each reason is given once. */
+    private static void showWaits(JsonNode waits, PrintWriter out) {
+      Map<String, List<String>> byReason = new TreeMap<>();
+      for (JsonNode wait : waits) {
+        byReason
+            .computeIfAbsent(wait.path("waits_for").asText(), _ -> new ArrayList<>())
+            .add(wait.path("range").asLong() == 0 ? "the directory" : wait.path("range").asText());
+      }
+      byReason.forEach(
+          (reason, ranges) -> {
+            int more = ranges.size() - RANGES_NAMED;
+            out.printf(
+                "%nwaiting for %s%n  %s%s%n",
+                reason,
+                String.join(", ", more > 0 ? ranges.subList(0, RANGES_NAMED) : ranges),
+                more > 0 ? " and " + more + " more ranges" : "");
+          });
     }
 
     @Override

@@ -1,7 +1,5 @@
 package io.tallyhall.cli.remote;
 
-import static java.util.Objects.requireNonNull;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -42,13 +40,21 @@ public final class ExportCommand extends RemoteCommand {
           try {
             read.put(workspace, WorkspaceCommands.readUsage(api, workspace, at).path("usage"));
           } catch (Api.Refusal refusal) {
-            throw new IOException(workspace + ": " + refusal.getMessage(), refusal);
+            // Invalid here means that none of its limits reaches back that far, as with rate
+            // limits.
+            if (!refusal.is("invalid")) {
+              throw new IOException(workspace + ": " + refusal.getMessage(), refusal);
+            }
           }
         });
+    if (read.isEmpty() && !workspaces.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--at is in the future, or older than any limit's kept periods");
+    }
     ObjectNode answer = Api.body();
     ArrayNode rows = answer.putArray("usage");
     for (String workspace : workspaces) {
-      for (JsonNode usage : requireNonNull(read.get(workspace))) {
+      for (JsonNode usage : read.getOrDefault(workspace, Api.body())) {
         if (name == null || usage.path("name").asText().equals(name)) {
           rows.addObject().put("workspace", workspace).setAll((ObjectNode) usage);
         }
@@ -57,6 +63,11 @@ public final class ExportCommand extends RemoteCommand {
     long open = rows.valueStream().filter(row -> !row.path("final").asBoolean()).count();
     String summary =
         "rows: " + Table.grouped(rows.size()) + "; not final yet: " + Table.grouped(open);
+    if (read.size() < workspaces.size()) {
+      summary +=
+          "; workspaces with no period kept for --at: "
+              + Table.grouped(workspaces.size() - read.size());
+    }
     if (requireFinal && open > 0) {
       throw new IOException(summary + ". Give --at a period that has ended, or --name one limit");
     }

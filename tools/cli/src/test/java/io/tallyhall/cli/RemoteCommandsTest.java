@@ -1,0 +1,156 @@
+package io.tallyhall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The operator's and billing commands, against a cluster of their own. */
+class RemoteCommandsTest {
+  @TempDir static Path dir;
+  private static TestCluster cluster;
+
+  private record Run(int code, String out, String err) {
+    String ok() {
+      assertThat(code).as(err).isZero();
+      return out;
+    }
+
+    JsonNode json() throws IOException {
+      return new JsonMapper().readTree(out);
+    }
+  }
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = TestCluster.start(dir.resolve("cluster"), 4);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void supportFollowsACustomerFromLimitToLookup() throws IOException {
+    assertThat(run("limits set acme tokens 5000 --period year").ok()).contains("5,000");
+    assertThat(run("grant acme tokens 7 --key invoice-1").ok()).startsWith("granted 7");
+    assertThat(run("grant acme tokens 7 --key invoice-1").ok()).startsWith("already granted");
+    cluster.http(1).charge("acme", "k", 1_400).expect(200, "allowed");
+    cluster
+        .http(1)
+        .decide("reserve", "acme", "h", ",'amounts':{'tokens':3}")
+        .expect(200, "allowed");
+
+    assertThat(run("usage acme").ok()).containsPattern("5,007 +1,400 +3 +3,604");
+    assertThat(run("lookup acme k").ok()).containsPattern("allowed +tokens=1400");
+    assertThat(run("holds acme").ok()).containsPattern("h +tokens=3");
+    Run unseen = run("lookup acme unseen --json");
+    assertThat(unseen.code()).isEqualTo(1);
+    assertThat(unseen.json().path("status").asText()).isEqualTo("not_found");
+    run("limits delete acme tokens").ok();
+    assertThat(run("limits list acme").ok()).isEqualToIgnoringNewLines("none");
+  }
+
+  @Test
+  void whatIsImportedIsExportedAcrossPages() throws IOException {
+    Path file =
+        limitsFile(
+            IntStream.range(0, 1_100)
+                    .mapToObj(i -> "=Zoë/" + i + ";seats;" + i + ";month\n")
+                    .collect(Collectors.joining())
+                + "rate-only;rpm;5;minute");
+    assertThat(run("limits import " + file).ok()).contains("1,101");
+    assertThat(run("workspaces").ok()).contains("=Zoë/0\n", "=Zoë/1099\n");
+
+    String past =
+        "export --name seats --require-final --at " + LocalDate.now(ZoneOffset.UTC).minusMonths(2);
+    assertThat(run(past).ok().lines().skip(1))
+        .hasSize(1_100)
+        .allMatch(row -> row.startsWith("\"'=Zoë/"));
+    assertThat(run("export --name seats --require-final"))
+        .extracting(Run::code, Run::out)
+        .containsExactly(1, "");
+  }
+
+  @Test
+  void aFileWithABadRowChangesNothing() throws IOException {
+    Run refused = run("limits import " + limitsFile("untouched;t;1;day\nother;t;many;day"));
+    assertThat(refused.code()).isEqualTo(2);
+    assertThat(refused.err()).contains("line 3", "many");
+    assertThat(run("limits list untouched").err()).contains("not_found");
+  }
+
+  @Test
+  void aRowThatConflictsIsNamedAndTheRestAreSet() throws IOException {
+    run("limits set fixed t 1 --period day").ok();
+    Run partial = run("limits import --json " + limitsFile("fixed;t;1;week\nfree;t;1;week"));
+    assertThat(partial.code()).isEqualTo(1);
+    assertThat(partial.json().at("/imported").asInt()).isEqualTo(1);
+    assertThat(partial.json().at("/failed/0/place").asText()).isEqualTo("line 2");
+  }
+
+  @Test
+  void anOperatorSplitsMovesDrainsAndRemoves() throws IOException {
+    JsonNode range = run("split hot 4 --json").json().at("/ranges/0");
+    assertThat(run("ranges hot").ok().lines()).hasSizeGreaterThan(4);
+    String to =
+        IntStream.range(0, 4)
+            .mapToObj(cluster::name)
+            .filter(name -> !range.path("replicas").toString().contains(name))
+            .findAny()
+            .orElseThrow();
+    assertThat(
+            run("move " + range.path("id") + " " + range.at("/replicas/0").asText() + " " + to)
+                .ok())
+        .contains(to);
+    assertThat(run("drain node4 --wait").ok()).contains("drained");
+    run("remove node4").ok();
+    run("vouch node1").ok();
+    assertThat(run("nodes").ok()).contains("node3").doesNotContain("node4");
+    assertThat(run("status").ok()).contains("3 of 3 up");
+  }
+
+  @Test
+  void aTokenIsShownOnceAndCanBeRevoked() throws InterruptedException {
+    String token = run("tokens create app --scopes decide,read").ok().strip();
+    TestCluster.await("it is listed", () -> run("tokens list").ok().contains("decide,read"));
+    assertThat(run("tokens list --json").ok()).doesNotContain(token);
+    run("tokens revoke app").ok();
+    TestCluster.await("it is gone", () -> !run("tokens list").ok().contains("app"));
+  }
+
+  @Test
+  void aWorkspaceThatTheLocaleMangledIsRefused() {
+    assertThat(run("limits set Zo\uFFFD t 1 --period day").err()).contains("UTF-8");
+  }
+
+  private static Path limitsFile(String rows) throws IOException {
+    return Files.writeString(
+        Files.createTempFile(dir, "limits", ".csv"), "workspace;name;limit;period\n" + rows);
+  }
+
+  private static Run run(String line) {
+    StringWriter out = new StringWriter();
+    StringWriter err = new StringWriter();
+    int code =
+        Main.commandLine()
+            .setOut(new PrintWriter(out, true))
+            .setErr(new PrintWriter(err, true))
+            .execute((line + " --url " + cluster.url(0)).split(" "));
+    return new Run(code, out.toString(), err.toString());
+  }
+}
