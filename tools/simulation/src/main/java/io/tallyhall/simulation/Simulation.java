@@ -1,5 +1,6 @@
 package io.tallyhall.simulation;
 
+import io.tallyhall.simulation.world.Machine;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 
@@ -87,6 +88,8 @@ final class Simulation {
     nemesis.restartEverything();
     complete("asking for every key after a restart", workload::askForEveryKey);
     complete("spending the rest", workload::spendTheRest);
+    demand("answering every attempt", workload::nothingIsUnanswered);
+    cluster.machines().forEach(Machine::kill);
     history.check();
   }
 
@@ -100,6 +103,10 @@ final class Simulation {
     }
     long startMs = world.epochMillis();
     workload.start((int) dice.scaleBetween(60, 600) / scenario.rounds(), duration);
+    if (round == 1 && dice.chance(0.02)) {
+      world.reached("flood");
+      workload.flood(dice.between(0, duration));
+    }
     world.runFor(duration);
     workload.stop();
     world.trace(() -> "HEALING");

@@ -58,8 +58,22 @@ public final class History {
         switch (attempt.request()) {
           case Request.Decide decide when decide.op() == Op.CHECK -> budget.checkVerdict(attempt);
           case Request.ReadUsage _, Request.ListLimits _ -> reads.check(attempt);
+          case Request.ListHolds _ -> checkListedHolds(attempt, keys);
           default -> {}
         }
+      }
+    }
+  }
+
+  private static void checkListedHolds(Exchange listing, List<KeyStory> keys) {
+    if (listing.answer() instanceof Answer.Holds page) {
+      for (Answer.OpenHold hold : page.holds()) {
+        listing.require(
+            keys.stream()
+                .filter(key -> key.isHold() && requireNonNull(key.admission).key().equals(hold.key()))
+                .anyMatch(key -> listing.start() < key.possiblyOpenUntil()),
+            "P7",
+            hold.key() + " was not an open hold");
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.tallyhall.simulation.load;
 
+import java.util.LinkedHashMap;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static java.util.Objects.requireNonNull;
 
@@ -37,6 +38,7 @@ public final class Caller implements Transport, Scheduler {
   private final Router router;
   private final Resender resender;
   private final Map<String, Connection> connections = new HashMap<>();
+  private final Map<Exchange, NodeProcess> unanswered = new LinkedHashMap<>();
 
   public Caller(World world, Cluster cluster, History history) {
     this.world = world;
@@ -58,6 +60,10 @@ public final class Caller implements Transport, Scheduler {
           call.finish(answer, world.stamp());
           done.accept(answer);
         });
+  }
+
+  boolean nothingIsUnanswered() {
+    return unanswered.values().stream().noneMatch(NodeProcess::isAlive);
   }
 
   @Override
@@ -125,6 +131,7 @@ public final class Caller implements Transport, Scheduler {
           node -> {
             Exchange attempt = new Exchange(request, world.stamp());
             history.addAttempt(attempt);
+            unanswered.put(attempt, server);
             world.trace(() -> machine.name() + " gets " + request);
             node.attempt(
                 request,
@@ -132,7 +139,11 @@ public final class Caller implements Transport, Scheduler {
                 server.nanos() + budgetMs * MILLI,
                 answer -> {
                   attempt.finish(answer, world.stamp());
+                  unanswered.remove(attempt);
                   world.trace(() -> machine.name() + " answers " + attempt);
+                  if (answer instanceof Answer.Retry retry && retry.retryAfterMs() > 0) {
+                    world.reached("refusal " + retry.message().split(", nothing|;", 2)[0]);
+                  }
                   reply(id, answer);
                 });
           });

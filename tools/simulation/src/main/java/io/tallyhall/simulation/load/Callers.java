@@ -68,6 +68,10 @@ final class Callers {
     return pending.isEmpty();
   }
 
+  boolean nothingIsUnanswered() {
+    return callers.stream().allMatch(Caller::nothingIsUnanswered);
+  }
+
   String describe() {
     return pending.stream()
         .limit(5)

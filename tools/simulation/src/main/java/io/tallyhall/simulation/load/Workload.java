@@ -18,6 +18,8 @@ import java.util.Map;
 
 /** A seeded mix of every call, with resends, hedges and settlements racing each other. */
 public final class Workload {
+  private static final int FLOOD_KEYS = 2_500;
+
   private final World world;
   private final Dice dice;
   private final Callers callers;
@@ -34,7 +36,7 @@ public final class Workload {
     this.world = world;
     this.dice = world.newDice();
     this.callers = new Callers(world, cluster, history);
-    for (int i = dice.pickInt(1, 2, 3); i > 0; i--) {
+    for (int i = dice.pickInt(1, 1, 2, 2, 3, 6); i > 0; i--) {
       workspaces.add(new Workspace("w" + dice.between(100, 999) + "-" + i, world, callers));
     }
     reserveShare = dice.pickInt(0, 30, 60, 90) / 100.0;
@@ -60,6 +62,13 @@ public final class Workload {
       for (long i = dice.scaleBetween(1, 40); i > 0; i--, left--) {
         later(burstAt + dice.between(0, spread), this::arrive);
       }
+    }
+  }
+
+  /** Enough requests in a few milliseconds to fill batches and queues, and to be refused. */
+  public void flood(long afterNanos) {
+    for (int i = 0; i < FLOOD_KEYS; i++) {
+      later(afterNanos + dice.between(0, MILLI), () -> newKey(workspaces.getFirst()));
     }
   }
 
@@ -97,6 +106,11 @@ public final class Workload {
     return callers.areIdle();
   }
 
+  /** Whether every node that is still running has answered all that reached it. */
+  public boolean nothingIsUnanswered() {
+    return callers.nothingIsUnanswered();
+  }
+
   public String describe() {
     return callers.describe();
   }
@@ -107,6 +121,7 @@ public final class Workload {
     maybe(changeShare, workspace::changeALimit);
     maybe(grantShare, workspace::grant);
     maybe(0.12, workspace::read);
+    maybe(0.02, workspace::browse);
     maybe(
         0.06,
         () -> callers.call(Request.Decide.check(workspace.name, workspace.someAmounts()), _ -> {}));

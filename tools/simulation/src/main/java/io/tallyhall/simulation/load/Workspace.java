@@ -1,5 +1,6 @@
 package io.tallyhall.simulation.load;
 
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
@@ -123,6 +124,19 @@ final class Workspace {
           dice.chance(0.2) ? Long.valueOf(world.epochMillis() - dice.between(1_000, 70_000)) : null;
       callers.call(new Request.ReadUsage(name, atMs), this::noteUsage);
     }
+  }
+
+  /** The listings that the console makes. */
+  void browse() {
+    Position home = Position.home(name);
+    Position from = dice.chance(0.5) ? home : new Position(home.workspace(), dice.random().nextLong(), 0);
+    callers.call(
+        dice.pick(
+            List.of(
+                new Request.ListHolds(name, from, dice.pickInt(1, 100)),
+                new Request.ReadAllotments(name, from),
+                new Request.ListWorkspaces(from, 10))),
+        _ -> {});
   }
 
   /** Reads the periods that hold an instant, until those that are over and settled are final. */

@@ -216,6 +216,7 @@ public final class Machine {
     if (process == null) {
       return;
     }
+    process.countPaths();
     process.end(closingConnections);
     process = null;
     replicas.clear();

@@ -1,5 +1,6 @@
 package io.tallyhall.simulation.world;
 
+import io.tallyhall.storage.records.RecordStore;
 import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static java.util.Objects.requireNonNull;
@@ -99,6 +100,15 @@ public final class NodeProcess implements Workers, Clock {
 
   Node node() {
     return requireNonNull(node);
+  }
+
+  /** Reports the storage paths that this process has taken. */
+  void countPaths() {
+    if (node != null) {
+      RecordStore.Stats records = node.stats().records();
+      world.reached("record files merged", records.merges());
+      world.reached("record read from disk", records.reads());
+    }
   }
 
   void pause() {

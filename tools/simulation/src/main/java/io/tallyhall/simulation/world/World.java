@@ -107,7 +107,13 @@ public final class World {
 
   /** Counts one more arrival at a path worth reporting. */
   public void reached(String path) {
-    paths.merge(path, 1L, Long::sum);
+    reached(path, 1);
+  }
+
+  void reached(String path, long times) {
+    if (times > 0) {
+      paths.merge(path, times, Long::sum);
+    }
   }
 
   public Map<String, Long> paths() {
