@@ -1,6 +1,5 @@
 package io.tallyhall.simulation;
 
-import io.tallyhall.simulation.world.Machine;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 
@@ -12,6 +11,7 @@ import io.tallyhall.simulation.load.Workload;
 import io.tallyhall.simulation.watch.ReplicaWatch;
 import io.tallyhall.simulation.world.Cluster;
 import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.World;
 import java.time.Instant;
 import java.util.Set;

@@ -27,7 +27,7 @@ final class SmallSizes implements Cluster.Tuner {
         new StorageSettings(
             tiny.minSegmentBytes(),
             tiny.maxSegmentBytes(),
-            dice.pickInt(16, 32, 256),
+            dice.pickInt(4, 8, 32, 256),
             tiny.blockBytes(),
             tiny.memoryBytes(),
             tiny.reserveBytes());

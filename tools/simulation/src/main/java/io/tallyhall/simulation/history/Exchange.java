@@ -28,7 +28,7 @@ public final class Exchange {
   }
 
   public void finish(Answer given, long at) {
-    require(answer == null, "one answer", "answered again with " + given);
+    require(answer == null, "one answer", "it was answered again");
     answer = given;
     end = at;
   }

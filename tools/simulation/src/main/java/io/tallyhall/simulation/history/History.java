@@ -70,7 +70,8 @@ public final class History {
       for (Answer.OpenHold hold : page.holds()) {
         listing.require(
             keys.stream()
-                .filter(key -> key.isHold() && requireNonNull(key.admission).key().equals(hold.key()))
+                .filter(
+                    key -> key.isHold() && requireNonNull(key.admission).key().equals(hold.key()))
                 .anyMatch(key -> listing.start() < key.possiblyOpenUntil()),
             "P7",
             hold.key() + " was not an open hold");

@@ -1,6 +1,5 @@
 package io.tallyhall.simulation.load;
 
-import java.util.LinkedHashMap;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static java.util.Objects.requireNonNull;
 
@@ -22,6 +21,7 @@ import io.tallyhall.simulation.world.World;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -1,11 +1,11 @@
 package io.tallyhall.simulation.load;
 
-import io.tallyhall.api.Position;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
@@ -129,7 +129,8 @@ final class Workspace {
   /** The listings that the console makes. */
   void browse() {
     Position home = Position.home(name);
-    Position from = dice.chance(0.5) ? home : new Position(home.workspace(), dice.random().nextLong(), 0);
+    Position from =
+        dice.chance(0.5) ? home : new Position(home.workspace(), dice.random().nextLong(), 0);
     callers.call(
         dice.pick(
             List.of(

@@ -1,6 +1,5 @@
 package io.tallyhall.simulation.world;
 
-import io.tallyhall.storage.records.RecordStore;
 import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static java.util.Objects.requireNonNull;
@@ -12,6 +11,7 @@ import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
