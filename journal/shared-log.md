@@ -29,7 +29,9 @@ could be followed by sectors of a longer torn one. It also syncs what it replays
 same trap with names, so reading one syncs the folder first.
 
 **Segments are written before use.** Appending changes a file's size, which makes `fdatasync` wait
-for the file system's journal as well. MEASURED Zero-filling doubles the bytes written, so a busy
+for the file system's journal as well. A 2,000-byte write and sync on ext4 took 273 to 343 µs at the
+median when appending and 151 to 173 µs in a zero-filled file; p99 was 2.5 to 4.0 ms against 0.8 to
+1.4 ms (three rounds of 2,000, on a busy virtual disk). Zero-filling doubles the bytes written, so a busy
 log renames dropped segments and reuses them. If the next segment is not ready, the log simply runs
 past the end of the current one: preparation can be late without stalling anything.
 

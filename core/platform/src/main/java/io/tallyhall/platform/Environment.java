@@ -9,4 +9,15 @@ public record Environment(
     RandomGenerator random,
     Network network,
     Disk disk,
-    Workers workers) {}
+    Workers workers,
+    Memory memory) {
+  public Environment(
+      Clock clock,
+      Timers timers,
+      RandomGenerator random,
+      Network network,
+      Disk disk,
+      Workers workers) {
+    this(clock, timers, random, network, disk, workers, Memory.PLAIN);
+  }
+}

@@ -7,6 +7,7 @@ import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.server.runtime.FolderDisk;
+import io.tallyhall.server.runtime.HugePages;
 import io.tallyhall.server.runtime.WorkerThreads;
 import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.StorageSettings;
@@ -181,7 +182,14 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
 
   private RecordStore open() throws IOException {
     Environment environment =
-        new Environment(this, timers, new SplittableRandom(1), (_, _, _) -> {}, disk, this::submit);
+        new Environment(
+            this,
+            timers,
+            new SplittableRandom(1),
+            (_, _, _) -> {},
+            disk,
+            this::submit,
+            new HugePages());
     return RecordStore.open(environment, StorageSettings.DEFAULT, this, Keys.DAY_MS);
   }
 

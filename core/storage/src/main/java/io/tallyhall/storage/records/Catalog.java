@@ -45,7 +45,7 @@ final class Catalog {
       FileSummary summary = entry.summary();
       nextId = Math.max(nextId, summary.id() + 1);
       Optional<RecordFile> file =
-          unnamed.contains(summary.id()) ? RecordFile.load(disk, summary) : Optional.empty();
+          unnamed.contains(summary.id()) ? RecordFile.load(environment, summary) : Optional.empty();
       if (file.isPresent()) {
         file.get().badBlocks.addAll(entry.badBlocks());
         files.add(file.get());

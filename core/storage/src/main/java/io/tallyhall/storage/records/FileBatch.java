@@ -1,6 +1,6 @@
 package io.tallyhall.storage.records;
 
-import io.tallyhall.platform.Disk;
+import io.tallyhall.platform.Environment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,19 +8,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Files that a worker writes one after another, and that are kept or thrown away together. */
 final class FileBatch {
-  private final Disk disk;
+  private final Environment environment;
   private final int blockBytes;
   private final List<RecordFile> finished = new ArrayList<>();
   private @Nullable RecordFileWriter writer;
 
-  FileBatch(Disk disk, int blockBytes) {
-    this.disk = disk;
+  FileBatch(Environment environment, int blockBytes) {
+    this.environment = environment;
     this.blockBytes = blockBytes;
   }
 
   RecordFileWriter begin(long id, long windowMs, long expectedRecords) throws IOException {
     finish();
-    writer = new RecordFileWriter(disk, id, windowMs, expectedRecords, blockBytes);
+    writer = new RecordFileWriter(environment, id, windowMs, expectedRecords, blockBytes);
     return writer;
   }
 
@@ -41,7 +41,7 @@ final class FileBatch {
       writer = null;
     }
     while (!finished.isEmpty()) {
-      finished.removeLast().delete(disk);
+      finished.removeLast().delete(environment.disk());
     }
     return this;
   }

@@ -1,5 +1,6 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.platform.Memory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
@@ -26,16 +27,16 @@ final class Filter {
   private final long lines;
 
   /** Tiny filters are left to the collector, which spares all threads a handshake. */
-  Filter(long bytes) {
+  Filter(Memory memory, long bytes) {
     owner = bytes > COLLECTED_BYTES ? Arena.ofShared() : null;
-    words = (owner == null ? Arena.ofAuto() : owner).allocate(bytes, LINE_BYTES);
+    words = memory.allocate(owner == null ? Arena.ofAuto() : owner, bytes);
     lines = bytes / LINE_BYTES;
   }
 
   /** Small files are many but hold few of the records, so they can afford more bits. */
-  static Filter forRecords(long records) {
+  static Filter forRecords(Memory memory, long records) {
     long bits = records * (records <= SMALL_FILE_RECORDS ? SMALL_FILE_BITS : LARGE_FILE_BITS);
-    return new Filter((bits / (LINE_BYTES * Byte.SIZE) + 1) * LINE_BYTES);
+    return new Filter(memory, (bits / (LINE_BYTES * Byte.SIZE) + 1) * LINE_BYTES);
   }
 
   /** Loads each key's line, with the cache misses overlapping. The result means nothing. */
@@ -60,9 +61,14 @@ final class Filter {
     return touched;
   }
 
-  /** 1 if the key's first bit is set, else 0. It has no branch that would wait for memory. */
-  long firstBit(long hash) {
-    return words.get(WORD, lineOf(hash)) >>> Row.mix(hash) & 1;
+  /** 1 if the key's first three bits are set, else 0. No branch here waits for memory. */
+  long firstBits(long hash) {
+    long line = lineOf(hash);
+    long choices = Row.mix(hash);
+    return (words.get(WORD, line) >>> choices)
+        & (words.get(WORD, line + Long.BYTES) >>> (choices >>> BITS_PER_WORD_CHOICE))
+        & (words.get(WORD, line + 2 * Long.BYTES) >>> (choices >>> (2 * BITS_PER_WORD_CHOICE)))
+        & 1;
   }
 
   boolean mayHold(long hash) {

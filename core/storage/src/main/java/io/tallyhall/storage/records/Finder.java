@@ -60,7 +60,7 @@ final class Finder {
       // A first pass without branches lets the cache misses of all the filters overlap.
       long possible = 0;
       for (int i = base; i < Math.min(filters.length, base + Long.SIZE); i++) {
-        possible |= filters[i].firstBit(hash) << i;
+        possible |= filters[i].firstBits(hash) << i;
       }
       for (; possible != 0; possible &= possible - 1) {
         int i = base + Long.numberOfTrailingZeros(possible);

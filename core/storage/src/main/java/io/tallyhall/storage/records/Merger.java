@@ -89,10 +89,7 @@ final class Merger {
       return;
     }
     Merge merge =
-        new Merge(
-            inputs,
-            catalog.reserveIds(1),
-            new FileBatch(environment.disk(), settings.blockBytes()));
+        new Merge(inputs, catalog.reserveIds(1), new FileBatch(environment, settings.blockBytes()));
     if (merge.bytes() + settings.reserveBytes() <= freeBytes.getAsLong()) {
       catalog.retain(inputs);
       merges.add(merge);

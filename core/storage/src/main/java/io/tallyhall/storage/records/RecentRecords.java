@@ -183,7 +183,7 @@ final class RecentRecords {
   /** In a worker: one file for each window that the table has records of. */
   private List<RecordFile> write(Table table, long firstId) throws IOException {
     int[] order = sorter.sort(table);
-    FileBatch batch = new FileBatch(environment.disk(), settings.blockBytes());
+    FileBatch batch = new FileBatch(environment, settings.blockBytes());
 
     long id = firstId;
     try {

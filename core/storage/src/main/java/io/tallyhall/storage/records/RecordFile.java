@@ -1,6 +1,7 @@
 package io.tallyhall.storage.records;
 
 import io.tallyhall.platform.Disk;
+import io.tallyhall.platform.Environment;
 import io.tallyhall.storage.NumberedNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -39,8 +40,9 @@ final class RecordFile {
   }
 
   /** Reads the index and the filter; nothing if they are damaged. Blocks are checked when read. */
-  static Optional<RecordFile> load(Disk disk, FileSummary summary) throws IOException {
-    Disk.File file = disk.open(NAMES.of(summary.id()));
+  static Optional<RecordFile> load(Environment environment, FileSummary summary)
+      throws IOException {
+    Disk.File file = environment.disk().open(NAMES.of(summary.id()));
     if (file.size() == summary.fileBytes()) {
       CRC32C checksum = new CRC32C();
       byte[] index = new byte[summary.indexBytes()];
@@ -50,7 +52,7 @@ final class RecordFile {
             ByteBuffer.wrap(index, at, Math.min(COPY_BYTES, index.length - at)));
       }
       checksum.update(index);
-      Filter filter = new Filter(summary.filterBytes());
+      Filter filter = new Filter(environment.memory(), summary.filterBytes());
       byte[] buffer = new byte[(int) Math.min(COPY_BYTES, filter.bytes())];
       for (long at = 0; at < filter.bytes(); at += buffer.length) {
         int length = (int) Math.min(buffer.length, filter.bytes() - at);

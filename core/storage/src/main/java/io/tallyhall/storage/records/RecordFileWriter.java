@@ -3,6 +3,7 @@ package io.tallyhall.storage.records;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Disk;
+import io.tallyhall.platform.Environment;
 import io.tallyhall.storage.DiskFailures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,14 +33,15 @@ final class RecordFileWriter {
   private long syncedOffset;
 
   /** {@code expectedRecords} sizes the filter; a wrong guess costs only memory or reads. */
-  RecordFileWriter(Disk disk, long id, long windowMs, long expectedRecords, int blockBytes)
+  RecordFileWriter(
+      Environment environment, long id, long windowMs, long expectedRecords, int blockBytes)
       throws IOException {
-    this.disk = disk;
+    disk = environment.disk();
     this.id = id;
     this.windowMs = windowMs;
     this.blockBytes = blockBytes;
     file = disk.open(RecordFile.NAMES.of(id));
-    filter = Filter.forRecords(expectedRecords);
+    filter = Filter.forRecords(environment.memory(), expectedRecords);
     blocks = new Blocks.Writer(windowMs);
   }
 

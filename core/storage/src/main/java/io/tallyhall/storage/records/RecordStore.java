@@ -145,7 +145,7 @@ public final class RecordStore implements KeyRecords {
         catalog,
         bounds,
         whole,
-        new FileBatch(environment.disk(), settings.blockBytes()));
+        new FileBatch(environment, settings.blockBytes()));
   }
 
   /** About how many bytes the files hold within the bounds. */

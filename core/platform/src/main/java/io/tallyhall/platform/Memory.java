@@ -1,0 +1,14 @@
+package io.tallyhall.platform;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+
+/** Memory outside the heap, for large tables that are read at random. Any thread may call it. */
+public interface Memory {
+  int CACHE_LINE_BYTES = 64;
+
+  Memory PLAIN = (arena, bytes) -> arena.allocate(bytes, CACHE_LINE_BYTES);
+
+  /** Zeroed, aligned to a cache line, and freed with the arena. */
+  MemorySegment allocate(Arena arena, long bytes);
+}
