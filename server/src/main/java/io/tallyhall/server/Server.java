@@ -24,6 +24,7 @@ import io.tallyhall.server.net.Quota;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.DecisionThread;
 import io.tallyhall.server.runtime.FolderDisk;
+import io.tallyhall.server.runtime.HugePages;
 import io.tallyhall.server.runtime.NodeLink;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.runtime.SystemClock;
@@ -122,7 +123,8 @@ public final class Server {
             new SplittableRandom(new SecureRandom().nextLong()),
             network,
             disk,
-            new WorkerThreads(thread, metrics::timeLogWrite));
+            new WorkerThreads(thread, metrics::timeLogWrite),
+            new HugePages());
     return new RunningNode(
         Node.open(
             settings.node(),

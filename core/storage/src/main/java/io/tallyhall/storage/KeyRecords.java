@@ -9,6 +9,9 @@ import io.tallyhall.api.Position;
 public interface KeyRecords {
   int MAX_PAYLOAD_BYTES = 4_096;
 
+  /** Different records for one key end at least this far apart; a retention is longer. */
+  long MIN_REUSE_MS = 3_600_000;
+
   /** A record; {@code endedAtMs} is when its retention began. */
   record Stored(long endedAtMs, byte[] payload) {}
 

@@ -133,7 +133,10 @@ public final class PieceFile {
       int magic = takeInt();
       int version = takeInt();
       verify();
-      if (magic != MAGIC || version != VERSION) {
+      if (magic != MAGIC) {
+        throw new DamagedException(name + " is not a Tallyhall file");
+      }
+      if (version != VERSION) {
         throw new IOException(
             name + " has format version " + version + "; this release reads " + VERSION);
       }

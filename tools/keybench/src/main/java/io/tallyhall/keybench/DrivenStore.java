@@ -15,6 +15,7 @@ import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -50,6 +51,7 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
   private final WorkerThreads threads = new WorkerThreads(this::callBack, _ -> {});
   private final byte[] payload = new byte[Keys.PAYLOAD_BYTES];
   private final KeyRecords.Lookup expectAbsent = new Check(-1, () -> {});
+  private final Position[] group = new Position[16];
   private Timers timers = new Timers(this);
   private RecordStore store;
   private int jobs;
@@ -71,8 +73,12 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
     put(keys.position(next));
   }
 
-  /** What a leader does for a new key. */
+  /** What a leader does for a new key. Like it, this warms the cache for a group at a time. */
   void decideNext() {
+    if (next % group.length == 0) {
+      Arrays.setAll(group, i -> keys.position(next + i));
+      store.warm(group, group.length);
+    }
     Position position = keys.position(next);
     store.find(position, expectAbsent);
     put(position);

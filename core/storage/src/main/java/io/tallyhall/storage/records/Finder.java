@@ -25,12 +25,14 @@ final class Finder {
 
   private final Workers workers;
   private final Catalog catalog;
+  private final FiledTables kept;
   private List<Read> gathered = new ArrayList<>();
   private int jobs;
   private int waitingReads;
   private long reads;
 
-  Finder(Workers workers, Catalog catalog) {
+  Finder(Workers workers, Catalog catalog, FiledTables kept) {
+    this.kept = kept;
     this.workers = workers;
     this.catalog = catalog;
   }
@@ -42,18 +44,26 @@ final class Finder {
   /** Answers with the newest of {@code recent} and what the files hold. */
   void find(
       Position position, long hash, KeyRecords.@Nullable Stored recent, KeyRecords.Lookup lookup) {
-    List<RecordFile> candidates = candidates(position, hash, recent);
+    List<RecordFile> candidates = candidates(position, hash);
     if (candidates == null) {
       answer(recent, lookup);
+      return;
+    }
+    KeyRecords.Stored known = recent != null ? recent : kept.find(position, hash);
+    if (known != null) {
+      candidates.removeIf(
+          file -> file.summary.newestMs() - known.endedAtMs() < KeyRecords.MIN_REUSE_MS);
+    }
+    if (candidates.isEmpty()) {
+      answer(known, lookup);
     } else if (waitingReads == MAX_WAITING_READS) {
       lookup.unavailable();
     } else {
-      readLater(new Read(position, candidates, recent, catalog.damageCount(), lookup));
+      readLater(new Read(position, candidates, known, catalog.damageCount(), lookup));
     }
   }
 
-  private @Nullable List<RecordFile> candidates(
-      Position position, long hash, KeyRecords.@Nullable Stored recent) {
+  private @Nullable List<RecordFile> candidates(Position position, long hash) {
     Filter[] filters = catalog.filters();
     List<RecordFile> candidates = null;
     for (int base = 0; base < filters.length; base += Long.SIZE) {
@@ -64,7 +74,8 @@ final class Finder {
       }
       for (; possible != 0; possible &= possible - 1) {
         int i = base + Long.numberOfTrailingZeros(possible);
-        if (filters[i].mayHold(hash) && mayImprove(catalog.files().get(i), position, recent)) {
+        if (filters[i].mayHold(hash)
+            && catalog.files().get(i).summary.bounds().contains(position)) {
           candidates = candidates == null ? new ArrayList<>(2) : candidates;
           candidates.add(catalog.files().get(i));
         }
@@ -128,12 +139,6 @@ final class Finder {
       }
     }
     return new Result(read, newest, badBlocks);
-  }
-
-  private static boolean mayImprove(
-      RecordFile file, Position position, KeyRecords.@Nullable Stored recent) {
-    return file.summary.bounds().contains(position)
-        && (recent == null || file.summary.newestMs() > recent.endedAtMs());
   }
 
   private static void answer(KeyRecords.@Nullable Stored record, KeyRecords.Lookup lookup) {

@@ -29,6 +29,7 @@ final class RecentRecords {
   private final Environment environment;
   private final StorageSettings settings;
   private final Catalog catalog;
+  private final FiledTables kept;
   private final long seed;
   private final List<Table> sealed = new ArrayList<>();
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
@@ -42,7 +43,9 @@ final class RecentRecords {
   private boolean diskFull;
   private boolean sealedSinceTidy;
 
-  RecentRecords(Environment environment, StorageSettings settings, Catalog catalog) {
+  RecentRecords(
+      Environment environment, StorageSettings settings, Catalog catalog, FiledTables kept) {
+    this.kept = kept;
     this.environment = environment;
     this.settings = settings;
     this.catalog = catalog;
@@ -58,7 +61,7 @@ final class RecentRecords {
     } else if (active.size() == active.capacity() / 2) {
       wantedCapacity = Math.min(settings.tableRecords(), active.capacity() * GROWTH);
       if (spare == null || spare.capacity() != wantedCapacity) {
-        prepareSpare(null);
+        prepareSpare();
       }
     }
   }
@@ -95,6 +98,7 @@ final class RecentRecords {
 
   /** Called now and then: gives back the memory of tables that fill slowly. */
   void tidy() {
+    kept.release();
     if (!sealedSinceTidy
         && active.capacity() > minCapacity()
         && active.size() < active.capacity() / GROWTH) {
@@ -122,11 +126,12 @@ final class RecentRecords {
     }
   }
 
-  private void prepareSpare(@Nullable Table used) {
+  private void prepareSpare() {
     if (preparingSpare) {
       return;
     }
     preparingSpare = true;
+    Table used = kept.release();
     int capacity = wantedCapacity;
     environment
         .workers()
@@ -166,8 +171,9 @@ final class RecentRecords {
     sealedRecords -= table.size();
     filedTables++;
     endFlushes();
+    kept.add(table);
     if (spare == null) {
-      prepareSpare(table);
+      prepareSpare();
     }
     if (!sealed.isEmpty()) {
       fileOldest();

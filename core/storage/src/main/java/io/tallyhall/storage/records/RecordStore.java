@@ -56,8 +56,9 @@ public final class RecordStore implements KeyRecords {
     this.environment = environment;
     this.settings = settings;
     catalog = new Catalog(environment);
-    recent = new RecentRecords(environment, settings, catalog);
-    finder = new Finder(environment.workers(), catalog);
+    FiledTables kept = new FiledTables(environment.clock());
+    recent = new RecentRecords(environment, settings, catalog, kept);
+    finder = new Finder(environment.workers(), catalog, kept);
     merger = new Merger(environment, settings, catalog, () -> freeBytes);
     catalog.onChange(merger::plan);
     freeBytes = environment.disk().freeBytes();

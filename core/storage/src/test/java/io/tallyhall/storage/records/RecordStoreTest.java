@@ -37,12 +37,13 @@ class RecordStoreTest {
   @Test
   void theNewestRecordWinsWhereverEachLies() {
     Position key = node.anyPosition();
-    node.put(key, node.now() - 5);
+    node.put(key, node.now() - 48 * HOUR_MS);
     String newest = node.put(key, node.now());
     assertThat(node.find(key)).isEqualTo(newest);
     node.flush();
     node.put(key, node.now() - 24 * HOUR_MS);
-    node.put(key, node.now() - 1);
+    assertThat(node.find(key)).isEqualTo(newest);
+    node.flush();
     assertThat(node.find(key)).isEqualTo(newest);
     node.putMany(1_000);
     assertThat(node.find(key)).isEqualTo(newest);
@@ -69,9 +70,21 @@ class RecordStoreTest {
   }
 
   @Test
-  void aReadUnderWayOutlivesTheMergeOfItsFile() {
+  void aPromptResendNeedsNoDiskRead() {
+    Map<Position, String> records = node.putMany(100);
+    node.flush();
+    node.assertHolds(records);
+    assertThat(node.store.stats().reads()).isZero();
+    node.machine.advanceMillis(20_000);
+    node.assertHolds(records);
+    assertThat(node.store.stats().reads()).isEqualTo(100);
+  }
+
+  @Test
+  void aReadUnderWayOutlivesTheMergeOfItsFile() throws IOException {
     TreeMap<Position, String> records = node.putMany(10);
     node.flush();
+    node.restart();
     List<String> answers = new ArrayList<>();
     node.find(records.firstKey(), answers::add);
     for (int i = 0; i < 500; i++) {

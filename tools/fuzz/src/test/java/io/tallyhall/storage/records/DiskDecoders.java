@@ -49,9 +49,10 @@ public final class DiskDecoders {
           try {
             machine.disk().open(file).write(0, ByteBuffer.wrap(bytes));
             return opening.open(machine);
-          } catch (DamagedException e) {
-            throw new MalformedException(e.getMessage());
           } catch (IOException e) {
+            if (e instanceof DamagedException || e.getMessage().contains("has format version")) {
+              throw new MalformedException(e.getMessage());
+            }
             throw new UncheckedIOException(e);
           }
         });
