@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.platform.fake.MemoryDisk;
 import java.util.List;
 import java.util.stream.Stream;
@@ -139,6 +140,24 @@ class FoundingTest {
     node.disk.rot("node-1", 20);
     node.disk.rot("node-2", 20);
     assertThatThrownBy(node::start).hasMessageContaining("empty the data folder");
+  }
+
+  @Test
+  void aNodeWhoseOldDiskKnowsOnlyDeadNodesIsFoundByTheDirectory() {
+    TestCluster cluster = TestCluster.ready(3).plan(1).startAll();
+    TestNode orphan = cluster.node("n4");
+    orphan.kill();
+    cluster.plan(3).nodes.subList(4, 7).forEach(TestNode::start);
+    cluster.run(5_000);
+    for (String name : List.of("n1", "n2", "n3")) {
+      cluster.admin(cluster.node("n7"), new AdminRequest.Drain(name, false), AdminReply.Done.class);
+    }
+    cluster.run(45_000);
+    cluster.nodes.subList(0, 3).forEach(TestNode::kill);
+
+    orphan.start();
+    cluster.await(
+        "it reports again", 15_000, () -> cluster.listedNodes().get(3).state().equals("up"));
   }
 
   @Test

@@ -141,6 +141,18 @@ class OperatorTest {
   }
 
   @Test
+  void twoOrdersForDifferentLeadersBothEnd() {
+    TestCluster cluster = TestCluster.ready(3);
+    long range = cluster.ranges(null).getFirst().id();
+    List<AdminReply> first =
+        cluster.ask(cluster.node("n3"), new AdminRequest.Move(range, "n1", "n2", 0, true));
+    List<AdminReply> second =
+        cluster.ask(cluster.node("n2"), new AdminRequest.Move(range, "n1", "n3", 0, true));
+
+    cluster.await("both are answered", 5_000, () -> !first.isEmpty() && !second.isEmpty());
+  }
+
+  @Test
   void aDrainedNodeCanBeRemovedAndARunningOneCannot() {
     TestCluster cluster = TestCluster.ready(4);
     TestNode asked = cluster.node("n4");

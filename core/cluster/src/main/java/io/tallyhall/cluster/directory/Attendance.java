@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class Attendance {
   private static final int NODES_PER_RELAY = 64;
   private static final int SAMPLE = 12;
   private static final long SURVEY_MILLIS = 500;
+  private static final long REMINDER_MILLIS = 1_000;
 
   private record Received(Report report, long atMillis) {}
 
@@ -36,6 +38,8 @@ final class Attendance {
   private final RandomGenerator random;
   private final Map<Long, Received> reports = new LinkedHashMap<>();
   private final Map<Long, Member> relays = new HashMap<>();
+  private final List<Member> allRelays = new ArrayList<>();
+  private final List<Member> absent = new ArrayList<>();
   private List<Neighbour> lightestFirst = List.of();
   private double meanLed;
   private double meanApplied;
@@ -43,12 +47,15 @@ final class Attendance {
   private long sinceMillis;
   private long lastReportMillis;
   private long surveyedMillis;
+  private long remindedMillis;
 
   Attendance(Clock clock, RandomGenerator random) {
     this.clock = clock;
     this.random = random;
     this.sinceMillis = Millis.now(clock);
     this.lastReportMillis = sinceMillis;
+    this.remindedMillis = sinceMillis;
+    this.surveyedMillis = sinceMillis;
   }
 
   long reportIntervalMillis() {
@@ -87,8 +94,22 @@ final class Attendance {
     return report(node) != null || Millis.now(clock) - sinceMillis <= overdueMillis();
   }
 
+  /** A node that has joined since the last survey borrows any relay. */
   @Nullable Member relayFor(long node) {
-    return relays.get(node);
+    Member assigned = relays.get(node);
+    return assigned != null || allRelays.isEmpty()
+        ? assigned
+        : allRelays.get(Math.floorMod(node, allRelays.size()));
+  }
+
+  /** Now and then, one member whose report is overdue. */
+  Optional<Member> pickAbsentee() {
+    long now = Millis.now(clock);
+    if (absent.isEmpty() || now - remindedMillis < REMINDER_MILLIS) {
+      return Optional.empty();
+    }
+    remindedMillis = now;
+    return Optional.of(absent.get(random.nextInt(absent.size())));
   }
 
   /** Half of the sample is drawn from the lightest quarter, and half from all, for their zones. */
@@ -97,7 +118,10 @@ final class Attendance {
     if (lightestFirst.size() <= SAMPLE) {
       sample.addAll(lightestFirst);
     } else {
-      sample.add(lightestFirst.getFirst());
+      // A lone empty node must be found, but not by the whole cluster at once.
+      if (random.nextInt(lightestFirst.size()) < NODES_PER_RELAY) {
+        sample.add(lightestFirst.getFirst());
+      }
       for (int i = 1; i < SAMPLE; i++) {
         sample.add(lightestFirst.get(random.nextInt(lightestFirst.size() / (i % 2 == 0 ? 1 : 4))));
       }
@@ -113,6 +137,8 @@ final class Attendance {
     members = state.members().size();
     reports.keySet().removeIf(node -> state.listed(node) == null);
     relays.clear();
+    allRelays.clear();
+    absent.clear();
     List<Neighbour> open = new ArrayList<>();
     double led = 0;
     double applied = 0;
@@ -122,11 +148,17 @@ final class Attendance {
     for (Listed listed : state.members()) {
       Report report = report(listed.member().id());
       relay = seen++ % NODES_PER_RELAY == 0 ? null : relay;
-      if (relay != null && members > NODES_PER_RELAY) {
+      if (relay == null && report != null && members > NODES_PER_RELAY) {
+        relay = listed.member();
+        allRelays.add(relay);
+      }
+      if (relay != null) {
         relays.put(listed.member().id(), relay);
       }
+      if (!isUp(listed.member().id())) {
+        absent.add(listed.member());
+      }
       if (report != null) {
-        relay = relay == null ? listed.member() : relay;
         led += report.load().led();
         applied += report.load().applied();
         serving += listed.draining() ? 0 : 1;

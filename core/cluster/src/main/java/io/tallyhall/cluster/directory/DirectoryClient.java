@@ -7,6 +7,7 @@ import io.tallyhall.cluster.net.Method;
 import io.tallyhall.cluster.net.Millis;
 import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
@@ -27,7 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class DirectoryClient {
   private static final int MAX_HOPS = 2;
   private static final long RETRY_MILLIS = 100;
-  private static final long TIMEOUT_MILLIS = 600;
+  private static final long TIMEOUT_MILLIS = 900;
+  private static final long HOP_MILLIS = 200;
+  private static final Method<RangePage, Method.Nothing> REMIND =
+      new Method<>("directory.remind", RangePage.class, Method.Nothing.class);
 
   /** Who may answer. */
   enum From {
@@ -54,6 +58,12 @@ public final class DirectoryClient {
     this.routes = routes;
     this.replicas = replicas;
     this.environment = environment;
+    calls.serve(
+        REMIND,
+        page -> {
+          routes.learn(page);
+          return Method.NOTHING;
+        });
   }
 
   /** Tries once; null means that no replica answered. */
@@ -87,6 +97,20 @@ public final class DirectoryClient {
   public void useRelay(@Nullable Member member) {
     relay = member == null || member.id() == book.self().id() ? Peers.NOBODY : member.id();
     book.learn(Stream.ofNullable(member).toList());
+    recheck(relay);
+  }
+
+  /** The directory has lately heard from that node, so it deserves another try if it was silent. */
+  public void recheck(long node) {
+    if (book.member(node) != null && !book.isReachable(node)) {
+      calls.probe(node, HOP_MILLIS);
+    }
+  }
+
+  /** Tells a member where the directory is, in case that is why it does not report. */
+  void remind(Member absent) {
+    book.learn(List.of(absent));
+    calls.call(absent.id(), REMIND, routes.pageOf(ReplicaHost.DIRECTORY), TIMEOUT_MILLIS, _ -> {});
   }
 
   /** Answers with the handler where that is allowed, and passes the call on everywhere else. */
@@ -102,7 +126,9 @@ public final class DirectoryClient {
             reply.accept(null);
           } else {
             long next = hasReplica() ? leader : nextHop();
-            calls.pass(next, caller.hops() + 1, method, question, TIMEOUT_MILLIS, reply);
+            // Each hop gives up before its caller does, or the caller would blame the hop.
+            long timeout = TIMEOUT_MILLIS - HOP_MILLIS * (caller.hops() + 1);
+            calls.pass(next, caller.hops() + 1, method, question, timeout, reply);
           }
         });
   }

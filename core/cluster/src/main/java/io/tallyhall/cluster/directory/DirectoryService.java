@@ -27,6 +27,7 @@ public final class DirectoryService {
   private final AddressBook book;
   private final RouteCache routes;
   private final SettingsCopy settings;
+  private final DirectoryClient client;
   private final Attendance attendance;
   private final int replicasWanted;
   private long leader = Peers.NOBODY;
@@ -43,29 +44,24 @@ public final class DirectoryService {
     this.book = book;
     this.routes = routes;
     this.settings = settings;
+    this.client = client;
     this.replicasWanted = replicasWanted;
     this.attendance = new Attendance(environment.clock(), environment.random());
     client.serve(DirectoryProtocol.REPORT, From.LEADER, this::receive);
     client.serve(
         DirectoryProtocol.CHANGE, From.LEADER, (asked, reply) -> change(asked.change(), reply));
+    read(DirectoryProtocol.FIND_RANGES, From.ANY_REPLICA, (view, bounds) -> view.page(bounds));
     read(
-        client,
-        DirectoryProtocol.FIND_RANGES,
-        From.ANY_REPLICA,
-        (view, bounds) -> view.page(bounds));
-    read(
-        client,
         DirectoryProtocol.FIND_GROUP,
         From.LEADER,
         (view, asked) -> view.page(List.of(asked.group())));
     read(
-        client,
         DirectoryProtocol.FIND_MEMBERS,
         From.ANY_REPLICA,
         (view, asked) -> view.members(asked.ids()));
-    read(client, DirectoryProtocol.LIST_RANGES, From.LEADER, Listings::ranges);
-    read(client, DirectoryProtocol.LIST_NODES, From.LEADER, Listings::nodes);
-    read(client, DirectoryProtocol.HEALTH, From.LEADER, (view, _) -> view.health(replicasWanted));
+    read(DirectoryProtocol.LIST_RANGES, From.LEADER, Listings::ranges);
+    read(DirectoryProtocol.LIST_NODES, From.LEADER, Listings::nodes);
+    read(DirectoryProtocol.HEALTH, From.LEADER, (view, _) -> view.health(replicasWanted));
   }
 
   public void changed(ReplicaView view) {
@@ -75,8 +71,7 @@ public final class DirectoryService {
     }
   }
 
-  private <Q, R> void read(
-      DirectoryClient client, Method<Q, R> method, From from, BiFunction<Listings, Q, R> answer) {
+  private <Q, R> void read(Method<Q, R> method, From from, BiFunction<Listings, Q, R> answer) {
     client.serve(
         method,
         from,
@@ -126,6 +121,7 @@ public final class DirectoryService {
     Listed listed = state.listed(node);
     if (listed != null) {
       attendance.receive(report, state);
+      attendance.pickAbsentee().ifPresent(client::remind);
     }
     settings.adopt(state.settings());
     List<Long> groups = new ArrayList<>(List.of(ReplicaHost.DIRECTORY));

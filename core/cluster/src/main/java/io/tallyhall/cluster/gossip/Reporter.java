@@ -122,6 +122,10 @@ public final class Reporter {
     node.routes().learn(bulletin.page());
     node.directory().useRelay(bulletin.relay());
     neighbourhood.hear(bulletin.overview());
+    bulletin
+        .overview()
+        .sample()
+        .forEach(sampled -> node.directory().recheck(sampled.member().id()));
     node.settings().hear(bulletin.settingsVersion(), node.directory().firstHop());
     for (Descriptor range : bulletin.page().ranges()) {
       if (node.replicas().view(range.group()) != null && !range.nodes().contains(node.self())) {

@@ -176,10 +176,16 @@ public final class Operator {
       case NO_REPLICA_TO_MOVE ->
           new Failed(Status.CONFLICT, move.from() + " has no replica of that range");
       case ALREADY_A_REPLICA ->
-          new Failed(Status.CONFLICT, move.to() + " already has a replica of that range");
+          new Failed(
+              Status.CONFLICT,
+              move.to()
+                  + " already has a replica of that range, so "
+                  + move.from()
+                  + " keeps its own");
       case UNDER_WAY, BLOCKED, ABANDONED ->
           new Failed(
-              Status.UNKNOWN, "the move was given up, because " + move.to() + " does not answer");
+              Status.UNKNOWN,
+              "the move was given up, because " + move.to() + " is silent or behind");
     };
   }
 

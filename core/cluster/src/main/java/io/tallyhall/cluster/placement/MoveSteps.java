@@ -66,7 +66,8 @@ final class MoveSteps {
             order -> {
               node.book().learn(order.destination());
               return new Move.Progress(
-                  advance(order.move()), node.routes().pageOf(order.move().group()));
+                  advance(order.move(), order.votersToKeep()),
+                  node.routes().pageOf(order.move().group()));
             });
   }
 
@@ -75,7 +76,7 @@ final class MoveSteps {
     return claims.containsKey(group);
   }
 
-  private Move.State advance(Move move) {
+  private Move.State advance(Move move, int votersToKeep) {
     ReplicaView view = host.view(move.group());
     if (view == null || !view.serving()) {
       return Move.State.UNDER_WAY;
@@ -88,25 +89,24 @@ final class MoveSteps {
       return Move.State.BLOCKED;
     }
     claim.renewedMillis = node.nowMillis();
+    boolean spareVoter = view.voters().size() % 2 == 0 && view.voters().size() > votersToKeep;
     Move.State state =
         move.to() == Peers.NOBODY || view.voters().contains(move.to())
-            ? finish(move, view, claim)
-            : bringIn(move, view, claim);
+            ? finish(move, view, claim, spareVoter)
+            : bringIn(move, view, claim, spareVoter);
     if (state != Move.State.UNDER_WAY) {
       claims.remove(move.group());
     }
     return state;
   }
 
-  private Move.State bringIn(Move move, ReplicaView view, Claim claim) {
+  private Move.State bringIn(Move move, ReplicaView view, Claim claim, boolean spareVoter) {
     long group = move.group();
     if (!view.learners().contains(move.to())) {
       if (move.from() != Peers.NOBODY && !view.voters().contains(move.from())) {
         return Move.State.NO_REPLICA_TO_MOVE;
       }
-      if (move.from() == Peers.NOBODY
-          ? view.voters().size() >= configuredReplicas
-          : hasSpareVoter(view)) {
+      if (move.from() == Peers.NOBODY ? view.voters().size() >= configuredReplicas : spareVoter) {
         return Move.State.BLOCKED;
       }
       if (view.learners().isEmpty()) {
@@ -145,9 +145,9 @@ final class MoveSteps {
                         }));
   }
 
-  private Move.State finish(Move move, ReplicaView view, Claim claim) {
+  private Move.State finish(Move move, ReplicaView view, Claim claim, boolean spareVoter) {
     boolean leaving = view.voters().contains(move.from());
-    if (leaving && !hasSpareVoter(view)) {
+    if (leaving && !spareVoter) {
       return Move.State.ALREADY_A_REPLICA;
     }
     if (leaving && move.from() != node.self()) {
@@ -162,10 +162,6 @@ final class MoveSteps {
       return Move.State.DONE;
     }
     return Move.State.UNDER_WAY;
-  }
-
-  private static boolean hasSpareVoter(ReplicaView view) {
-    return view.voters().size() % 2 == 0;
   }
 
   private boolean hasStalled(Move move, Claim claim) {

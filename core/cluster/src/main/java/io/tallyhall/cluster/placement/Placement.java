@@ -37,7 +37,7 @@ public final class Placement {
             neighbourhood,
             liveness,
             new Offers(node, meter, neighbourhood),
-            new Mover(node),
+            new Mover(node, replicas),
             new MoveSteps(node, host, ranges, liveness, handover, replicas),
             new Splitter(node, host, ranges, handover));
     this.repairer = new Repairer(node, tools, replicas);

@@ -63,12 +63,13 @@ final class Repairer {
     } else if (!isAbandoned(view.group())) {
       return false;
     }
-    if (voters % 2 == 0 && (voters > wanted || dead.isPresent())) {
+    // The count of members may be stale or unknown, so it can add voters but never remove one.
+    if (voters > configuredReplicas) {
       tools
           .mover()
           .start(
               view.group(), dead.orElseGet(() -> leastUseful(view)), Peers.NOBODY, false, _ -> {});
-    } else if (dead.isPresent() || voters < wanted) {
+    } else if (dead.isPresent() || voters < wanted || voters % 2 == 0) {
       return replace(view, dead.orElse(Peers.NOBODY));
     } else if (untidy) {
       tools.host().remove(view.group(), view.learners().getFirst());
