@@ -247,8 +247,18 @@
 
   <profiles>
     <profile>
+      <!-- Its database drivers are no part of the product. -->
+      <id>yardstick</id>
+      <modules>
+        <module>tools/yardstick</module>
+      </modules>
+    </profile>
+    <profile>
       <!-- Kept out of the launcher's build, which should only be quick. -->
       <id>checks</id>
+      <modules>
+        <module>tools/yardstick</module>
+      </modules>
       <build>
         <plugins>
           <plugin>

@@ -12,10 +12,12 @@ import io.tallyhall.bench.run.RunOptions;
 import io.tallyhall.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code tallyhall bench}. */
@@ -32,6 +34,18 @@ public final class BenchCommand implements Callable<Integer> {
       description = "A workload; see workloads/FORMAT.md.")
   private @Nullable Path file;
 
+  @Option(
+      names = "--duration",
+      paramLabel = "SECONDS",
+      description = "In place of the file's duration_s.")
+  private @Nullable Double durationS;
+
+  @Option(
+      names = "--warmup",
+      paramLabel = "SECONDS",
+      description = "In place of the file's warmup_s.")
+  private @Nullable Double warmupS;
+
   @Mixin private RunOptions runOptions = new RunOptions();
   @Mixin private ReportOptions reportOptions = new ReportOptions();
   @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
@@ -42,7 +56,11 @@ public final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "bench needs a workload file, such as workloads/hot-split.json");
     }
-    Workload workload = Workload.read(file);
+    Workload written = Workload.read(file);
+    Workload workload =
+        written.lasting(
+            Objects.requireNonNullElse(durationS, written.durationS()),
+            Objects.requireNonNullElse(warmupS, written.warmupS()));
     runOptions.check(clusterOptions);
     reportOptions.check();
     boolean whole = Part.parse(runOptions.part).of() == 1;

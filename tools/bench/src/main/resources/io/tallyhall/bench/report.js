@@ -1,4 +1,3 @@
-
 const report = JSON.parse(document.getElementById("report").textContent);
 const UNDECIDED_MS = 1e9;
 const MOST_EVENT_LABELS = 8;
@@ -69,7 +68,9 @@ function backdrop(chart) {
   ctx.fillStyle = "#5b6575";
   if (report.warmup_s > 0) ctx.fillText(" warm-up", x(0), bbox.top);
   report.events.forEach((event, index) => {
+    ctx.globalAlpha = 0.45;
     ctx.fillRect(x(event.at_s), bbox.top, 1, bbox.height);
+    ctx.globalAlpha = 1;
     if (report.events.length <= MOST_EVENT_LABELS) {
       ctx.fillText(` ${event.what}`, x(event.at_s), bbox.top + (index % 4) * line);
     }
@@ -144,6 +145,16 @@ function plots(name, group) {
   }
 }
 
+function events() {
+  if (report.events.length === 0) return;
+  add($("main"), "h2", "Events");
+  const list = add($("main"), "ul");
+  for (const event of report.events) {
+    add(list, "li", `At ${event.at_s.toFixed(1)} s: ${event.what} (took ${event.took_s.toFixed(2)} s)`);
+  }
+}
+
 heading();
 summary();
 for (const [name, group] of Object.entries(report.groups)) plots(name, group);
+events();

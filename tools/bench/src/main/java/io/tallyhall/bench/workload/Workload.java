@@ -75,10 +75,10 @@ public record Workload(
     return parse(Files.readString(file));
   }
 
-  /** The same traffic for another length of time, without the events that would come too late. */
+  /** The same traffic and events over another length of time. */
   public Workload lasting(double seconds, double warmupSeconds) {
-    List<Event> kept = events.stream().filter(event -> event.atS() <= seconds).toList();
-    return new Workload(format, name, about, seed, seconds, warmupSeconds, groups, kept);
+
+    return new Workload(format, name, about, seed, seconds, warmupSeconds, groups, events);
   }
 
   public int seconds() {

@@ -1,0 +1,60 @@
+package io.tallyhall.yardstick;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhall.bench.cluster.Folders;
+import io.tallyhall.bench.json.Json;
+import io.tallyhall.bench.stats.Waits;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One audited run of {@code tallyhall bench} on a fresh three-node cluster. */
+final class TallyhallDriver {
+  private static final double RATE_AT_SCALE_1 = 1e6;
+  private static final int WARMUP_S = 10;
+
+  private TallyhallDriver() {}
+
+  static Trial run(Load load, long rate, int seconds, List<String> options)
+      throws IOException, InterruptedException {
+    Path root = Path.of(System.getProperty("yardstick.root"));
+    Path folder = Files.createTempDirectory("yardstick");
+    Path report = folder.resolve("report.json");
+    Path log = folder.resolve("bench.log");
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                root.resolve("tallyhall").toString(),
+                "bench",
+                root.resolve("workloads/peer-" + load + ".json").toString(),
+                "--scale=" + rate / RATE_AT_SCALE_1,
+                "--warmup=" + WARMUP_S,
+                "--duration=" + (WARMUP_S + seconds),
+                "--report=" + report));
+    command.addAll(options);
+    if (new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(log.toFile())
+            .start()
+            .waitFor()
+        != 0) {
+      throw new IOException("bench failed; see " + log);
+    }
+    JsonNode json = Json.MAPPER.readTree(report.toFile());
+    Folders.delete(folder);
+    JsonNode group = json.required("groups").required(load.toString());
+    return new Trial(
+        "tallyhall",
+        load,
+        0,
+        rate,
+        json.required("decisions_per_s").asLong(),
+        group.required("p50_ms").asDouble(),
+        group.required("undecided").asLong() > 0
+            ? Waits.UNDECIDED_MS
+            : group.required("p99_ms").asDouble(),
+        json.required("cpu_us_per_decision").asDouble());
+  }
+}

@@ -1,0 +1,139 @@
+package io.tallyhall.yardstick;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.Pipeline;
+import redis.clients.jedis.Response;
+
+/**
+ * A primary and two replicas with {@code appendfsync always}; one function call decides a batch.
+ */
+final class Valkey extends Peer {
+  private static final int TIMEOUT_MS = 60_000;
+
+  Valkey(int port) throws IOException {
+    super(port);
+  }
+
+  @Override
+  void start(List<String> settings) throws Exception {
+    Path configuration =
+        Files.writeString(
+            data.resolve("valkey.conf"), resource("valkey.conf") + String.join("\n", settings));
+    for (int node = 0; node < NODES; node++) {
+      Path folder = Files.createDirectory(data.resolve("node" + node));
+      List<String> command =
+          new ArrayList<>(
+              List.of(
+                  program("valkey-server"),
+                  configuration.toString(),
+                  "--port",
+                  "" + (port + node),
+                  "--dir",
+                  folder.toString()));
+      if (node > 0) {
+        command.addAll(List.of("--replicaof", "127.0.0.1", "" + port));
+      }
+      startServer(command, "Ready to accept");
+    }
+    try (Jedis primary = open(0)) {
+      primary.functionLoad(resource("charge.lua"));
+      primary.eval(
+          "for i = 0, ARGV[1] - 1 do server.call('HSET', 'l:' .. i, 'used', 0, 'cap', ARGV[2]) end",
+          0,
+          "" + Load.FLEET.limits,
+          "1000000000000000");
+      await(
+          "both replicas",
+          () -> {
+            primary.hset("l:0", "used", "0");
+            return primary.waitAOF(1, 2, 2_000).getValue() == 2;
+          });
+    }
+  }
+
+  @Override
+  Session connect(int node) {
+    return new Connection(open(node));
+  }
+
+  @Override
+  boolean needsRouting() {
+    return false;
+  }
+
+  @Override
+  int largestBatch() {
+    return 1_024;
+  }
+
+  @Override
+  void stop(Process server) {
+    server.destroyForcibly();
+  }
+
+  private Jedis open(int node) {
+    return new Jedis("127.0.0.1", port + node, TIMEOUT_MS);
+  }
+
+  private record Connection(Jedis jedis) implements Session {
+    @Override
+    public boolean charge(List<Load.Charge> batch) {
+      List<byte[]> keys = new ArrayList<>();
+      List<byte[]> amounts = new ArrayList<>();
+      for (Load.Charge charge : batch) {
+        keys.add(bytes("l:" + charge.limit()));
+        keys.add(
+            ByteBuffer.allocate(16)
+                .putLong(charge.key().getMostSignificantBits())
+                .putLong(charge.key().getLeastSignificantBits())
+                .array());
+        amounts.add(bytes("" + charge.amount()));
+      }
+      Response<Object> decisions;
+      try (Pipeline pipeline = jedis.pipelined()) {
+        decisions = pipeline.fcall(bytes("charge_batch"), keys, amounts);
+        // A replica answers WAITAOF's probe before it syncs, so WAITAOF alone waits for the next
+        // probe, up to a second away. After WAIT, its own probe is that next one.
+        pipeline.waitReplicas(1, 0);
+      }
+      // Pipelined behind WAIT, this is sometimes left unread in the server's buffer.
+      Map.Entry<Long, Long> synced = jedis.waitAOF(1, 1, 0);
+      return synced.getKey() == 1
+          && synced.getValue() >= 1
+          && ((List<?>) decisions.get()).stream().filter(it -> (Long) it > 0).count()
+              == batch.size();
+    }
+
+    @Override
+    public long[] used(int limits) {
+      List<Response<String>> used;
+      try (Pipeline pipeline = jedis.pipelined()) {
+        used = IntStream.range(0, limits).mapToObj(i -> pipeline.hget("l:" + i, "used")).toList();
+      }
+      return used.stream().mapToLong(it -> Long.parseLong(it.get())).toArray();
+    }
+
+    @Override
+    public long keys() {
+      return jedis.dbSize() - Load.FLEET.limits;
+    }
+
+    @Override
+    public void close() {
+      jedis.close();
+    }
+
+    private static byte[] bytes(String text) {
+      return text.getBytes(StandardCharsets.US_ASCII);
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package io.tallyhall.yardstick;
+
+import io.tallyhall.bench.json.Json;
+import io.tallyhall.bench.report.Report;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code tallyhall yardstick}. */
+@Command(
+    name = "tallyhall yardstick",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    showDefaultValues = true,
+    description =
+        "Measures Valkey, PostgreSQL and Tallyhall in turn. To choose their cores, start it with taskset.")
+public final class Yardstick implements Callable<Integer> {
+  private static final int PEER_WARMUP_S = 2;
+
+  enum Contender {
+    VALKEY,
+    POSTGRES,
+    TALLYHALL;
+
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  @Option(names = "--systems", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
+  private List<Contender> systems = List.of(Contender.values());
+
+  @Option(names = "--loads", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
+  private List<Load> loads = List.of(Load.values());
+
+  @Option(names = "--seconds", description = "The timed part of each run.")
+  private int seconds = 10;
+
+  @Option(
+      names = "--probes",
+      description = "The most runs in a search for the rate held at p99 <= 10 ms.")
+  private int probes = 6;
+
+  @Option(names = "--connections", split = ",", description = "Each peer gets the best of these.")
+  private List<Integer> connections = List.of(2, 4, 8, 16);
+
+  @Option(names = "--first-rate", description = "Where Tallyhall's search begins.")
+  private long firstRate = 400_000;
+
+  @Option(names = "--port", description = "The first of a peer's three ports.")
+  private int port = 23_100;
+
+  @Option(names = "--valkey-setting", description = "A line for valkey.conf; repeatable.")
+  private List<String> valkeySettings = new ArrayList<>();
+
+  @Option(names = "--postgres-setting", description = "A line for postgresql.conf; repeatable.")
+  private List<String> postgresSettings = new ArrayList<>();
+
+  @Option(names = "--bench-option", description = "For tallyhall bench; repeatable.")
+  private List<String> benchOptions = new ArrayList<>();
+
+  @Option(names = "--report", description = "Write every run as JSON.")
+  private @Nullable Path report;
+
+  private final List<Trial> trials = new ArrayList<>();
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new Yardstick()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws Exception {
+    if (seconds < 1 || probes < 0 || firstRate < 1 || Collections.min(connections) < 1) {
+      System.err.println(
+          "--seconds, --first-rate and --connections must be positive, and --probes not negative");
+      return CommandLine.ExitCode.USAGE;
+    }
+    for (Load load : loads) {
+      for (Contender system : systems) {
+        if (system == Contender.TALLYHALL) {
+          RateSearch.highest(
+              firstRate,
+              probes,
+              rate -> note(TallyhallDriver.run(load, rate, seconds, benchOptions)).held());
+        } else {
+          measurePeer(system, load);
+        }
+      }
+    }
+    printSummary();
+    if (report != null) {
+      Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(report.toFile(), trials);
+    }
+    return 0;
+  }
+
+  /** Its peak in a closed loop, then the rate that it holds with the fewest connections. */
+  private void measurePeer(Contender system, Load load) throws Exception {
+    long peak = 0;
+    for (int count : connections) {
+      peak = Math.max(peak, runPeer(system, load, count, 0).decisionsPerS());
+    }
+    RateSearch.highest(
+        peak / 4, probes, rate -> runPeer(system, load, Collections.min(connections), rate).held());
+  }
+
+  private Trial runPeer(Contender system, Load load, int count, long rate) throws Exception {
+    boolean valkey = system == Contender.VALKEY;
+    try (Peer peer = valkey ? new Valkey(port) : new Postgres(port)) {
+      peer.start(valkey ? valkeySettings : postgresSettings);
+      return note(
+          new PeerDriver(peer, load, count, rate, PEER_WARMUP_S, seconds).run(system.toString()));
+    }
+  }
+
+  private Trial note(Trial trial) {
+    System.out.println(trial);
+    trials.add(trial);
+    return trial;
+  }
+
+  private void printSummary() {
+    String format = "%-5s %-9s %12s %12s %22s %14s%n";
+    System.out.printf(
+        "%n" + format,
+        "load",
+        "system",
+        "peak/s",
+        "its p99 ms",
+        "held at p99 <= 10 ms",
+        "least CPU us");
+    for (Load load : loads) {
+      for (Contender system : systems) {
+        List<Trial> own =
+            trials.stream()
+                .filter(it -> it.load() == load && it.system().equals(system.toString()))
+                .toList();
+        if (own.isEmpty()) {
+          continue;
+        }
+        Trial peak = Collections.max(own, Comparator.comparingLong(Trial::decisionsPerS));
+        long held =
+            own.stream().filter(Trial::held).mapToLong(Trial::decisionsPerS).max().orElse(0);
+        double leastCpu =
+            own.stream().mapToDouble(Trial::cpuUsPerDecision).filter(us -> us > 0).min().orElse(0);
+        System.out.printf(
+            format,
+            load,
+            system,
+            Report.count(peak.decisionsPerS()),
+            Report.millis(peak.p99Ms()),
+            held == 0 ? "none" : Report.count(held),
+            String.format(Locale.ROOT, "%.1f", leastCpu));
+      }
+    }
+  }
+}
