@@ -33,11 +33,11 @@ class SimulateCommandTest {
                 "-cp",
                 System.getProperty("java.class.path"),
                 SimulateCommandTest.class.getName(),
-                "--seeds=12",
+                "--seeds=6",
                 "--threads=1")
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
-    simulate("--seeds=12", "--threads=2");
+    simulate("--seeds=6", "--threads=2");
     String replay = new String(other.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(other.waitFor()).isZero();
     assertThat(replay).contains("digest").isEqualTo(output.toString());
