@@ -224,6 +224,21 @@ class DecidingTest {
   }
 
   @Test
+  void aRangesTimeNeverGoesBackAndItsChildrenInheritIt() {
+    rig.skipTo(Rig.START_MS + 5_000);
+    rig.charge("a", 1);
+    rig.skipTo(Rig.START_MS);
+    rig.split(2);
+    rig.settle();
+    rig.ranges.getFirst().changeLeader(true);
+
+    for (int range = 0; range < 2; range++) {
+      assertThat(((Answer.Allowed) rig.charge(rig.keyIn(range), 1)).decidedAtMs())
+          .isEqualTo(Rig.START_MS + 5_000);
+    }
+  }
+
+  @Test
   void refusedCallersGetDifferentTimesAfterTheStall() {
     rig.service.led(1).stall(1_000);
     List<Long> waits =
