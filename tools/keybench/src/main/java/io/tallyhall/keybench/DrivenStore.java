@@ -51,7 +51,7 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
   private final WorkerThreads threads = new WorkerThreads(this::callBack, _ -> {});
   private final byte[] payload = new byte[Keys.PAYLOAD_BYTES];
   private final KeyRecords.Lookup expectAbsent = new Check(-1, () -> {});
-  private final Position[] group = new Position[16];
+  private final Position[] group = new Position[32];
   private Timers timers = new Timers(this);
   private RecordStore store;
   private int jobs;

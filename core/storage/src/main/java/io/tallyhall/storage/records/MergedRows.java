@@ -2,22 +2,28 @@ package io.tallyhall.storage.records;
 
 /**
  * The rows of several files by position, and a key's rows newest first. Which file comes next is a
- * coin toss that no branch predictor wins, so it is found by taking a minimum of short keys.
+ * coin toss that no branch predictor wins, so a tournament of short keys finds it by arithmetic.
+ *
+ * <p>A short key is the top of a row's key and then its cursor's index. Rows beyond the current
+ * workspace get distinct keys above all of those.
  */
 final class MergedRows {
   static final int MAX_CURSORS = 32;
 
   private static final long INDEX_MASK = MAX_CURSORS - 1;
-  private static final long ELSEWHERE = Long.MAX_VALUE;
+  private static final long ELSEWHERE = 1L << 62;
 
   private final FileCursor[] cursors = new FileCursor[MAX_CURSORS];
 
-  /** For each cursor in the current workspace, the top of its key and then its own index. */
-  private final long[] shortKeys = new long[MAX_CURSORS];
+  /** Leaves from {@code count} on; each node before is the lesser of its two children. */
+  private final long[] tree = new long[2 * MAX_CURSORS];
 
   private int count;
   private int least;
   private long workspace;
+
+  /** Short keys up to this may tie, and so do not decide the order. */
+  private long tiesThrough;
 
   void add(FileCursor cursor) {
     if (cursor.next()) {
@@ -40,21 +46,21 @@ final class MergedRows {
       compareInFull();
       return;
     }
-    shortKeys[least] = shortKey(least);
-    long first = ELSEWHERE;
-    long second = ELSEWHERE;
-    for (int i = 0; i < count; i++) {
-      second = lesser(second, first + (shortKeys[i] - lesser(first, shortKeys[i])));
-      first = lesser(first, shortKeys[i]);
+    long winner = shortKey(least);
+    int node = count + least;
+    tree[node] = winner;
+    for (; node > 1; node >>>= 1) {
+      winner = play(winner, tree[node ^ 1]);
+      tree[node >>> 1] = winner;
     }
-    if ((first ^ second) > INDEX_MASK) {
-      least = (int) (first & INDEX_MASK);
+    if (winner > tiesThrough && winner < ELSEWHERE) {
+      least = (int) (winner & INDEX_MASK);
     } else {
       compareInFull();
     }
   }
 
-  /** For the end of a workspace, and for short keys that tie. */
+  /** For the end of a workspace or a file, and for short keys that tie. */
   private void compareInFull() {
     least = 0;
     for (int i = 1; i < count; i++) {
@@ -65,18 +71,27 @@ final class MergedRows {
       }
     }
     workspace = cursors[least].workspace;
+    tiesThrough = -1;
     for (int i = 0; i < count; i++) {
-      shortKeys[i] = shortKey(i);
+      tree[count + i] = shortKey(i);
+    }
+    for (int node = count - 1; node >= 1; node--) {
+      tree[node] = play(tree[2 * node], tree[2 * node + 1]);
     }
   }
 
   private long shortKey(int index) {
     Row row = cursors[index];
-    return row.workspace == workspace ? (row.keyHigh >>> 1 & ~INDEX_MASK) | index : ELSEWHERE;
+    return row.workspace == workspace
+        ? (row.keyHigh >>> 2 & ~INDEX_MASK) | index
+        : ELSEWHERE + (long) index * MAX_CURSORS;
   }
 
-  /** Of two that are not negative. The compiler may turn {@link Math#min} into a branch. */
-  private static long lesser(long one, long other) {
+  /** The lesser key. The compiler may turn {@link Math#min} into a branch. */
+  private long play(long one, long other) {
+    if ((one ^ other) <= INDEX_MASK) {
+      tiesThrough = Math.max(tiesThrough, one | INDEX_MASK);
+    }
     long difference = one - other;
     return other + (difference & difference >> 63);
   }

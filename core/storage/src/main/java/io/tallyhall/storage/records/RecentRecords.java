@@ -216,6 +216,9 @@ final class RecentRecords {
         table.read(order[from + i], rows[i]);
       }
       for (int i = 0; i < count; i++) {
+        rows[i].warmPayload();
+      }
+      for (int i = 0; i < count; i++) {
         if (isIn(windowMs, rows[i].endedAtMs) && writer.accepts(rows[i])) {
           writer.add(rows[i]);
         }
