@@ -52,6 +52,9 @@ public final class Server {
   private static final int MAX_FORWARDED_PER_THREAD = 65_536;
   private static final long STOP_POLL_MS = 10;
 
+  /** Allows for the holds that a node keeps as a follower, and for room to collect garbage in. */
+  private static final long HEAP_BYTES_PER_LED_HOLD = 2_048;
+
   private final ServerSettings settings;
   private final @Nullable Credentials credentials;
   private final SystemClock clock = new SystemClock();
@@ -125,12 +128,10 @@ public final class Server {
             disk,
             new WorkerThreads(thread, metrics::timeLogWrite),
             new HugePages());
-    return new RunningNode(
-        Node.open(
-            settings.node(),
-            environment,
-            Tuning.DEFAULTS.withIndexMemory(settings.indexMemoryBytes())),
-        thread);
+    Tuning tuning = Tuning.DEFAULTS.withIndexMemory(settings.indexMemoryBytes());
+    Node logic = Node.open(settings.node(), environment, tuning);
+    logic.limitOpenHolds(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LED_HOLD);
+    return new RunningNode(logic, thread);
   }
 
   private void listen() throws IOException {

@@ -83,6 +83,11 @@ public final class Node {
     return new Node(settings, environment, tuning);
   }
 
+  /** Beyond this many in the ranges that this node leads, a new reservation is {@code busy}. */
+  public void limitOpenHolds(long max) {
+    ranges.limitOpenHolds(max);
+  }
+
   /** The identity that goes with the data folder. */
   public long id() {
     return wiring.self();

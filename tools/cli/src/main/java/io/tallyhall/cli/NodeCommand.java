@@ -5,6 +5,7 @@ import io.tallyhall.node.NodeSettings;
 import io.tallyhall.server.Server;
 import io.tallyhall.server.ServerSettings;
 import io.tallyhall.server.net.Address;
+import io.tallyhall.server.runtime.HeapTarget;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -153,7 +154,9 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Server server = Server.start(settings());
+    ServerSettings settings = settings();
+    HeapTarget.start();
+    Server server = Server.start(settings);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));
     Thread.currentThread().join();
     return 0;
