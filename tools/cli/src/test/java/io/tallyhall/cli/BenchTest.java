@@ -6,6 +6,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -14,13 +20,20 @@ import org.junit.jupiter.api.io.TempDir;
 class BenchTest {
   private static final String QUICK_START = "--jvm-option=-XX:TieredStopAtLevel=1";
 
+  private static final int SET_UP_S = 15;
+
   @TempDir Path folder;
 
   @Test
   void everyFieldEventAndRoleRunsWithACleanAudit() throws IOException {
     Path page = folder.resolve("report.html");
     JsonNode report =
-        passes("bench", "../../workloads/every-feature.json", "--nodes=4", "--html=" + page);
+        passes(
+            "bench",
+            "../../workloads/every-feature.json",
+            "--nodes=4",
+            QUICK_START,
+            "--html=" + page);
     assertThat(report.get("events")).hasSize(16);
     assertThat(report.get("groups"))
         .hasSize(3)
@@ -35,16 +48,42 @@ class BenchTest {
   }
 
   @Test
+  void partsShareAHotWorkspaceAndMergeIntoOneAudit() throws Exception {
+    try (TestCluster cluster = TestCluster.start(folder.resolve("nodes"), 3);
+        var threads = Executors.newCachedThreadPool()) {
+      String startAt = "--start-at=" + (Instant.now().getEpochSecond() + SET_UP_S);
+      List<Callable<Integer>> parts = new ArrayList<>();
+      for (int part = 1; part <= 2; part++) {
+        String[] arguments = {
+          "bench",
+          "../../workloads/peer-hot.json",
+          "--scale=0.0005",
+          "--duration=2",
+          "--warmup=0",
+          "--rehearse=1",
+          "--cluster=" + cluster.url(0),
+          "--part=" + part + "/2",
+          startAt,
+          "--report=" + folder.resolve("part" + part)
+        };
+        parts.add(() -> Main.commandLine().execute(arguments));
+      }
+      assertThat(threads.invokeAll(parts)).extracting(Future::get).containsExactly(0, 0);
+    }
+    JsonNode report = passes("bench", "merge", folder + "/part1", folder + "/part2");
+    assertThat(report.at("/groups/hot/decided").asLong()).isBetween(850L, 1_150L);
+  }
+
+  @Test
   void promisesHoldUnderRandomFaults() throws IOException {
-    JsonNode report = passes("chaos", "--seconds=30", "--scale=0.2", "--nodes=3");
+    JsonNode report = passes("chaos", "--seconds=30", "--scale=0.2", "--nodes=3", QUICK_START);
     assertThat(report.get("events")).isNotEmpty();
   }
 
   private JsonNode passes(String... arguments) throws IOException {
     Path report = folder.resolve("report.json");
     String[] all =
-        Stream.concat(Stream.of(arguments), Stream.of(QUICK_START, "--report=" + report))
-            .toArray(String[]::new);
+        Stream.concat(Stream.of(arguments), Stream.of("--report=" + report)).toArray(String[]::new);
     assertThat(Main.commandLine().execute(all)).isZero();
     return new ObjectMapper().readTree(report.toFile());
   }

@@ -113,7 +113,7 @@ abstract class Peer implements AutoCloseable {
         .start();
   }
 
-  private void stop() {
+  private synchronized void stop() {
     try {
       for (Process server : servers) {
         stop(server);

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code tallyhall yardstick}. */
 @Command(
@@ -65,7 +66,7 @@ public final class Yardstick implements Callable<Integer> {
   @Option(names = "--postgres-setting", description = "A line for postgresql.conf; repeatable.")
   private List<String> postgresSettings = new ArrayList<>();
 
-  @Option(names = "--bench-option", description = "For tallyhall bench; repeatable.")
+  @Parameters(paramLabel = "BENCH_OPTION", description = "After --, for tallyhall bench.")
   private List<String> benchOptions = new ArrayList<>();
 
   @Option(names = "--report", description = "Write every run as JSON.")

@@ -44,6 +44,7 @@ public final class Generator implements AutoCloseable {
   private final Plan plan;
   private final EventLoopGroup loops;
   private final List<Lane> lanes = new ArrayList<>();
+  private final Thread pacer = Thread.ofPlatform().name("pacer").daemon().unstarted(this::pace);
   private volatile boolean closed;
   private volatile long zeroNanos;
 
@@ -130,7 +131,7 @@ public final class Generator implements AutoCloseable {
               lane.setZero(zeroNanos, zeroMs);
               return lane;
             });
-    Thread.ofPlatform().name("pacer").daemon().start(this::pace);
+    pacer.start();
   }
 
   public long now() {
@@ -187,6 +188,7 @@ public final class Generator implements AutoCloseable {
   public void close() {
     if (!closed) {
       closed = true;
+      awaitPacer();
       var _ =
           onLanes(
               lane -> {
@@ -195,6 +197,14 @@ public final class Generator implements AutoCloseable {
                 return lane;
               });
       loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+  }
+
+  private void awaitPacer() {
+    try {
+      pacer.join();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 

@@ -106,6 +106,7 @@ public final class Merger {
         first.nodes(),
         setting.durationS(),
         setting.warmupS(),
+        setting.rehearsalS(),
         Instant.ofEpochMilli(setting.startedAtMs()).toString(),
         skipped,
         new Report.AuditSummary(

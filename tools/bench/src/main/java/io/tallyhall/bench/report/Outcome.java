@@ -45,6 +45,7 @@ public record Outcome(
       double scale,
       double durationS,
       double warmupS,
+      int rehearsalS,
       long startedAtMs,
       int parts,
       boolean libraryResends,

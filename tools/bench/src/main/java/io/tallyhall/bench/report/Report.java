@@ -19,6 +19,7 @@ public record Report(
     int nodes,
     double durationS,
     double warmupS,
+    int rehearsalS,
     String startedAt,
     List<String> skipped,
     AuditSummary audit,

@@ -34,6 +34,7 @@ public final class Run {
   static final Duration LONGEST_SET_UP = Duration.ofMinutes(20);
 
   private static final long LEAD_MS = 300;
+  private static final long CLOCK_MARGIN_MS = 5_000;
   private static final long TICK_NANOS = 50_000;
 
   /** The second that the API allows for freeing an expired hold, and half as much for clocks. */
@@ -70,12 +71,16 @@ public final class Run {
 
   /** Where limits are anchored to time zero and set-up overruns it, all starts again, later. */
   public Outcome perform(Sideshow sideshow) throws IOException, InterruptedException {
+    if (options.rehearsalS > 0) {
+      rehearse();
+    }
     boolean given = options.startAt != 0;
     long allowanceMs = 3_000 + workload.groups().stream().mapToLong(this::setUpMs).sum();
     while (true) {
       long beganMs = System.currentTimeMillis();
       long zeroMs = given ? options.startAt * 1_000 : beganMs + allowanceMs;
-      long periodsBeginMs = (given ? zeroMs - LONGEST_SET_UP.toMillis() : beganMs) - 5_000;
+      long periodsBeginMs =
+          (given ? zeroMs - LONGEST_SET_UP.toMillis() : beganMs) - CLOCK_MARGIN_MS;
       String name = "b" + Long.toString(zeroMs, Character.MAX_RADIX);
       Plan plan =
           new Plan(
@@ -86,10 +91,7 @@ public final class Run {
               periodsBeginMs,
               zeroMs,
               new Audit(auditSettings));
-      LoadSettings settings =
-          new LoadSettings(
-              cluster.clientSettings(), lanes(), options.libraryResends, options.shareConnections);
-      try (Generator generator = new Generator(plan, settings)) {
+      try (Generator generator = generator(plan)) {
         new SetUp(plan, cluster, generator, out).run();
         long earliestMs = System.currentTimeMillis() + LEAD_MS;
         if (!given && !Plan.needsFixedZero(workload)) {
@@ -104,6 +106,34 @@ public final class Run {
         out.println("set-up overran the start that its periods were anchored to; setting up again");
       }
     }
+  }
+
+  /** Neither timed nor audited. */
+  private void rehearse() throws IOException, InterruptedException {
+    out.println("rehearsing for " + options.rehearsalS + " s");
+    long nowMs = System.currentTimeMillis();
+    String name = "r" + Long.toString(nowMs, Character.MAX_RADIX) + "-" + part.number();
+    Plan plan =
+        new Plan(
+            workload.rehearsal(options.rehearsalS),
+            options.scale / part.of(),
+            Part.WHOLE,
+            name,
+            nowMs - CLOCK_MARGIN_MS,
+            nowMs,
+            new Audit(auditSettings));
+    try (Generator generator = generator(plan)) {
+      new SetUp(plan, cluster, generator, out).run();
+      generator.start(System.currentTimeMillis());
+      generator.sleepUntil(options.rehearsalS);
+    }
+  }
+
+  private Generator generator(Plan plan) {
+    return new Generator(
+        plan,
+        new LoadSettings(
+            cluster.clientSettings(), lanes(), options.libraryResends, options.shareConnections));
   }
 
   private Outcome load(Plan plan, Generator generator, long zeroMs, Sideshow sideshow)
@@ -143,6 +173,7 @@ public final class Run {
             options.scale,
             workload.durationS(),
             workload.warmupS(),
+            options.rehearsalS,
             zeroMs,
             part.of(),
             options.libraryResends,

@@ -29,6 +29,13 @@ public final class RunOptions {
   public boolean shareConnections;
 
   @Option(
+      names = "--rehearse",
+      paramLabel = "SECONDS",
+      description =
+          "First ramp up like traffic on other workspaces for this long, so that no JVM starts cold.")
+  public int rehearsalS;
+
+  @Option(
       names = "--part",
       paramLabel = "I/N",
       description = "Be one of N generator processes; see 'bench merge'.")
@@ -55,6 +62,7 @@ public final class RunOptions {
         "--threads must be from 1 to " + Generator.MAX_LANES);
     require(
         clockErrorMs >= 0 && clockErrorMs <= 60_000, "--clock-error-ms must be from 0 to 60000");
+    require(rehearsalS >= 0 && rehearsalS <= 600, "--rehearse must be from 0 to 600");
     require(cluster.nodes == null || cluster.nodes >= 1, "--nodes must be at least 1");
     require(cluster.nodes == null || cluster.cluster == null, "--nodes does not go with --cluster");
     require(

@@ -22,6 +22,8 @@ public record Group(
     @JsonProperty(required = true) Keys keys,
     @JsonProperty(required = true) Client client,
     long history) {
+  private static final int REHEARSAL_WORKSPACES = 200;
+
   public Group {
     Rules.checkText("name", name);
     Checks.that(name.length() <= 50, "name must have at most 50 characters");
@@ -82,6 +84,28 @@ public record Group(
       Checks.within("ttl_s", ttlS, 0.001, Checks.MAX_SECONDS);
       Checks.shares("commit, release and abandon", commit, release, abandon);
     }
+  }
+
+  /** Like traffic that builds up slowly, on a few workspaces that are neither hot nor short. */
+  Group rehearsal(double seconds) {
+    List<Limit> ample =
+        limits.stream()
+            .map(it -> new Limit(PeriodKind.MONTH, it.unit, Rules.MAX_AMOUNT, null, 0, null))
+            .toList();
+    return new Group(
+        name,
+        REHEARSAL_WORKSPACES,
+        0,
+        null,
+        rate.rampedUp(0.8 * seconds),
+        tickMs,
+        mix,
+        amount,
+        ample,
+        holds,
+        keys,
+        client,
+        0);
   }
 
   /** The spread that the file fixes, or 0 if the service decides. */

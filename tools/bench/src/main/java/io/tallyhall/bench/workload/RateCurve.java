@@ -44,6 +44,11 @@ public final class RateCurve {
             new double[] {toS, 0}));
   }
 
+  /** From nothing up to this curve's peak at that time, and flat after. */
+  RateCurve rampedUp(double toS) {
+    return new RateCurve(List.of(new double[] {0, 0}, new double[] {toS, peak()}));
+  }
+
   public double peak() {
     return Arrays.stream(rates).max().orElse(0);
   }

@@ -81,6 +81,19 @@ public record Workload(
     return new Workload(format, name, about, seed, seconds, warmupSeconds, groups, events);
   }
 
+  /** A gentle run on other workspaces, after which the JVMs have compiled what this one needs. */
+  public Workload rehearsal(double seconds) {
+    return new Workload(
+        format,
+        name,
+        about,
+        seed,
+        seconds,
+        0,
+        groups.stream().map(it -> it.rehearsal(seconds)).toList(),
+        List.of());
+  }
+
   public int seconds() {
     return (int) Math.ceil(durationS);
   }

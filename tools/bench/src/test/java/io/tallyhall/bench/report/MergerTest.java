@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class MergerTest {
   private static final AuditSettings SETTINGS = new AuditSettings(true, 0, 1_000, 5_000);
   private static final Outcome.Setting SETTING =
-      new Outcome.Setting("test", 1, 2, 0, 0, 2, false, SETTINGS);
+      new Outcome.Setting("test", 1, 2, 0, 0, 0, 2, false, SETTINGS);
 
   @org.junit.jupiter.api.io.TempDir Path folder;
 
