@@ -6,10 +6,16 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The slow round over all replicas: trims logs, relieves unfit leaders, clears out strays. */
 final class Upkeep {
   static final long INTERVAL_MILLIS = 500;
+
+  private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
+  private static final int NO_ROOM_ROUNDS = 3;
+  private static final int NO_ROOM_REPEAT_ROUNDS = 10;
 
   /** A stale message can make an empty replica that no leader will ever fill. */
   private static final int STRAY_ROUNDS = 60;
@@ -38,13 +44,13 @@ final class Upkeep {
 
   void run() {
     notes.keySet().removeIf(LocalReplica::isRetired);
-    roundsWithoutRoom = host.journal().hasRoom() ? 0 : roundsWithoutRoom + 1;
+    boolean outOfRoom = checkRoom();
     List<LocalReplica> all = replicas.all();
     long allowance = host.settings().keptLogBytes();
     long spare = allowance - all.stream().mapToLong(replica -> replica.raft().logBytes()).sum();
     for (LocalReplica replica : all) {
       trimLog(replica, Math.max(allowance / all.size(), replica.raft().logBytes() + spare));
-      if (roundsWithoutRoom > 2 || repair.isNeededBy(replica)) {
+      if (outOfRoom || repair.isNeededBy(replica)) {
         handOver(replica);
       }
       replica.markRecords();
@@ -56,6 +62,16 @@ final class Upkeep {
         && all.stream().allMatch(replica -> replica.raft().recoveryWait() == null)) {
       replicas.forgetLostState();
     }
+  }
+
+  /** True now and then while there is no room: the next leader may have none either. */
+  private boolean checkRoom() {
+    boolean hasRoom = host.journal().hasRoom() && host.records().hasRoom();
+    roundsWithoutRoom = hasRoom ? 0 : roundsWithoutRoom + 1;
+    if (roundsWithoutRoom == NO_ROOM_ROUNDS) {
+      LOG.warn("No room on the disk or in memory for new decisions; handing over leadership");
+    }
+    return roundsWithoutRoom % NO_ROOM_REPEAT_ROUNDS == NO_ROOM_ROUNDS;
   }
 
   /** Whether the replica has, at some time since it started, been a full and current member. */
