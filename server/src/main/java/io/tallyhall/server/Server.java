@@ -111,7 +111,7 @@ public final class Server {
   }
 
   private RunningNode openNode() throws IOException {
-    DecisionThread thread = new DecisionThread(clock);
+    DecisionThread thread = new DecisionThread(clock, settings.turnMicros());
 
     Network network =
         new PeerNetwork(

@@ -18,4 +18,5 @@ public record ServerSettings(
     @Nullable Path credentials,
     long indexMemoryBytes,
     int ioThreads,
+    int turnMicros,
     int maxConnections) {}

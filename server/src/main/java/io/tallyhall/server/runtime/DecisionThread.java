@@ -28,9 +28,15 @@ public final class DecisionThread implements Executor {
 
   private static final int URGENT_TASKS_PER_TURN = 1_024;
 
+  /** Below this rate of requests, waiting would gather too few to be worth any delay. */
+  private static final long BUSY_REQUESTS_PER_SECOND = 5_000;
+
+  private static final long RATE_WINDOW_NANOS = 20_000_000;
+
   private record Batch(int requests, Runnable action) {}
 
   private final Clock clock;
+  private final long turnNanos;
   private final Queue<Runnable> urgent = new MpscUnboundedArrayQueue<>(1_024);
   private final Queue<Batch> batches = new MpscUnboundedArrayQueue<>(1_024);
   private final AtomicInteger waitingRequests = new AtomicInteger();
@@ -39,8 +45,14 @@ public final class DecisionThread implements Executor {
   private final AtomicReference<@Nullable Thread> parked = new AtomicReference<>();
   private final Queue<Runnable> handovers = new ArrayDeque<>();
 
-  public DecisionThread(Clock clock) {
+  private long windowStartNanos;
+  private long requestsInWindow;
+  private boolean paced;
+
+  /** A busy node starts a turn at most every {@code turnMicros}. */
+  public DecisionThread(Clock clock, int turnMicros) {
     this.clock = clock;
+    this.turnNanos = turnMicros * 1_000L;
   }
 
   /** {@code turn} returns the {@link Clock#nanos} at which it must next run. */
@@ -103,10 +115,26 @@ public final class DecisionThread implements Executor {
       }
       long endNanos = clock.nanos();
       busyNanos.lazySet(busyNanos.get() + endNanos - startNanos);
+      if (isPaced(endNanos) && endNanos - startNanos < turnNanos) {
+        // Unannounced, so that nobody pays for a wake-up, and the next turn's inputs share messages
+        // and a sync.
+        LockSupport.parkNanos(startNanos + turnNanos - endNanos);
+        endNanos = clock.nanos();
+      }
       if (dueNanos > endNanos) {
         park(dueNanos - endNanos);
       }
     }
+  }
+
+  private boolean isPaced(long nowNanos) {
+    long elapsed = nowNanos - windowStartNanos;
+    if (elapsed >= RATE_WINDOW_NANOS) {
+      paced = requestsInWindow * 1e9 / elapsed >= BUSY_REQUESTS_PER_SECOND;
+      windowStartNanos = nowNanos;
+      requestsInWindow = 0;
+    }
+    return paced;
   }
 
   private void runUrgent() {
@@ -124,6 +152,7 @@ public final class DecisionThread implements Executor {
       batch.action().run();
     }
     waitingRequests.addAndGet(-taken);
+    requestsInWindow += taken;
   }
 
   /** Announces the sleep before the last look at the queues, so no producer's wake-up is lost. */

@@ -141,6 +141,13 @@ final class NodeCommand implements Callable<Integer> {
   int ioThreads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
 
   @Option(
+      names = "--turn-micros",
+      paramLabel = "N",
+      description =
+          "How long a busy node gathers work; more saves CPU and adds delay (${DEFAULT-VALUE}).")
+  int turnMicros = 200;
+
+  @Option(
       names = "--max-connections",
       paramLabel = "N",
       description = "On each of the HTTP and binary ports (${DEFAULT-VALUE}).")
@@ -165,6 +172,7 @@ final class NodeCommand implements Callable<Integer> {
   ServerSettings settings() {
     Options.checkRange("--index-memory-mb", indexMemoryMb, 1, Integer.MAX_VALUE);
     Options.checkRange("--io-threads", ioThreads, 1, 256);
+    Options.checkRange("--turn-micros", turnMicros, 0, 10_000);
     Options.checkRange("--max-connections", maxConnections, 1, 1_000_000);
     Options.checkRange("--retention-hours", retentionHours, 24, 24 * 3_650);
     seeds.forEach(Address::parse);
@@ -189,7 +197,14 @@ final class NodeCommand implements Callable<Integer> {
             TimeUnit.HOURS.toMillis(retentionHours),
             testing);
     return new ServerSettings(
-        node, data, bindHost, credentials, (long) indexMemoryMb << 20, ioThreads, maxConnections);
+        node,
+        data,
+        bindHost,
+        credentials,
+        (long) indexMemoryMb << 20,
+        ioThreads,
+        turnMicros,
+        maxConnections);
   }
 
   /** Halts rather than returns, or the JVM would report the signal as a failure. */
