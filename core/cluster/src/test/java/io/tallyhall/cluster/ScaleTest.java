@@ -1,4 +1,5 @@
 package io.tallyhall.cluster;
+import java.lang.management.ManagementFactory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -59,7 +60,9 @@ class ScaleTest {
       node.bytes = 0;
       node.cpuNanos = 0;
     }
-    cluster.run(5_000);
+    cluster.cpuClock = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
+cluster.run(5_000);
+cluster.cpuClock = () -> 0;
     double[] contacts = sorted(node -> node.contacts.size());
     double[] kilobytes = sorted(node -> node.bytes / 5_000.0);
     System.out.printf(

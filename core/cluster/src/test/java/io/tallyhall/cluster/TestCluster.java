@@ -1,4 +1,5 @@
 package io.tallyhall.cluster;
+import java.util.function.LongSupplier;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -35,7 +36,8 @@ final class TestCluster {
   final List<TestNode> nodes = new ArrayList<>();
   final Set<TestNode> cutOff = new HashSet<>();
   PlacementSettings placement = PlacementSettings.DEFAULTS;
-  int replicas = 3;
+  LongSupplier cpuClock = () -> 0;
+int replicas = 3;
   int seeds = 3;
 
   private final Map<String, TestNode> listening = new HashMap<>();

@@ -129,9 +129,9 @@ final class TestNode implements Clock {
   /** Runs on this node, which then takes a turn. */
   void input(Runnable action) {
     if (isUp()) {
-      long before = System.nanoTime();
+      long before = world.cpuClock.getAsLong();
       action.run();
-      cpuNanos += System.nanoTime() - before;
+      cpuNanos += world.cpuClock.getAsLong() - before;
       wakeAt(world.nanos() + 10_000);
     }
   }
@@ -146,9 +146,9 @@ final class TestNode implements Clock {
   private void turn(long dueNanos) {
     if (isUp() && dueNanos == wakeNanos) {
       wakeNanos = Long.MAX_VALUE;
-      long before = System.nanoTime();
+      long before = world.cpuClock.getAsLong();
       long next = cluster.turn(host, () -> {}) - bootNanos;
-      cpuNanos += System.nanoTime() - before;
+      cpuNanos += world.cpuClock.getAsLong() - before;
       wakeAt(Math.max(next, world.nanos() + 10_000));
     }
   }
