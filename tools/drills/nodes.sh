@@ -40,13 +40,14 @@ stop() {
 
 # await WHAT SECONDS COMMAND...
 await() {
-  local what=$1 began=$SECONDS limit=$2
+  local what=$1 began=${EPOCHREALTIME/[.,]/} limit=$2 tenths
   shift 2
   until "$@" >/dev/null 2>&1; do
-    ((SECONDS - began < limit)) || fail "not within $limit s: $what"
+    ((${EPOCHREALTIME/[.,]/} - began < limit * 1000000)) || fail "not within $limit s: $what"
     sleep 0.2
   done
-  say "$what after $((SECONDS - began)) s"
+  tenths=$(((${EPOCHREALTIME/[.,]/} - began) / 100000))
+  say "$what after $((tenths / 10)).$((tenths % 10)) s"
 }
 
 ready() {

@@ -98,6 +98,7 @@ final class Membership {
     host.views().forEach(node.replicas()::changed);
     meter.openWhile(this::takesLoad);
     node.settings().watch(_ -> pulses.sendAll());
+    node.clock().onDoubt(() -> node.after(1, pulses::sendAll));
     node.environment().timers().every(TICK_MILLIS, this::tick);
     node.environment().timers().every(PULSE_MILLIS, this::pulse);
     long until = node.nowMillis() + STARTING_MILLIS;
@@ -159,6 +160,9 @@ final class Membership {
   }
 
   private void tick() {
+    if (!node.clock().isKnown()) {
+      pulses.sendAll();
+    }
     meter.measure();
     reporter.tick();
     checkStarted();

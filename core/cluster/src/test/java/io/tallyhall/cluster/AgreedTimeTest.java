@@ -2,6 +2,8 @@ package io.tallyhall.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,11 +35,36 @@ class AgreedTimeTest {
   }
 
   @Test
-  void aNodeThatIsCutOffHoldsTheTimeThoughItsClockJumps() {
-    cluster.cutOff.add(cluster.node("n1"));
-    cluster.node("n1").skewMillis = TWO_DAYS;
+  void aNodeThatIsCutOffHoldsTheTimeUntilItsClockJumps() {
+    TestNode node = cluster.node("n1");
+    cluster.cutOff.add(node);
     assertTrueTimeFor(20_000);
-    assertThat(cluster.node("n1").agreedClock().isKnown()).isTrue();
+    assertThat(node.agreedClock().isKnown()).isTrue();
+
+    node.skewMillis = TWO_DAYS;
+    assertTrueTimeFor(20_000);
+    assertThat(node.agreedClock().isKnown()).isFalse();
+  }
+
+  @Test
+  void aStepOfOneClockCostsOneRoundTripEvenWithAPeerDown() {
+    cluster.node("n3").kill();
+    TestNode node = cluster.node("n1");
+    node.skewMillis = TWO_DAYS;
+    node.input(node.agreedClock()::isKnown);
+
+    cluster.await("it knows the time again", 5, node.agreedClock()::isKnown);
+    assertTrueTimeFor(10_000);
+  }
+
+  @Test
+  void aMachineThatSleptDoesNotGoOnFromWhereItsMonotonicClockStood() {
+    TestNode node = cluster.node("n1");
+    cluster.run(2_000);
+    cluster.sleep(node, 3_600_000);
+
+    assertTrueTimeFor(3_000);
+    assertThat(node.agreedClock().isKnown()).isTrue();
   }
 
   @Test
@@ -46,6 +73,22 @@ class AgreedTimeTest {
     cluster.node("n1").start();
     cluster.run(10_000);
     assertThat(cluster.node("n1").agreedClock().isKnown()).isFalse();
+  }
+
+  @Test
+  void statusSaysWhenNoTwoClocksAgree() {
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.node("n1").skewMillis = TWO_DAYS;
+    cluster.node("n2").skewMillis = -TWO_DAYS;
+    cluster.nodes.forEach(TestNode::start);
+    cluster.run(5_000);
+
+    assertThat(
+            cluster
+                .admin(cluster.node("n3"), new AdminRequest.ReadStatus(), AdminReply.Health.class)
+                .unavailable())
+        .hasSize(12)
+        .allMatch(wait -> wait.waitsFor().startsWith("an agreed time"));
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 final class FakeRanges implements StateMachine.Factory, LocalRanges {
   final List<String> letters = new ArrayList<>();
   final List<Bounds> stalls = new ArrayList<>();
+  boolean full;
 
   private final Demand demand;
   private final Environment environment;
@@ -131,6 +132,6 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
 
   @Override
   public boolean hasRoom() {
-    return true;
+    return !full;
   }
 }

@@ -148,6 +148,17 @@ class PlacementTest {
   }
 
   @Test
+  void aNodeWithAFullDiskGivesUpItsLeadershipUntilItHasRoom() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode node = cluster.node("n2");
+    node.ranges.full = true;
+    cluster.await("it leads nothing", 5_000, () -> node.cluster.load().leaders() == 0);
+
+    node.ranges.full = false;
+    cluster.await("it leads again", 10_000, () -> node.cluster.load().leaders() >= 3);
+  }
+
+  @Test
   void twoDeadOfFiveAreBothReplaced() {
     TestCluster cluster = new TestCluster();
     cluster.replicas = 5;

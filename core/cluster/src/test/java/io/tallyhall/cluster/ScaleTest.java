@@ -1,9 +1,9 @@
 package io.tallyhall.cluster;
-import java.lang.management.ManagementFactory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.replication.ReplicaHost;
+import java.lang.management.ManagementFactory;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
 
@@ -61,8 +61,8 @@ class ScaleTest {
       node.cpuNanos = 0;
     }
     cluster.cpuClock = ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime;
-cluster.run(5_000);
-cluster.cpuClock = () -> 0;
+    cluster.run(5_000);
+    cluster.cpuClock = () -> 0;
     double[] contacts = sorted(node -> node.contacts.size());
     double[] kilobytes = sorted(node -> node.bytes / 5_000.0);
     System.out.printf(

@@ -1,5 +1,4 @@
 package io.tallyhall.cluster;
-import java.util.function.LongSupplier;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +20,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -37,7 +37,7 @@ final class TestCluster {
   final Set<TestNode> cutOff = new HashSet<>();
   PlacementSettings placement = PlacementSettings.DEFAULTS;
   LongSupplier cpuClock = () -> 0;
-int replicas = 3;
+  int replicas = 3;
   int seeds = 3;
 
   private final Map<String, TestNode> listening = new HashMap<>();
@@ -159,6 +159,13 @@ int replicas = 3;
   /** Time passes with every node standing still. */
   void freeze(long millis) {
     nanos += millis * 1_000_000;
+  }
+
+  /** Time passes, but not on this node's monotonic clock. */
+  void sleep(TestNode node, long millis) {
+    freeze(millis);
+    node.bootNanos -= millis * 1_000_000;
+    node.input(() -> {});
   }
 
   long nanos() {

@@ -31,6 +31,7 @@ final class TestNode implements Clock {
   Founding founding;
   MemoryDisk disk;
   long skewMillis;
+  long bootNanos;
   Cluster cluster;
   ReplicaHost host;
   FakeRanges ranges;
@@ -42,7 +43,7 @@ final class TestNode implements Clock {
   long cpuNanos;
 
   private final TestCluster world;
-  private final long bootNanos;
+
   private int run;
   private long wakeNanos;
 

@@ -18,6 +18,9 @@ import org.slf4j.LoggerFactory;
  * the monotonic clock, so it runs on while there is no majority, and this machine's own time of day
  * is only one vote. A large change must be supported for longer than any sample lives, so that two
  * nodes that were wrong one after the other never add up to a majority.
+ *
+ * <p>When the machine's two clocks move apart, either its time of day was set or it slept while its
+ * monotonic clock stood still. It cannot tell which, so the time is unknown until a peer is asked.
  */
 public final class MajorityClock implements AgreedClock {
   static final long AGREEMENT_MILLIS = 500;
@@ -36,21 +39,31 @@ public final class MajorityClock implements AgreedClock {
   private final Map<Long, Sample> samples = new HashMap<>();
   private boolean known;
   private long offset;
+  private long ownOffset;
+  private long doubtedAtMillis = Long.MIN_VALUE;
+  private Runnable doubted = () -> {};
   private boolean ownClockWrong;
   private @Nullable Sample proposedJump;
 
   public MajorityClock(Clock clock) {
     this.clock = clock;
+    this.ownOffset = clock.wallMillis() - Millis.now(clock);
   }
 
   @Override
   public boolean isKnown() {
+    noticeSleep();
     return known;
   }
 
   @Override
   public long millis() {
     return offset + Millis.now(clock);
+  }
+
+  /** The listener runs when a known time is put in doubt, and should arrange fresh samples. */
+  public void onDoubt(Runnable listener) {
+    doubted = listener;
   }
 
   /** How far this machine's clock is ahead. */
@@ -61,8 +74,12 @@ public final class MajorityClock implements AgreedClock {
   /** Notes a node's own time of day, from the reply to a question sent at {@code askedMillis}. */
   public void sample(long node, long wallMillis, long askedMillis) {
     long now = Millis.now(clock);
-    if (now - askedMillis <= MAX_ROUND_TRIP_MILLIS) {
-      samples.put(node, new Sample(wallMillis - (askedMillis + now) / 2, now));
+    noticeSleep();
+    if (now - askedMillis <= MAX_ROUND_TRIP_MILLIS && askedMillis > doubtedAtMillis) {
+      Sample sample = new Sample(wallMillis - (askedMillis + now) / 2, now);
+      samples.put(node, sample);
+      // One peer suffices to show that the monotonic clock kept running.
+      known |= Math.abs(sample.offset() - offset) <= AGREEMENT_MILLIS;
     }
   }
 
@@ -72,8 +89,10 @@ public final class MajorityClock implements AgreedClock {
    */
   public void tally(Collection<Long> witnesses) {
     long now = Millis.now(clock);
+    noticeSleep();
     samples.values().removeIf(sample -> now - sample.takenMillis() > SAMPLE_LIFE_MILLIS);
     long own = clock.wallMillis() - now;
+    ownOffset = own;
     Collection<Long> others = witnesses.size() < 2 ? List.of() : witnesses;
     long[] votes =
         LongStream.concat(
@@ -97,6 +116,18 @@ public final class MajorityClock implements AgreedClock {
       }
     }
     proposedJump = null;
+  }
+
+  private void noticeSleep() {
+    long now = Millis.now(clock);
+    long own = clock.wallMillis() - now;
+    if (Math.abs(own - ownOffset) > AGREEMENT_MILLIS) {
+      ownOffset = own;
+      doubtedAtMillis = now;
+      known = false;
+      samples.clear();
+      doubted.run();
+    }
   }
 
   private void follow(long agreed, long now) {

@@ -1,6 +1,7 @@
 package io.tallyhall.cluster.directory;
 
 import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Stuck;
 import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.replication.ReplicaHost;
@@ -22,6 +23,7 @@ public final class Diagnosis {
 
   private final LongFunction<String> names;
   private final Set<Long> up = new HashSet<>();
+  private final Set<Long> timeless = new HashSet<>();
   private final Map<Long, List<StuckOn>> stuckByGroup = new HashMap<>();
 
   public Diagnosis(LongFunction<String> names) {
@@ -29,9 +31,15 @@ public final class Diagnosis {
   }
 
   /** Notes a running node. All others count as down. */
-  public void up(long node, List<Stuck> stuck) {
+  public void up(long node, @Nullable Report report) {
     up.add(node);
-    for (Stuck each : stuck) {
+    if (report == null) {
+      return;
+    }
+    if (!report.knowsTime()) {
+      timeless.add(node);
+    }
+    for (Stuck each : report.stuck()) {
       stuckByGroup
           .computeIfAbsent(each.group(), _ -> new ArrayList<>())
           .add(new StuckOn(node, each));
@@ -54,8 +62,18 @@ public final class Diagnosis {
       ranges += group.group() == ReplicaHost.DIRECTORY ? 0 : 1;
       underReplicated += live < Math.max(wantedReplicas, group.voters().size()) ? 1 : 0;
       moving += group.learners().isEmpty() ? 0 : 1;
-      if (2 * (live - stuck.size()) <= group.voters().size() && waits.size() < MAX_WAITS) {
+      if (waits.size() == MAX_WAITS) {
+        continue;
+      }
+      if (2 * (live - stuck.size()) <= group.voters().size()) {
         waits.add(explain(group, stuck));
+      } else if (timeless.contains(group.leader()) && group.group() != ReplicaHost.DIRECTORY) {
+        waits.add(
+            waitOf(
+                group,
+                List.of(group.leader()),
+                "an agreed time: most of the clocks around %s disagree or are silent",
+                ""));
       }
     }
     return new AdminReply.Health(

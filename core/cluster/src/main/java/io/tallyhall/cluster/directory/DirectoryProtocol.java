@@ -43,7 +43,12 @@ public final class DirectoryProtocol {
    * @param silent companions that it does not hear
    */
   public record Report(
-      Member member, Load load, List<RangeLoad> led, List<Stuck> stuck, List<Long> silent) {}
+      Member member,
+      Load load,
+      List<RangeLoad> led,
+      List<Stuck> stuck,
+      List<Long> silent,
+      boolean knowsTime) {}
 
   /** A replica that cannot take full part, and the voters that its node does not hear. */
   public record Stuck(long group, ReplicaView.Wait waitsFor, List<Long> unheard) {}

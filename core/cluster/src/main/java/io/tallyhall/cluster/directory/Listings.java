@@ -72,7 +72,7 @@ record Listings(
       long node = listed.member().id();
       Report report = attendance.report(node);
       if (attendance.isUp(node)) {
-        diagnosis.up(node, report == null ? List.of() : report.stuck());
+        diagnosis.up(node, report);
       }
     }
     List<Descriptor> ranges = new ArrayList<>(Stream.ofNullable(directory).toList());

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /** Reports to the directory at the pace that it asks for, and acts on each bulletin. */
 public final class Reporter {
-  /** Asks a node to report now, and is answered with its stuck replicas. */
+  /** Asks a node to report now, and is answered with the report too. */
   public static final Method<Method.Nothing, Report> NUDGE =
       new Method<>("nudge", Method.Nothing.class, Report.class);
 
@@ -93,7 +93,13 @@ public final class Reporter {
             .filter(
                 id -> !node.book().isReachable(id) || node.book().silenceMillis(id) > SILENT_MILLIS)
             .toList();
-    return new Report(node.book().self(), meter.actual(), meter.ledRanges(), stuck, silent);
+    return new Report(
+        node.book().self(),
+        meter.actual(),
+        meter.ledRanges(),
+        stuck,
+        silent,
+        node.clock().isKnown());
   }
 
   private void receive(@Nullable Bulletin bulletin) {

@@ -194,7 +194,7 @@ final class Inventory {
               ASK_TIMEOUT_MILLIS,
               report -> {
                 if (report != null) {
-                  diagnosis.up(id, report.stuck());
+                  diagnosis.up(id, report);
                 }
                 if (waiting.remove(id) && waiting.isEmpty()) {
                   done.accept(

@@ -16,6 +16,7 @@ final class Handover {
   private static final long SPREAD_PATIENCE_MILLIS = 2_000;
   private static final long STOP_PATIENCE_MILLIS = 4_000;
   private static final long STOP_RETRY_MILLIS = 20;
+  private static final long UNFIT_PATIENCE_MILLIS = 3_000;
 
   /** After the last handover, callers need a moment to be sent on to the new leaders. */
   private static final long REDIRECT_MILLIS = 300;
@@ -27,9 +28,11 @@ final class Handover {
   private final Neighbourhood neighbourhood;
   private final Queue<Child> children = new ArrayDeque<>();
   private int turn;
+  private long fitMillis;
 
   Handover(Wiring node, ReplicaHost host, Neighbourhood neighbourhood) {
     this.node = node;
+    this.fitMillis = node.nowMillis();
     this.host = host;
     this.neighbourhood = neighbourhood;
   }
@@ -60,6 +63,17 @@ final class Handover {
     }
   }
 
+  /**
+   * A node that lacks the time or disk room refuses everything, so a fit follower had better lead.
+   */
+  void stepAsideUnless(boolean fit) {
+    if (fit) {
+      fitMillis = node.nowMillis();
+    } else if (node.nowMillis() - fitMillis > UNFIT_PATIENCE_MILLIS) {
+      ledWithAnHeir().forEach(this::toAnyFollower);
+    }
+  }
+
   void beforeStop(Runnable done) {
     giveAll(node.nowMillis() + STOP_PATIENCE_MILLIS, done);
   }
@@ -77,17 +91,20 @@ final class Handover {
   }
 
   private void giveAll(long untilMillis, Runnable done) {
-    List<ReplicaView> led =
-        node.replicas().all().stream()
-            .filter(view -> view.leader() == node.self())
-            .filter(view -> view.voters().stream().anyMatch(this::isOpen))
-            .toList();
+    List<ReplicaView> led = ledWithAnHeir();
     if (led.isEmpty() || node.nowMillis() >= untilMillis) {
       node.after(REDIRECT_MILLIS, done);
     } else {
       led.forEach(this::toAnyFollower);
       node.after(STOP_RETRY_MILLIS, () -> giveAll(untilMillis, done));
     }
+  }
+
+  private List<ReplicaView> ledWithAnHeir() {
+    return node.replicas().all().stream()
+        .filter(view -> view.leader() == node.self())
+        .filter(view -> view.voters().stream().anyMatch(this::isOpen))
+        .toList();
   }
 
   private boolean isOpen(long id) {

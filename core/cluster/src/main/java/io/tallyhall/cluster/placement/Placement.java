@@ -11,6 +11,7 @@ import io.tallyhall.replication.ReplicaView;
 public final class Placement {
   private final Wiring node;
   private final PlacementSettings settings;
+  private final LocalRanges ranges;
   private final Tools tools;
   private final Handover handover;
   private final Repairer repairer;
@@ -27,6 +28,7 @@ public final class Placement {
       int replicas) {
     this.node = node;
     this.settings = settings;
+    this.ranges = ranges;
     this.handover = new Handover(node, host, neighbourhood);
     Liveness liveness = new Liveness(node, neighbourhood, settings.deadAfterMillis());
     this.tools =
@@ -56,6 +58,7 @@ public final class Placement {
   /** Call a few times a second. Returns whether this node needs more places for its replicas. */
   public boolean tick(boolean draining, boolean stopping) {
     tools.liveness().tick();
+    handover.stepAsideUnless(node.clock().isKnown() && ranges.hasRoom());
     boolean wanting = !stopping && repairer.tick(draining);
     if (!stopping && node.settings().isUpToDate()) {
       splitPolicy.tick();
