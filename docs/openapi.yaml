@@ -667,6 +667,7 @@ components:
         range: { $ref: "#/components/schemas/Amount" }
         from: { type: string }
         to: { type: string }
+        leader_only: { type: boolean, description: Move only the leadership. }
         stall_ms: { type: integer, description: Only on a node started with --testing. }
     Drain:
       type: object

@@ -118,8 +118,7 @@ def visit_admin(tour: Tour) -> None:
 
 
 @pytest.mark.parametrize(
-    "name",
-    ["charge", "reserve", "commit", "release", "extend", "check", "lookup", "putLimit", "grant"],
+    "name", [name for name, (_, _, op) in OPERATIONS.items() if "requestBody" in op]
 )
 def test_the_server_knows_the_same_fields(cluster: Cluster, name: str) -> None:
     """It lists them when it refuses an unknown one."""

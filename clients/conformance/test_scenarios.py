@@ -1,5 +1,6 @@
 """What every client must do, on a real cluster."""
 
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -112,12 +113,13 @@ def test_a_scope_that_outlives_its_hold_says_so(
 
 
 def test_a_moving_workspace_is_waited_for(client: Driver, cluster: Cluster, workspace: str) -> None:
+    stall_end = time.monotonic() + 1
     with ThreadPoolExecutor() as background:
         split = background.submit(
             cluster.post, "/v1/admin/split", workspace=workspace, ways=2, stall_ms=1_000
         )
         answers = [client("charge", workspace, amounts=TEN, key="k")]
-        while not split.done():
+        while not split.done() or time.monotonic() < stall_end:
             answers.append(client("charge", workspace, amounts={"tokens": 0}))
     assert split.result()["status"] == "ok"
     assert {answer["status"] for answer in answers} == {"allowed"}

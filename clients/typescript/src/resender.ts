@@ -1,4 +1,5 @@
 import type { Answer, Undecided } from "./answers.js";
+import { Turns } from "./turns.js";
 
 export interface ClientOptions {
   /** A bearer token. */
@@ -20,6 +21,8 @@ export interface Call {
 
 type AnyAnswer = Answer<{ status: "other" }>;
 
+/** `fetch` opens a connection for every request under way, without limit. */
+const CONNECTIONS = 128;
 const ATTEMPT_MS = 2_000;
 const FINISH_MS = 2_000;
 const FIRST_PAUSE_MS = 10;
@@ -44,6 +47,7 @@ export class Resender {
   readonly #headers = new Headers({ "content-type": "application/json" });
   readonly #timeoutMs: number;
   readonly #fetch: typeof fetch;
+  readonly #turns = new Turns(CONNECTIONS);
   #node: number;
 
   constructor(urls: string | readonly string[], options: ClientOptions) {
@@ -77,10 +81,15 @@ export class Resender {
     // A change of limit has no key, so a repeat could conflict with the change itself.
     const repeatable = call.method === "GET" || call.method === "POST";
     let inDoubt = startsInDoubt;
-    let leftMs = timeoutMs;
     for (let backoffMs = FIRST_PAUSE_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_PAUSE_MS)) {
-      const node = this.#node;
-      const answer = await this.#attempt(`${this.#urls[node]}`, call, body, leftMs);
+      let node = this.#node;
+      const attempt = () => {
+        node = this.#node;
+        return this.#attempt(`${this.#urls[node]}`, call, body, deadline - performance.now());
+      };
+      const answer =
+        (await this.#turns.run(attempt, deadline - performance.now())) ??
+        undecided("busy", "every connection is in use");
       if (!isUndecided(answer)) {
         const shutOut = answer.status === "unauthorized" || answer.status === "forbidden";
         return inDoubt && shutOut ? stillInDoubt() : answer;
@@ -88,7 +97,7 @@ export class Resender {
       inDoubt ||= answer.status === "unknown";
       this.#node = (node + 1) % this.#urls.length;
       const pauseMs = Math.max(answer.retry_after_ms ?? 0, (backoffMs * (1 + Math.random())) / 2);
-      leftMs = deadline - performance.now() - pauseMs;
+      const leftMs = deadline - performance.now() - pauseMs;
       if (leftMs < MIN_ATTEMPT_MS || (inDoubt && !repeatable)) {
         return inDoubt && answer.status !== "unknown" ? stillInDoubt() : answer;
       }
@@ -104,7 +113,9 @@ export class Resender {
         headers: this.#headers,
         body,
         redirect: "error",
-        signal: AbortSignal.timeout(Math.ceil(Math.min(leftMs, ATTEMPT_MS))),
+        signal: AbortSignal.timeout(
+          Math.ceil(Math.min(Math.max(leftMs, MIN_ATTEMPT_MS), ATTEMPT_MS)),
+        ),
       });
       const answer = (await response.json().catch(() => null)) as AnyAnswer | null;
       // A proxy's error page says nothing of what the node behind it did.

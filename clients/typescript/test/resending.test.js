@@ -73,3 +73,18 @@ test("a misspelt option reaches the server, which will refuse it", async () => {
   await client.charge("w", ONE, { finishonly: true });
   assert.equal(sent[0].body.finishonly, true);
 });
+
+test("a burst of calls shares a bounded number of connections", async () => {
+  let open = 0;
+  let most = 0;
+  const fetch = async () => {
+    most = Math.max(most, ++open);
+    await new Promise(setImmediate);
+    open--;
+    return Response.json(ALLOWED);
+  };
+  const client = new Client("http://a.invalid", { fetch });
+  const answers = await Promise.all(Array.from({ length: 500 }, () => client.charge("w", ONE)));
+  assert.ok(answers.every((answer) => answer.allowed));
+  assert.equal(most, 128);
+});

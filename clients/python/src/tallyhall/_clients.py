@@ -15,6 +15,9 @@ from tallyhall._calls import Calls
 from tallyhall._resending import Call, Outcome, Resender, Send
 from tallyhall._reservations import AsyncReservation, Awaited, Reservation
 
+# httpx inspects every open connection at each request, so a few serve one thread best.
+_ASYNC_CONNECTIONS = 8
+
 
 def _http_settings(token: str | None, ca: str | PathLike[str] | None) -> dict[str, Any]:
     headers = {"Content-Type": "application/json"}
@@ -97,6 +100,7 @@ class AsyncClient(Calls[Awaited]):
     ) -> None:
         self._resender = Resender(urls, timeout)
         self._http = httpx.AsyncClient(transport=transport, **_http_settings(token, ca))
+        self._turns = asyncio.Semaphore(_ASYNC_CONNECTIONS)
 
     @asynccontextmanager
     async def reservation(
@@ -132,8 +136,20 @@ class AsyncClient(Calls[Awaited]):
                 return answer
             if isinstance(step, Send):
                 try:
-                    outcome = await self._http.request(**vars(step))
+                    outcome = await self._send(step)
                 except httpx.RequestError as error:
                     outcome = error
             else:
                 await asyncio.sleep(step)
+
+    async def _send(self, step: Send) -> httpx.Response:
+        """Calls queue here, since httpx's own queue costs more per call the longer it is."""
+        try:
+            async with asyncio.timeout(step.timeout):
+                await self._turns.acquire()
+        except TimeoutError:
+            raise httpx.PoolTimeout("every connection is in use") from None
+        try:
+            return await self._http.request(**vars(step))
+        finally:
+            self._turns.release()

@@ -166,9 +166,19 @@ public final class ClusterCommands {
     @Parameters(index = "2", paramLabel = "TO")
     String to = "";
 
+    @Option(names = "--leader-only", description = "Move only the leadership, to another replica.")
+    boolean leaderOnly;
+
     @Override
     JsonNode ask(Api api) throws IOException {
-      return change(api, "move", Api.body().put("range", range).put("from", from).put("to", to));
+      return change(
+          api,
+          "move",
+          Api.body()
+              .put("range", range)
+              .put("from", from)
+              .put("to", to)
+              .put("leader_only", leaderOnly));
     }
   }
 
