@@ -85,4 +85,4 @@ A burst showed that both needed a bound on connections:
 
 The first guess for Python was httpx's queue of waiting requests, but queueing outside it with 32 connections gained
 nothing (5.4 s). The profile showed the pool inspecting every open connection on each request: 16 cost 3.6 s, and 4
-cost 2.0 s.
+cost 2.0 s. Both turned out to matter: 8 connections with the queue left inside httpx cost 5.4 s again.

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -76,6 +79,31 @@ class TallyhallClientTest {
       client.close();
       assertThat(call.join().allowed()).isTrue();
       assertThatThrownBy(() -> client.charge("w", ONE)).hasMessage("the client is closed");
+    }
+  }
+
+  @Test
+  void asyncWorkCommitsWhenItSucceedsAndReleasesWhenItFails() throws IOException {
+    Map<Op, Answer> answers =
+        Map.of(
+            Op.RESERVE, new Answer.Allowed(1, new Answer.HoldView(HoldState.OPEN, 2), false),
+            Op.COMMIT, new Answer.Committed(ONE, Amounts.NONE, false),
+            Op.RELEASE, new Answer.Closed(Status.RELEASED, false));
+    Request.Decide reserve = Request.Decide.reserve("w", "k", ONE, 1_000);
+    try (var node = new ScriptedNode(r -> answers.get(((Request.Decide) r).op()));
+        var client = new TallyhallClient(node.settings())) {
+      assertThat(
+              client
+                  .withReservationAsync(reserve, hold -> CompletableFuture.completedFuture(7))
+                  .join())
+          .isEqualTo(7);
+      assertThatThrownBy(
+              client.withReservationAsync(
+                      reserve, hold -> CompletableFuture.failedFuture(new IOException("work")))
+                  ::join)
+          .hasRootCauseMessage("work");
+      assertThat(node.received.stream().map(r -> ((Request.Decide) r).op()))
+          .containsExactly(Op.RESERVE, Op.COMMIT, Op.RESERVE, Op.RELEASE);
     }
   }
 
