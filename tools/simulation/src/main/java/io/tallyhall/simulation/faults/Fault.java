@@ -6,6 +6,10 @@ public enum Fault {
   MOVE,
   JOIN,
   DRAIN,
+  /** A node is drained, switched off for good, and removed. */
+  RETIREMENT,
+  /** Reads of the cluster's state, and changes of a setting. */
+  INSPECTION,
   GRACEFUL_RESTART,
   LOSS,
   DUPLICATION,
@@ -28,6 +32,8 @@ public enum Fault {
   EMPTY_DISK,
   MACHINE_LOST,
   CLOCK_JUMP,
+  /** A pause during which the monotonic clock stands still, as when a machine sleeps. */
+  SLEEP,
   /** Everything freezes for up to a few minutes, so periods end and holds expire. */
   FREEZE_EVERYWHERE;
 

@@ -146,6 +146,8 @@ public final class Nemesis {
       case MOVE -> once(operator::move);
       case JOIN -> once(operator::join);
       case DRAIN -> until(() -> operator.drain(target, false), () -> operator.drain(target, true));
+      case RETIREMENT -> once(() -> retireIfSpare(target));
+      case INSPECTION -> once(operator::inspect);
       case GRACEFUL_RESTART -> until(() -> stopGracefully(target), target::start);
       case LOSS -> until(() -> wires.setLoss(rate()), () -> wires.setLoss(0));
       case DUPLICATION -> until(() -> wires.setDuplication(rate()), () -> wires.setDuplication(0));
@@ -171,6 +173,7 @@ public final class Nemesis {
       case EMPTY_DISK -> until(() -> diskLoss.wipe(victim), victim::start);
       case MACHINE_LOST -> once(() -> diskLoss.lose(victim));
       case CLOCK_JUMP -> jumpClock();
+      case SLEEP -> wrongClock.sleep();
       case FREEZE_EVERYWHERE -> once(this::freeze);
     };
   }
@@ -210,6 +213,14 @@ public final class Nemesis {
       cluster.wires().stall(inward ? other : target, inward ? target : other, nanos);
     }
     return () -> {};
+  }
+
+  /** Lost machines may use up every spare one, so a seed has either those or this. */
+  private void retireIfSpare(Machine target) {
+    if (cluster.machinesInService().size() > cluster.replicas()
+        && !allFaults.contains(Fault.MACHINE_LOST)) {
+      operator.retire(target);
+    }
   }
 
   private void stopGracefully(Machine target) {

@@ -1,5 +1,6 @@
 package io.tallyhall.simulation.faults;
 
+import org.jspecify.annotations.Nullable;
 import static io.tallyhall.simulation.world.World.MILLI;
 
 import io.tallyhall.cluster.admin.AdminReply;
@@ -22,6 +23,7 @@ final class Operator {
   private final Dice dice;
   private final List<String> workspaces;
   private final Set<Machine> drained = new LinkedHashSet<>();
+  private @Nullable Machine retiring;
   private int joins;
 
   Operator(World world, Cluster cluster, List<String> workspaces) {
@@ -54,8 +56,28 @@ final class Operator {
   }
 
   void drain(Machine machine, boolean undo) {
-    drained.add(machine);
-    ask(new AdminRequest.Drain(machine.name(), undo));
+    if (!machine.equals(retiring)) {
+      drained.add(machine);
+      ask(new AdminRequest.Drain(machine.name(), undo));
+    }
+  }
+
+  /** At most one machine in a run. */
+  void retire(Machine machine) {
+    if (retiring == null && !drained.contains(machine)) {
+      retiring = machine;
+      retireOnceDrained(machine);
+    }
+  }
+
+  void inspect() {
+    ask(
+        dice.pick(
+            List.of(
+                new AdminRequest.ReadStatus(),
+                new AdminRequest.ListNodes(),
+                new AdminRequest.ListRanges(null),
+                new AdminRequest.PutSetting("note", "at " + world.epochMillis()))));
   }
 
   /** The first call to undo a drain may have been lost, or overtaken by the drain itself. */
@@ -65,6 +87,24 @@ final class Operator {
 
   void vouchFor(Machine machine) {
     ask(machine, new AdminRequest.Vouch(machine.name()), _ -> {});
+  }
+
+  private void retireOnceDrained(Machine machine) {
+    if (machine.isRetired()) {
+      ask(new AdminRequest.Remove(machine.name()));
+      return;
+    }
+    ask(new AdminRequest.Drain(machine.name(), false));
+    ask(
+        new AdminRequest.ListNodes(),
+        reply -> {
+          if (reply instanceof AdminReply.Nodes listed
+              && listed.nodes().stream()
+                  .anyMatch(n -> n.name().equals(machine.name()) && n.state().equals("drained"))) {
+            machine.retire();
+          }
+        });
+    world.after(1_000 * MILLI, () -> retireOnceDrained(machine));
   }
 
   private void move(AdminReply.RangeInfo range) {

@@ -122,6 +122,16 @@ public final class Machine {
     return paused::resume;
   }
 
+  /** As {@link #pause}, but the process's monotonic clock misses the time that passes. */
+  public Runnable sleep() {
+    NodeProcess sleeper = process;
+    if (sleeper == null || sleeper.isPaused()) {
+      return () -> {};
+    }
+    sleeper.sleep();
+    return sleeper::resume;
+  }
+
   /** Only while no process runs. */
   public void replaceDisk(MemoryDisk replacement) {
     disk = replacement;

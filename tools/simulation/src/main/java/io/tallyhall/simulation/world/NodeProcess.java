@@ -27,13 +27,14 @@ public final class NodeProcess implements Workers, Clock {
   private final World world;
   private final Machine machine;
   private final Dice dice;
-  private final long nanosOrigin;
   private final long[] laneClearAt = new long[Lane.values().length];
   private final Queue<Runnable> whilePaused = new ArrayDeque<>();
   private final List<Runnable> onExit = new ArrayList<>();
   private @Nullable Node node;
   private boolean alive = true;
   private boolean paused;
+  private long nanosOrigin;
+  private long asleepSince = NEVER;
   private long turnAt = NEVER;
 
   NodeProcess(World world, Machine machine) {
@@ -115,7 +116,20 @@ public final class NodeProcess implements Workers, Clock {
     paused = true;
   }
 
+  boolean isPaused() {
+    return paused;
+  }
+
+  void sleep() {
+    pause();
+    asleepSince = world.nanos();
+  }
+
   void resume() {
+    if (asleepSince != NEVER) {
+      nanosOrigin -= world.nanos() - asleepSince;
+      asleepSince = NEVER;
+    }
     paused = false;
     while (!paused && !whilePaused.isEmpty()) {
       run(whilePaused.remove());
