@@ -30,7 +30,8 @@ record Scenario(int nodes, int replicas, long latencyNanos, int rounds, List<Fau
     int nodes = dice.chance(0.04) ? 1 : replicas + dice.pickInt(0, 1, 1, 2);
     if (nodes == 1) {
       // A lone node has nobody to outvote its clock or to rebuild its disk from.
-      faults.removeIf(fault -> fault.losesData() || fault == Fault.CLOCK_JUMP || fault == Fault.SLEEP);
+      faults.removeIf(
+          fault -> fault.losesData() || fault == Fault.CLOCK_JUMP || fault == Fault.SLEEP);
     }
     return new Scenario(
         nodes,

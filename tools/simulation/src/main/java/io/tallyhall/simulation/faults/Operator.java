@@ -1,6 +1,5 @@
 package io.tallyhall.simulation.faults;
 
-import org.jspecify.annotations.Nullable;
 import static io.tallyhall.simulation.world.World.MILLI;
 
 import io.tallyhall.cluster.admin.AdminReply;
@@ -13,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Makes admin calls, through any node, without waiting to see whether they succeed. */
 final class Operator {
