@@ -1,0 +1,69 @@
+# Simulation
+
+## The problem
+
+The Raft core, the log, the record store and the escrow protocol are all new, and their worst bugs
+need three or four rare events within a millisecond. Real processes meet perhaps one fault a second,
+and a failure cannot be run again. Two earlier results said what to expect: a well-tested Raft library
+lost acknowledged entries only during moves, and in the escrow model a debit-after-credit bug failed
+just 33 seeds of 1,000. So runs had to be many, short, repeatable, and of the production classes.
+
+## Choices
+
+**Attempts are recorded at the node, not at the caller.** A caller's history has one long interval per
+call, and loses every answer that the network drops. At the node each attempt has its own short
+interval and its own answer, so "this attempt was `busy`, and no other could have charged" is a check
+and not a guess. Calls are recorded too, only to see that the router hides no attempt in doubt.
+
+**Bounds, not a search for a linearization.** P7 and P8 are weaker than linearizability on purpose (a
+census is not one instant), so a general checker would reject right histories. Instead each allowed
+key has instants between which it surely, and possibly, counted. That gives the least and the most
+that a period's figures can have been in any interval. The bounds are exact when nothing is in flight,
+and every key is followed to its outcome before the history is judged. `bench` has an auditor of the
+same kind, built for millions of keys. It was not reused: it knows no deleted limits, and two judges
+written apart are worth more than one.
+
+**Replicas are watched through a wrapper.** The state machine is wrapped by one that counts its steps
+and carries the count inside its images. The first replica to take a step defines it and the others
+must match. Those first steps form a consistent cut of the whole cluster, since a letter leaves only
+after its entry is applied. So conservation can be checked exactly after every entry, with no hook in
+the product beyond a list of balances.
+
+**Each seed draws a subset of the faults** (a tenth, a quarter, half or all). With all at once the
+cluster is mostly down, and callers mostly hear `moving`. Up to eight more faults a round strike within
+10 ms of an election, split, membership change, snapshot, checkpoint, transfer or restart.
+
+**Hours pass by freezing everything.** Ticking through a day would cost 1.7 million ticks a node. A
+leap moves every clock at once and keeps the events' order, which is also a real fault: a suspended
+host. It was meant only to reach expiry, and turned out to be the most productive fault of all, since
+every timeout fires together and stale stamps sit in the log beside fresh ones.
+
+**Progress is demanded in detail.** The first version only asked that calls be answered after healing.
+Asking also that every node become ready and every range regain its replicas found most of the
+placement bugs in [bugs-found.md](bugs-found.md).
+
+## Wrong guesses
+
+- The first 2,000 seeds found no wrong answer, which said more about the simulation than the product.
+  The first one appeared when every key was asked for again at the end, including day-old ones on
+  freshly restarted nodes. Another appeared, in 3% of seeds, the minute that a machine could sleep.
+  A missing fault or question costs more than any number of seeds.
+- A model reading the escrow code found that a parent could take budget meant for its child. With the
+  fix taken out, 3,000 seeds did not find it. It needs a split that is committed but not yet applied on
+  its leader, which takes a 64 KB backlog that these small runs never build. It has a named test.
+- The judge was wrong twice, and the product right. A PUT of the same size is not a new cut. And a hold
+  whose whole life passed while its entry sat in a stalled log gets its second of grace from its
+  acknowledgement, since nothing can expire a hold that does not exist yet.
+- Several "stuck" runs were the harness's own: a backup that kept its full disk, a drain never undone,
+  an open hold of 0 that rightly kept a period from being final.
+
+## What is left out of the faults, and why
+
+Data is lost only on a minority of machines chosen once per seed. In those seeds no other outage lasts
+long enough for a node to be given up for dead. Without that rule about one seed in a thousand lost a
+range for good: a dead voter must be removed before its replacement can vote, and a second, permanent
+loss in that window leaves one voter of two. That is the loss of a majority, and
+[the promises](../docs/promises.md) say so.
+
+A job on a worker thread runs in one piece, though the process can die at any disk call inside it. Data
+races are therefore out of reach.
