@@ -239,6 +239,15 @@ class DecidingTest {
   }
 
   @Test
+  void anOldResendInTheLogDoesNotKeepAnOverdueHoldFromBeingSwept() {
+    rig.reserve("a", 100, 1_000);
+    rig.send(Decide.reserve(SHOP, "a", tokens(100), 1_000));
+    rig.skipTo(Rig.START_MS + 7_000);
+
+    assertThat(rig.charge("b", 100).status()).isEqualTo(Status.ALLOWED);
+  }
+
+  @Test
   void refusedCallersGetDifferentTimesAfterTheStall() {
     rig.service.led(1).stall(1_000);
     List<Long> waits =

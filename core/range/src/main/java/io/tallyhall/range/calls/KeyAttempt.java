@@ -50,6 +50,10 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     return duplicates.size() < max && duplicates.add(duplicate);
   }
 
+  boolean isCommit() {
+    return request.op() == Op.COMMIT;
+  }
+
   void lookUp() {
     Hold hold = term.ledger().holds().get(call.position());
     if (hold == null) {

@@ -56,7 +56,8 @@ public final class KeyCalls {
             nowMs,
             hold -> {
               Position position = hold.position();
-              if (!inFlight.containsKey(position.keyLow()) && expiring.add(position)) {
+              KeyAttempt attempt = inFlight.get(position.keyLow());
+              if ((attempt == null || !attempt.isCommit()) && expiring.add(position)) {
                 term.submit(new Command.Review(position), _ -> expiring.remove(position));
               }
               return expiring.size() < MAX_EXPIRING;
