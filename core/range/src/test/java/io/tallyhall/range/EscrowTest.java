@@ -223,6 +223,16 @@ class EscrowTest {
     assertThat(behind.usage().remaining()).isEqualTo(1_000);
   }
 
+  @Test
+  void holdersAreFundedAheadAgainRightAfterOneHugeCharge() {
+    Rig rig = Rig.withLimit(1_000_000_000, 4);
+    rig.charge(rig.keyIn(1), 999_000_000);
+    rig.charge(rig.keyIn(2), 100);
+    rig.delivers = _ -> false;
+
+    assertThat(rig.charge(rig.keyIn(2), 100).status()).isEqualTo(Status.ALLOWED);
+  }
+
   private static Rig withTenLeft() {
     Rig rig = Rig.withLimit(10_000, 32);
     assertThat(rig.charge(rig.keyIn(9), 9_990).status()).isEqualTo(Status.ALLOWED);

@@ -21,8 +21,8 @@ import java.util.TreeSet;
  * pool cannot pay a request that would fit; holders then return what they have at each census.
  */
 final class Allotter {
-  /** Scarcity ends once the pool is worth this much of the holders' demand. */
-  private static final long PLENTY_MS = 20;
+  /** Scarcity ends once the pool could pay all that is claimed this many times over. */
+  private static final int PLENTY = 8;
 
   /** What the pool should give to one holder. */
   record Gift(Position holder, Units units) {}
@@ -63,7 +63,7 @@ final class Allotter {
       int holders,
       Census latest) {
     Map<Share, Long> inHand = new HashMap<>();
-    Map<Budget, Double> demand = new LinkedHashMap<>();
+    Map<Budget, Double> claimed = new HashMap<>();
     List<Waiting> claims = new ArrayList<>();
     for (Letter.Report report : reports) {
       Position holder = report.bounds().first();
@@ -76,13 +76,16 @@ final class Allotter {
         inHand.put(
             new Share(holder, standing.budget()),
             holder.equals(account.holder()) ? 0 : standing.figures().free() + inTransit);
-        demand.merge(standing.budget(), (double) standing.want(), Double::sum);
       }
     }
     Map<Share, Long> gifts = new LinkedHashMap<>();
     Set<Budget> wanting = new LinkedHashSet<>();
     claims.sort(Comparator.comparingLong(waiting -> waiting.claim().sinceMs()));
     for (Waiting waiting : claims) {
+      waiting
+          .claim()
+          .needs()
+          .forEach(need -> claimed.merge(need.budget(), (double) need.amount(), Double::sum));
       if (!pay(waiting, pools, inHand, gifts)) {
         unpaid.add(waiting.holder());
         if (fits(waiting.claim(), latest)) {
@@ -92,13 +95,8 @@ final class Allotter {
         }
       }
     }
-    double perReport = (double) holders / Math.max(1, reports.size());
-    demand.forEach(
-        (budget, want) -> {
-          if (pools.getOrDefault(budget, 0L) > want * perReport * PLENTY_MS / Demand.HORIZON_MS) {
-            scarce.remove(budget);
-          }
-        });
+    scarce.removeIf(
+        budget -> pools.getOrDefault(budget, 0L) > PLENTY * claimed.getOrDefault(budget, 0.0));
     scarce.addAll(wanting);
     for (Letter.Report report : reports) {
       topUp(report, pools, holders, inHand, gifts);

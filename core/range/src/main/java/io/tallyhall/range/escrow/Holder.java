@@ -25,7 +25,10 @@ public final class Holder {
   private static final long PARK_NANOS = 250_000_000;
   private static final long ASK_AGAIN_NANOS = 40_000_000;
   private static final long TOP_UP_NANOS = 200_000_000;
-  private static final int MAX_PARKED = 20_000;
+
+  /** Each notice visits them all, so more would slow the very censuses that they wait for. */
+  private static final int MAX_PARKED = 2_048;
+
   private static final int MAX_CLAIMS_PER_REPORT = 256;
 
   private final Term term;
@@ -126,12 +129,17 @@ public final class Holder {
     long now = term.node().nanos();
     demand.fade(now - tickedAtNanos);
     tickedAtNanos = now;
-    dismiss(this::isOverdue, Parked::giveUp);
+    while (!parked.isEmpty() && isOverdue(parked.firstEntry().getValue())) {
+      parked.pollFirstEntry().getValue().giveUp();
+    }
     Account account = account();
     if (account == null) {
       return false;
     }
-    serveParked(account, new HashMap<>());
+    if (now - reportedAtNanos
+        >= ASK_AGAIN_NANOS) { // Home is silent, but holds that ended here may have freed enough.
+      serveParked(account, new HashMap<>());
+    }
     Map<Budget, Long> wants = demand.wants(account, term.nowMs());
     boolean runningLow =
         !account.isHome()
