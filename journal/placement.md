@@ -34,7 +34,7 @@ What that cost, all but the first found by the whole-cluster simulation:
 | An operator's move waited for a repair, which waited for the move. | A waiting move does not hold the range. |
 | Two moves passed the leadership between their destinations: 749 terms in 80 s. | A handover is tried for 2 s. |
 
-A node is dead after 30 s. A restart with a large store takes up to 10, and copying its disk takes
+A node is dead after 30 s. A restart is meant to take under 10, and copying its disk takes
 far longer than waiting.
 
 ## Balance that ends
@@ -52,7 +52,7 @@ Noise and change still made it restless (simulated, 3 nodes growing to 12):
   So the tolerance follows a peak that halves every 10 s. That peak then hid real gaps for 20 s after
   the cluster grew, so it is scaled by the number of nodes.
 
-Over 8 seeds at 100,000 requests a second it settled within 20 s, every node within 10% of the mean
+Over 8 seeds at 100,000 requests a second it settled within 20 s, every node within 11% of the mean
 led load, and then changed nothing for 70 s. At 5,000 a second noise widens the tolerance; the worst
 node was 24% off, and the allowance for noise was cut from three standard deviations to two.
 
