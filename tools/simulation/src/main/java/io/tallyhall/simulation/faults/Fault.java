@@ -29,6 +29,8 @@ public enum Fault {
   FAILED_SYNC,
   BIT_ROT,
   OLD_DISK,
+  /** See {@link Ambush}. */
+  OLD_DISK_AT_A_SPLIT,
   EMPTY_DISK,
   MACHINE_LOST,
   CLOCK_JUMP,
@@ -39,6 +41,10 @@ public enum Fault {
 
   /** Whether it takes from a node something that the node had acknowledged. */
   public boolean losesData() {
-    return this == BIT_ROT || this == OLD_DISK || this == EMPTY_DISK || this == MACHINE_LOST;
+    return this == BIT_ROT
+        || this == OLD_DISK
+        || this == OLD_DISK_AT_A_SPLIT
+        || this == EMPTY_DISK
+        || this == MACHINE_LOST;
   }
 }

@@ -36,6 +36,7 @@ public final class Nemesis {
   private final DiskLoss diskLoss;
   private final Machine wrongClock;
   private final Set<Runnable> undos = new LinkedHashSet<>();
+  private final List<Ambush> ambushes = new ArrayList<>();
   private List<Fault> faults = List.of();
   private boolean active;
   private int freezesLeft;
@@ -107,6 +108,7 @@ public final class Nemesis {
   }
 
   private void aim(Moment moment, Machine machine) {
+    ambushes.forEach(ambush -> ambush.reached(moment, machine));
     if (active && aimedLeft > 0 && aims.contains(moment) && dice.chance(0.1)) {
       aimedLeft--;
       world.reached("fault aimed at " + moment);
@@ -128,7 +130,8 @@ public final class Nemesis {
           repair.run();
         };
     undos.add(undo);
-    world.after(dice.scaleBetween(5 * MILLI, 6 * SECOND), () -> undo(undo));
+    long least = fault == Fault.OLD_DISK_AT_A_SPLIT ? 3 * SECOND : 5 * MILLI;
+    world.after(dice.scaleBetween(least, 6 * SECOND), () -> undo(undo));
   }
 
   private void undo(Runnable undo) {
@@ -170,6 +173,7 @@ public final class Nemesis {
       case FAILED_SYNC -> once(target.disk()::failNextSync);
       case BIT_ROT -> until(() -> diskLoss.rot(victim), () -> restartSometimes(victim));
       case OLD_DISK -> until(() -> diskLoss.takeBackup(victim), () -> restore(victim));
+      case OLD_DISK_AT_A_SPLIT -> ambush(victim);
       case EMPTY_DISK -> until(() -> diskLoss.wipe(victim), victim::start);
       case MACHINE_LOST -> once(() -> diskLoss.lose(victim));
       case CLOCK_JUMP -> jumpClock();
@@ -258,6 +262,16 @@ public final class Nemesis {
       victim.kill();
       victim.start();
     }
+  }
+
+  private Runnable ambush(Machine victim) {
+    Ambush ambush = new Ambush(world, cluster, diskLoss, victim, anyMachine());
+    ambushes.add(ambush);
+    operator.split();
+    return () -> {
+      ambush.end();
+      ambushes.remove(ambush);
+    };
   }
 
   private void restore(Machine victim) {

@@ -189,7 +189,6 @@ public final class Machine {
     if (cause instanceof DamagedException && rots >= 2) {
       world.reached("emptied a disk that its node refused");
       disk = new MemoryDisk(dice.random().split());
-      rots = 0;
       restartAfter(cause);
     } else if (cause instanceof Disk.FullException) {
       restartAfter(cause);
