@@ -28,6 +28,9 @@ public final class MajorityClock implements AgreedClock {
   static final long JUMP_DELAY_MILLIS = 5_000;
   private static final long MAX_ROUND_TRIP_MILLIS = 500;
 
+  /** How far the machine's two clocks may move apart before the time is in doubt. */
+  private static final long SLIP_MILLIS = 100;
+
   /** This near the median, the machine's own clock is better than a noisy sample. */
   private static final long OWN_CLOCK_MILLIS = 50;
 
@@ -92,7 +95,6 @@ public final class MajorityClock implements AgreedClock {
     noticeSleep();
     samples.values().removeIf(sample -> now - sample.takenMillis() > SAMPLE_LIFE_MILLIS);
     long own = clock.wallMillis() - now;
-    ownOffset = own;
     Collection<Long> others = witnesses.size() < 2 ? List.of() : witnesses;
     long[] votes =
         LongStream.concat(
@@ -121,7 +123,7 @@ public final class MajorityClock implements AgreedClock {
   private void noticeSleep() {
     long now = Millis.now(clock);
     long own = clock.wallMillis() - now;
-    if (Math.abs(own - ownOffset) > AGREEMENT_MILLIS) {
+    if (Math.abs(own - ownOffset) > SLIP_MILLIS) {
       ownOffset = own;
       doubtedAtMillis = now;
       known = false;
@@ -143,6 +145,7 @@ public final class MajorityClock implements AgreedClock {
     proposedJump = null;
     known = true;
     offset = agreed;
+    ownOffset = clock.wallMillis() - now;
     boolean wrong = Math.abs(errorMillis()) > AGREEMENT_MILLIS;
     if (wrong && !ownClockWrong) {
       LOG.warn("This machine's clock is off by {} ms; using its peers' time", errorMillis());

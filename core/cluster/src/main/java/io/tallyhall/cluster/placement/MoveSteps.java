@@ -152,7 +152,9 @@ final class MoveSteps {
     }
     if (leaving && move.from() != node.self()) {
       host.remove(move.group(), move.from());
-    } else if (move.lead() && move.to() != node.self()) {
+    } else if (move.lead()
+        && move.to() != node.self()
+        && (!leaving || host.hasCaughtUp(move.group(), move.to()))) {
       if (move.from() != Peers.NOBODY || hasStalled(move, claim)) {
         host.transferLeadership(move.group(), move.to());
       }
