@@ -180,6 +180,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/workspace"
         - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/idempotency_key"
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/PutLimit" } } }
@@ -210,6 +211,7 @@ paths:
         - $ref: "#/components/parameters/workspace"
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/if_version"
+        - $ref: "#/components/parameters/idempotency_key"
       responses:
         "200":
           description: OK

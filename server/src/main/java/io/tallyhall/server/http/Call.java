@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
 import io.tallyhall.server.security.Access;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -42,15 +43,24 @@ record Call(
     return JsonFields.parse(content);
   }
 
-  /** The key in the body, in the header, or the same in both. */
-  String key(JsonFields body) {
+  @Nullable String headerKey() {
     if (!headers.contains(KEY_HEADER)) {
-      return body.text("key");
+      return null;
     }
     if (headers.getAll(KEY_HEADER).size() > 1) {
       throw new InvalidRequestException(KEY_HEADER + " must be given only once");
     }
     String key = TextForms.decodeHeader(KEY_HEADER, headers.get(KEY_HEADER));
+    Rules.checkText(KEY_HEADER, key);
+    return key;
+  }
+
+  /** The key in the body, in the header, or the same in both. */
+  String key(JsonFields body) {
+    String key = headerKey();
+    if (key == null) {
+      return body.text("key");
+    }
     if (body.has("key") && !body.text("key").equals(key)) {
       throw new InvalidRequestException("key must equal the " + KEY_HEADER + " header");
     }

@@ -8,10 +8,12 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Limits, grants, usage, and the paged lists. */
 final class WorkspaceEndpoints {
@@ -54,13 +56,19 @@ final class WorkspaceEndpoints {
             body.choice("period", TextForms.PERIODS),
             body.has("time_zone") ? body.text("time_zone") : "UTC",
             body.optionalInstant("anchor"));
-    return new Request.PutLimit(
-        workspace(call),
-        name,
-        spec,
-        body.whole("limit"),
-        body.optionalWhole("if_version"),
-        changeId());
+    long size = body.whole("limit");
+    Long ifVersion = body.optionalWhole("if_version");
+    long changeId =
+        changeId(
+            call,
+            "PUT",
+            ifVersion,
+            size,
+            spec.meter(),
+            spec.period(),
+            spec.timeZone(),
+            spec.anchorMs());
+    return new Request.PutLimit(workspace(call), name, spec, size, ifVersion, changeId);
   }
 
   /** The condition may be in the query or, as with a PUT, in a body. */
@@ -73,7 +81,8 @@ final class WorkspaceEndpoints {
       }
       ifVersion = inBody == null ? ifVersion : inBody;
     }
-    return new Request.DeleteLimit(workspace(call), limitName(call), ifVersion, changeId());
+    return new Request.DeleteLimit(
+        workspace(call), limitName(call), ifVersion, changeId(call, "DELETE", ifVersion));
   }
 
   private static Request grant(Call call) {
@@ -172,7 +181,11 @@ final class WorkspaceEndpoints {
         : (int) JsonFields.within("page_size", size, 1, Rules.MAX_PAGE);
   }
 
-  private static long changeId() {
-    return ThreadLocalRandom.current().nextLong();
+  /** The same for a resend with the same key, so that a late copy cannot undo a later change. */
+  private static long changeId(Call call, @Nullable Object... change) {
+    String key = call.headerKey();
+    return key == null
+        ? ThreadLocalRandom.current().nextLong()
+        : Position.of(key, limitName(call) + Arrays.toString(change)).keyLow();
   }
 }

@@ -52,6 +52,19 @@ class LimitContractTest {
   }
 
   @Test
+  void aLateCopyOfAKeyedChangeDoesNotUndoALaterOne() {
+    Http keyed = http.header("Idempotency-Key", "change-1");
+    keyed.putLimit(workspace, "tokens", 50);
+    keyed.send("DELETE", limit, "").expect(200, "ok");
+    http.putLimit(workspace, "tokens", 70);
+    keyed.putLimit(workspace, "tokens", 50);
+    keyed.send("DELETE", limit, "").expect(200, "ok");
+    http.get(limit).with("/limit", "70");
+    keyed.putLimit(workspace, "tokens", 60);
+    http.get(limit).with("/limit", "60");
+  }
+
+  @Test
   void aCutStopsAtWhatIsUsed() {
     http.send("PUT", base + "/limits/annual", "{'limit':50,'period':'year','meter':'tokens'}");
     http.charge(workspace, "k", 40);
