@@ -18,7 +18,7 @@ public final class Admin {
 
   /** The node understood and said no, so asking another is pointless. */
   public static final class RefusedException extends IOException {
-    RefusedException(String message) {
+    public RefusedException(String message) {
       super(message);
     }
   }

@@ -39,6 +39,7 @@ public final class Generator implements AutoCloseable {
   /** A selector sleeps in whole milliseconds, so a thread of its own paces the lanes. */
   private static final long PACE_NANOS = 150_000;
 
+  private static final double MOST_UNEVEN = 1.4;
   private static final int ERRANDS_UNDER_WAY = 16_384;
 
   private final Plan plan;
@@ -67,7 +68,10 @@ public final class Generator implements AutoCloseable {
     }
   }
 
-  /** Where there are enough, groups get lanes of their own, so that one's storm delays no other. */
+  /**
+   * Groups get lanes of their own, so that one's storm delays no other. Where there are too few
+   * lanes to do that evenly, every group uses all.
+   */
   private int[] shareOutLanes() {
     int[] counts = new int[plan.groups.size()];
     Arrays.fill(counts, 1);
@@ -77,6 +81,12 @@ public final class Generator implements AutoCloseable {
           .boxed()
           .max(Comparator.comparingDouble(g -> plan.groups.get(g).group.rate().peak() / counts[g]))
           .ifPresent(g -> counts[g]++);
+    }
+    double[] peaks = plan.groups.stream().mapToDouble(it -> it.group.rate().peak()).toArray();
+    double fair = Arrays.stream(peaks).sum() / lanes.size();
+    if (IntStream.range(0, counts.length)
+        .anyMatch(g -> peaks[g] / counts[g] > MOST_UNEVEN * fair)) {
+      Arrays.setAll(counts, g -> Math.clamp(mostLanes(plan.groups.get(g)), 1, lanes.size()));
     }
     return counts;
   }

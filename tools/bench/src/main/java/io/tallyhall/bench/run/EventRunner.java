@@ -18,12 +18,9 @@ import io.tallyhall.bench.plan.Plan;
 import io.tallyhall.bench.plan.Tenant;
 import io.tallyhall.bench.workload.Event;
 import java.io.IOException;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -115,20 +112,9 @@ final class EventRunner {
     }
   }
 
-  private void move(Event.Move move) throws IOException, InterruptedException {
-    List<Map<String, Object>> steps = shards.planMove(move);
-    begin(
-        "move "
-            + move.group()
-            + " to "
-            + steps.stream()
-                .map(it -> String.valueOf(it.get("to")))
-                .collect(Collectors.joining(", ")),
-        () -> {
-          for (Map<String, Object> step : steps) {
-            cluster.post("/v1/admin/move", step);
-          }
-        });
+  private void move(Event.Move event) throws IOException, InterruptedException {
+    ShardMove move = shards.move(event);
+    begin("move " + event.group() + " to " + move.destination(), move::run);
   }
 
   private void rollOver(Event.Rollover rollover) throws IOException {

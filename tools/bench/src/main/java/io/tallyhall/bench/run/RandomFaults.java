@@ -1,7 +1,6 @@
 package io.tallyhall.bench.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallyhall.bench.cluster.Admin;
 import io.tallyhall.bench.cluster.Cluster;
 import io.tallyhall.bench.cluster.Folders;
 import io.tallyhall.bench.cluster.Server;
@@ -17,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -111,9 +109,8 @@ public final class RandomFaults {
         crashDuring("split to " + ways, () -> SetUp.split(cluster, hot, ways, 0), forS);
       }
       case KILL_DURING_MOVE -> {
-        Map<String, Object> step =
-            shards.planMove(new Event.Move(0, hot.group.name(), 0, 0)).getFirst();
-        crashDuring("move to " + step.get("to"), () -> move(step), forS);
+        ShardMove move = shards.move(new Event.Move(0, hot.group.name(), 0, 0));
+        crashDuring("move to " + move.destination(), move::run, forS);
       }
     }
   }
@@ -140,14 +137,6 @@ public final class RandomFaults {
     Thread.sleep(random.nextInt(100));
     crash(List.of(victim), forS);
     changing.join();
-  }
-
-  private void move(Map<String, Object> step) throws IOException, InterruptedException {
-    try {
-      cluster.post("/v1/admin/move", step);
-    } catch (Admin.RefusedException overtaken) {
-      // The cluster's own balancing or repair moved the range first, which is as good a test.
-    }
   }
 
   private void restore(Server victim, double ageS) throws IOException, InterruptedException {

@@ -6,10 +6,8 @@ import io.tallyhall.bench.cluster.Server;
 import io.tallyhall.bench.plan.Plan;
 import io.tallyhall.bench.workload.Event;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,17 +17,16 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Finds and moves a group's busiest shard, and names the server that an event's role means. */
+/** Finds a group's busiest shard, and names the server that an event's role means. */
 final class Shards {
   private final Plan plan;
   private final Cluster cluster;
   private final RandomGenerator random;
 
-  /** By group: where the latest move is going, or the shard that the latest split divided. */
-  private final Map<String, String> movingTo = new ConcurrentHashMap<>();
+  /** By group: the latest move, or the shard that the latest split divided. */
+  private final Map<String, ShardMove> moves = new ConcurrentHashMap<>();
 
   private final Map<String, Range> divided = new ConcurrentHashMap<>();
   private @Nullable Server last;
@@ -65,44 +62,27 @@ final class Shards {
 
   void splitting(String group, double atS) throws IOException, InterruptedException {
     divided.put(group, busiest(group, atS));
-    movingTo.remove(group);
+    moves.remove(group);
   }
 
-  /**
-   * The replicas to move and where to, the leader's first; with no spare server, the lead alone.
-   */
-  List<Map<String, Object>> planMove(Event.Move move) throws IOException, InterruptedException {
-    Range range = busiest(move.group(), move.atS());
-    List<String> sources = new ArrayList<>(range.replicas());
-    sources.sort(Comparator.comparing(name -> !name.equals(range.leader())));
-    List<String> targets =
-        cluster.servers.stream()
-            .filter(it -> it.isRunning() && !sources.contains(it.name))
-            .map(it -> it.name)
-            .collect(Collectors.toCollection(ArrayList::new));
-    Collections.shuffle(targets, random);
-    boolean leaderOnly = targets.isEmpty();
-    if (leaderOnly) {
-      targets.add(any(it -> sources.contains(it.name) && !it.name.equals(range.leader())).name);
-    }
-    movingTo.put(move.group(), targets.getFirst());
-    List<Map<String, Object>> steps = new ArrayList<>();
-    for (int i = 0; i < Math.min(sources.size(), targets.size()); i++) {
-      steps.add(
-          new HashMap<>(Map.of("range", range.id(), "from", sources.get(i), "to", targets.get(i))));
-    }
-    steps.getFirst().put("leader_only", leaderOnly);
-    if (move.stallS() > 0) {
-      steps.getFirst().put("stall_ms", Math.round(move.stallS() * 1_000));
-    }
-    return steps;
+  /** Aims a move of the group's busiest shard. */
+  ShardMove move(Event.Move event) throws IOException, InterruptedException {
+    ShardMove move =
+        new ShardMove(
+            cluster,
+            hottest(event.group(), event.atS()),
+            busiest(event.group(), event.atS()),
+            event.stallS(),
+            random.nextLong());
+    moves.put(event.group(), move);
+    return move;
   }
 
   /** A split's children are born on their parent's servers, and spread from there. */
   private Server receiver(String group, double atS) throws IOException, InterruptedException {
-    String target = movingTo.get(group);
-    if (target != null) {
-      return cluster.server(target);
+    ShardMove move = moves.get(group);
+    if (move != null) {
+      return cluster.server(move.destination());
     }
     Range parent = divided.get(group);
     if (parent == null) {
