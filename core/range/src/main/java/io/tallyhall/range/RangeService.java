@@ -38,6 +38,14 @@ import org.jspecify.annotations.Nullable;
 public final class RangeService {
   private static final long QUICK_TICK_MS = 20;
   private static final long IDLE_TICK_MS = 300;
+
+  /**
+   * A commit takes several turns and a census many, so long turns under overload would decide
+   * nothing in time.
+   */
+  private static final int STARTS_PER_TURN = 512;
+
+  private static final int MIN_STARTS_PER_RANGE = 16;
   private static final long DEFAULT_MAX_OPEN_HOLDS = 2_000_000;
 
   private final Environment environment;
@@ -58,6 +66,8 @@ public final class RangeService {
   private boolean clocksRead;
   private long maxOpenHolds = DEFAULT_MAX_OPEN_HOLDS;
   private long holdsPerRange = maxOpenHolds;
+  private int claimants;
+  private int startsPerRange = STARTS_PER_TURN;
   private long turn;
   private long nanos;
   private long millis;
@@ -132,6 +142,8 @@ public final class RangeService {
       }
     }
     turn++;
+    startsPerRange = Math.max(MIN_STARTS_PER_RANGE, STARTS_PER_TURN / Math.max(1, claimants));
+    claimants = 0;
     flushRequested = false;
     clocksRead = false;
     if (!nextTurnTasks.isEmpty()) {
@@ -272,6 +284,12 @@ public final class RangeService {
     public void nextTurn(Runnable task) {
       nextTurnTasks.add(task);
       requestFlush();
+    }
+
+    @Override
+    public int claimStarts() {
+      claimants++;
+      return startsPerRange;
     }
 
     @Override

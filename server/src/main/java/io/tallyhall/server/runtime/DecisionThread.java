@@ -24,7 +24,7 @@ public final class DecisionThread implements Executor {
   private static final long MAX_WAITING_FRAME_BYTES = 64 << 20;
 
   /** Generous, because the ranges start only some, and queue the rest more fairly than this can. */
-  private static final int REQUESTS_PER_TURN = 8_192;
+  private static final int REQUESTS_PER_TURN = 2_048;
 
   private static final int URGENT_TASKS_PER_TURN = 1_024;
 

@@ -18,7 +18,10 @@ final class Backlog {
 
   private static final int FULL = 2 * CROWDED;
 
-  private record Waiting(Call call, long giveUpAtNanos) {}
+  /** In a queue this far behind, the newest call is the likeliest to be answered in time. */
+  private static final long STANDING_NANOS = 10_000_000;
+
+  private record Waiting(Call call, long sinceNanos, long giveUpAtNanos) {}
 
   private record Lane(long workspace, ArrayDeque<Waiting> settlements, ArrayDeque<Waiting> others) {
     int size() {
@@ -53,7 +56,7 @@ final class Backlog {
     }
     long patience = Math.min(call.deadlineNanos(), nowNanos + Term.MAX_WAIT_NANOS) - nowNanos;
     (isSettlement(call) ? lane.settlements() : lane.others())
-        .add(new Waiting(call, nowNanos + patience * 2 / 3));
+        .add(new Waiting(call, nowNanos, nowNanos + patience * 2 / 3));
     size++;
   }
 
@@ -62,7 +65,10 @@ final class Backlog {
     while (!turns.isEmpty()) {
       Lane lane = turns.remove();
       refuseOverdue(lane, nowNanos);
-      Waiting next = (lane.settlements().isEmpty() ? lane.others() : lane.settlements()).poll();
+      ArrayDeque<Waiting> queue = lane.settlements().isEmpty() ? lane.others() : lane.settlements();
+      boolean standing =
+          !queue.isEmpty() && nowNanos - queue.getFirst().sinceNanos() > STANDING_NANOS;
+      Waiting next = standing ? queue.pollLast() : queue.poll();
       requeue(lane);
       if (next != null) {
         size--;

@@ -10,7 +10,7 @@ import java.util.function.Consumer;
  * short and escrow and replication never stand behind a crowd.
  */
 public final class Intake {
-  private static final int STARTS_PER_TURN = 1_024;
+
   private static final int GROUP = 32;
 
   private final Term term;
@@ -25,8 +25,8 @@ public final class Intake {
   @SuppressWarnings("UnusedVariable")
   private long warmth;
 
-  private long turn;
-  private int startedInTurn;
+  private long turn = -1;
+  private int startsLeft;
   private boolean drainDue;
 
   public Intake(Term term, Consumer<Call> start) {
@@ -117,8 +117,8 @@ public final class Intake {
   private boolean takeSlot() {
     if (turn != term.node().turn()) {
       turn = term.node().turn();
-      startedInTurn = 0;
+      startsLeft = term.node().claimStarts();
     }
-    return term.hasRoom() && startedInTurn++ < STARTS_PER_TURN;
+    return term.hasRoom() && startsLeft-- > 0;
   }
 }

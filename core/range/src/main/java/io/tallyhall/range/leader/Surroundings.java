@@ -29,6 +29,9 @@ public interface Surroundings {
   /** Runs the task in the node's next turn, after it has looked at its peers' messages. */
   void nextTurn(Runnable task);
 
+  /** How many calls one range may start in this turn. Each range asks once a turn. */
+  int claimStarts();
+
   /** Counts the node's turns. */
   long turn();
 
