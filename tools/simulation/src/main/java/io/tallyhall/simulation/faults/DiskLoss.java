@@ -15,6 +15,7 @@ import java.util.TreeSet;
  * fall only on a minority of a range's replicas, chosen once.
  */
 final class DiskLoss {
+  private final World world;
   private final Cluster cluster;
   private final Dice dice;
   private final List<Machine> unlucky = new ArrayList<>();
@@ -23,6 +24,7 @@ final class DiskLoss {
   private boolean happened;
 
   DiskLoss(World world, Cluster cluster) {
+    this.world = world;
     this.cluster = cluster;
     this.dice = world.newDice();
     List<Machine> others = new ArrayList<>(cluster.machines());
@@ -81,6 +83,7 @@ final class DiskLoss {
 
   private void replaceDisk(Machine victim, MemoryDisk replacement) {
     happened = true;
+    world.trace(() -> victim.name() + " gets another disk");
     victim.kill();
     victim.replaceDisk(replacement);
   }

@@ -110,6 +110,7 @@ public final class Machine {
   public void retire() {
     cutPower();
     retired = true;
+    world.trace(() -> name() + " is gone for good");
   }
 
   /** Freezes the process, until the action returned is run. */
