@@ -28,6 +28,7 @@ import io.tallyhall.server.runtime.HugePages;
 import io.tallyhall.server.runtime.NodeLink;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.runtime.SystemClock;
+import io.tallyhall.server.runtime.WarmUp;
 import io.tallyhall.server.runtime.WorkerThreads;
 import io.tallyhall.server.security.Credentials;
 import io.tallyhall.server.security.Tokens;
@@ -80,6 +81,9 @@ public final class Server {
     checkExposure(settings);
     tokens = new Tokens(credentials);
     disk = new FolderDisk(settings.data());
+    if (settings.warmUp().isPositive()) {
+      WarmUp.forAtMost(settings.warmUp());
+    }
     metrics = new Metrics(disk, settings.indexMemoryBytes());
     if (credentials != null) {
       metrics.gauge(

@@ -2,6 +2,7 @@ package io.tallyhall.server;
 
 import io.tallyhall.node.NodeSettings;
 import java.nio.file.Path;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ public record ServerSettings(
     Path data,
     @Nullable String bindHost,
     @Nullable Path credentials,
+    Duration warmUp,
     long indexMemoryBytes,
     int ioThreads,
     int turnMicros,

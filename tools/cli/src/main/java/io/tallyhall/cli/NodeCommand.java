@@ -9,6 +9,7 @@ import io.tallyhall.server.runtime.HeapTarget;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -148,6 +149,13 @@ final class NodeCommand implements Callable<Integer> {
   int turnMicros = 200;
 
   @Option(
+      names = "--warm-up-seconds",
+      paramLabel = "N",
+      description =
+          "The most time spent before starting on a rehearsal that keeps the first split from stalling; 0 for none (${DEFAULT-VALUE}).")
+  int warmUpSeconds = 4;
+
+  @Option(
       names = "--max-connections",
       paramLabel = "N",
       description = "On each of the HTTP and binary ports (${DEFAULT-VALUE}).")
@@ -171,6 +179,7 @@ final class NodeCommand implements Callable<Integer> {
 
   ServerSettings settings() {
     Options.checkRange("--index-memory-mb", indexMemoryMb, 1, Integer.MAX_VALUE);
+    Options.checkRange("--warm-up-seconds", warmUpSeconds, 0, 60);
     Options.checkRange("--io-threads", ioThreads, 1, 256);
     Options.checkRange("--turn-micros", turnMicros, 0, 10_000);
     Options.checkRange("--max-connections", maxConnections, 1, 1_000_000);
@@ -201,6 +210,7 @@ final class NodeCommand implements Callable<Integer> {
         data,
         bindHost,
         credentials,
+        Duration.ofSeconds(warmUpSeconds),
         (long) indexMemoryMb << 20,
         ioThreads,
         turnMicros,

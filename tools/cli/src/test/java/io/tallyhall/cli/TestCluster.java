@@ -47,6 +47,10 @@ public final class TestCluster implements AutoCloseable {
                 "--port=" + port,
                 "--jvm-option=-XX:TieredStopAtLevel=1"));
     arguments.addAll(List.of(options));
+    if (!arguments.contains("--")) {
+      arguments.add("--");
+    }
+    arguments.add("--warm-up-seconds=0");
     cluster =
         CommandLine.populateCommand(new DevCommand(), arguments.toArray(String[]::new)).start();
   }

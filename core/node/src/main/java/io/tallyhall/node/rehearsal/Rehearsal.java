@@ -1,0 +1,172 @@
+package io.tallyhall.node.rehearsal;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits, moves and exhausts limits under load, on a {@link Stage}. Code that runs for the first
+ * time must be loaded and linked, and makes the JVM throw away compiled code that never expected
+ * it. On a busy decision thread that is a stall of tens of milliseconds, just when a range splits.
+ */
+public final class Rehearsal {
+  private static final int STEP_MILLIS = 4;
+  private static final int CALLS_PER_STEP = 12;
+  private static final int STEPS_PER_SCENE = 100;
+  private static final int MAX_STEPS = 5_000;
+  private static final long TIMEOUT_MS = 2_000;
+  private static final long SHORT_TTL_MS = 200;
+  private static final String METER = "tokens";
+  private static final String HOT = "hot";
+  private static final String SCARCE = "scarce";
+  private static final List<String> WORKSPACES =
+      List.of(HOT, HOT, HOT, HOT, HOT, SCARCE, "quiet", "calm");
+
+  /** What was reached: how often each status was answered, and each admin call's reply. */
+  public record Outcome(Map<Status, Integer> answers, List<AdminReply> replies) {}
+
+  private final Stage stage;
+  private final RandomGenerator random;
+  private final BooleanSupplier hasTime;
+  private final Outcome outcome = new Outcome(new TreeMap<>(), new ArrayList<>());
+  private int steps;
+  private int keys;
+
+  private Rehearsal(Stage stage, RandomGenerator random, BooleanSupplier hasTime) {
+    this.stage = stage;
+    this.random = random;
+    this.hasTime = hasTime;
+  }
+
+  /** Always the same run, which ends early once {@code hasTime} is false. */
+  public static Outcome run(BooleanSupplier hasTime) throws IOException {
+    RandomGenerator random = new SplittableRandom(1);
+    try (Stage stage = new Stage(random)) {
+      return new Rehearsal(stage, random, hasTime).play();
+    }
+  }
+
+  /** Ordinary load comes first: the JVM notes which way a branch goes only once a method is hot. */
+  private Outcome play() {
+    while (!stage.isReady() && goesOn()) {
+      stage.step(STEP_MILLIS);
+    }
+    for (String workspace : new LinkedHashSet<>(WORKSPACES)) {
+      long size = workspace.equals(SCARCE) ? 400_000 : 1L << 50;
+      send(
+          new Request.PutLimit(
+              workspace, METER, LimitSpec.of(METER, PeriodKind.MONTH), size, null, 1));
+    }
+    scene();
+    scene();
+    admin(new AdminRequest.Split(SCARCE, 2, null, 0));
+    AdminReply split = admin(new AdminRequest.Split(HOT, 8, null, 0));
+    scene();
+    if (split instanceof AdminReply.Ranges(List<AdminReply.RangeInfo> ranges)) {
+      moveLeader(ranges.getLast());
+    }
+    send(new Request.Grant(SCARCE, METER, "grant", 20_000));
+    admin(new AdminRequest.ListNodes());
+    admin(new AdminRequest.ReadStatus());
+    scene();
+    return outcome;
+  }
+
+  private void moveLeader(AdminReply.RangeInfo range) {
+    String from = Objects.requireNonNullElse(range.leader(), range.replicas().getFirst());
+    Stage.NAMES.stream()
+        .filter(name -> !range.replicas().contains(name))
+        .findFirst()
+        .ifPresent(to -> admin(new AdminRequest.Move(range.id(), from, to, 0)));
+  }
+
+  private @Nullable AdminReply admin(AdminRequest request) {
+    List<AdminReply> replies = new ArrayList<>();
+    stage.node(Stage.NAMES.getFirst()).admin(request, replies::add);
+    while (replies.isEmpty() && goesOn()) {
+      stepUnderLoad();
+    }
+    outcome.replies().addAll(replies);
+    return replies.isEmpty() ? null : replies.getFirst();
+  }
+
+  private void scene() {
+    for (int i = 0; i < STEPS_PER_SCENE && goesOn(); i++) {
+      stepUnderLoad();
+    }
+  }
+
+  private boolean goesOn() {
+    return steps++ < MAX_STEPS && hasTime.getAsBoolean();
+  }
+
+  private void stepUnderLoad() {
+    for (int i = 0; i < CALLS_PER_STEP; i++) {
+      call(WORKSPACES.get(random.nextInt(WORKSPACES.size())), "key-" + keys++);
+    }
+    stage.step(STEP_MILLIS);
+  }
+
+  private void call(String workspace, String key) {
+    Amounts amounts = Amounts.of(METER, random.nextLong(1, 2_000));
+    Decide charge = Decide.charge(workspace, key, amounts);
+    switch (random.nextInt(20)) {
+      case 0 -> send(Decide.check(workspace, amounts));
+      case 1 ->
+          send(
+              random.nextInt(4) == 0
+                  ? new Request.ReadUsage(workspace, null)
+                  : Decide.lookup(workspace, key));
+      case 2, 3, 4 -> {
+        send(charge);
+        later(random.nextBoolean() ? charge : charge.asFinishOnly());
+      }
+      case 5 -> send(charge.asFinishOnly());
+      case 6, 7, 8, 9, 10, 11, 12 -> {
+        send(Decide.reserve(workspace, key, amounts, SHORT_TTL_MS));
+        later(settlement(workspace, key));
+      }
+      default -> send(charge);
+    }
+  }
+
+  private Decide settlement(String workspace, String key) {
+    return switch (random.nextInt(10)) {
+      case 0 -> Decide.release(workspace, key);
+      case 1 -> Decide.extend(workspace, key, SHORT_TTL_MS);
+      default -> Decide.commit(workspace, key, Amounts.of(METER, random.nextLong(1_000)));
+    };
+  }
+
+  /** Sometimes while the first call is in flight, and sometimes after its hold has expired. */
+  private void later(Request request) {
+    stage.after(
+        TimeUnit.MILLISECONDS.toNanos(random.nextLong(SHORT_TTL_MS * 5 / 4)), () -> send(request));
+  }
+
+  private void send(Request request) {
+    stage
+        .client()
+        .send(
+            request,
+            TIMEOUT_MS,
+            answer -> outcome.answers().merge(answer.status(), 1, Integer::sum));
+  }
+}
