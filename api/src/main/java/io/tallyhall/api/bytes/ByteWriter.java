@@ -43,7 +43,8 @@ public final class ByteWriter {
 
   /** Any long; a negative one takes ten bytes. */
   public ByteWriter varint(long value) {
-    makeRoom(10); long rest = value;
+    makeRoom(10);
+    long rest = value;
     for (; (rest >>> 7) != 0; rest >>>= 7) {
       buffer[size++] = (byte) (rest | 0x80);
     }
