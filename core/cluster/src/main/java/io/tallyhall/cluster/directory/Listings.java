@@ -61,9 +61,17 @@ record Listings(
     return new NodeListing(nodes, leaderName());
   }
 
+  /** Descriptors lag, so the node too must say that it has nothing and takes nothing. */
   boolean isDrained(long node) {
     Listed listed = state.listed(node);
-    return listed != null && listed.draining() && state.replicasOn(node) == 0;
+    Report report = attendance.report(node);
+    return listed != null
+        && listed.draining()
+        && state.replicasOn(node) == 0
+        && report != null
+        && !report.load().open()
+        && report.load().replicas() == 0
+        && (directory == null || !directory.nodes().contains(node));
   }
 
   AdminReply.Health health(int configuredReplicas) {
