@@ -32,7 +32,7 @@ public final class Reporter {
   /** Up to this many ranges, every node keeps all their routes. */
   private static final int SWEPT_RANGES = 512;
 
-  private static final int REPORTS_PER_SWEEP = 5;
+  private static final int REPORTS_PER_SWEEP = 10;
 
   private final Wiring node;
   private final ReplicaHost host;

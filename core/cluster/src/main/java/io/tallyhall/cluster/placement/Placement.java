@@ -9,6 +9,11 @@ import io.tallyhall.replication.ReplicaView;
 
 /** One node's part in placement, assembled. */
 public final class Placement {
+  /** After this long without load or change, a node looks for work less often. */
+  private static final long DROWSY_MILLIS = 5_000;
+
+  private static final long IDLE_GAP_MILLIS = 2_000;
+
   private final Wiring node;
   private final PlacementSettings settings;
   private final LocalRanges ranges;
@@ -17,6 +22,8 @@ public final class Placement {
   private final Repairer repairer;
   private final Balancer balancer;
   private final SplitPolicy splitPolicy;
+  private long stirredMillis;
+  private long lookedMillis;
 
   public Placement(
       Wiring node,
@@ -27,6 +34,7 @@ public final class Placement {
       PlacementSettings settings,
       int replicas) {
     this.node = node;
+    this.stirredMillis = node.nowMillis();
     this.settings = settings;
     this.ranges = ranges;
     this.handover = new Handover(node, host, neighbourhood);
@@ -52,6 +60,7 @@ public final class Placement {
   }
 
   public void changed(ReplicaView view) {
+    stirredMillis = node.nowMillis();
     tools.splitter().changed(view);
   }
 
@@ -59,6 +68,17 @@ public final class Placement {
   public boolean tick(boolean draining, boolean stopping) {
     tools.liveness().tick();
     handover.stepAsideUnless(node.clock().isKnown() && ranges.hasRoom());
+    long now = node.nowMillis();
+    if (draining
+        || tools.meter().actual().applied() >= 1
+        || tools.underWay() > 0
+        || !tools.neighbourhood().overview().gone().isEmpty()) {
+      stirredMillis = now;
+    }
+    if (now - stirredMillis > DROWSY_MILLIS && now - lookedMillis < IDLE_GAP_MILLIS) {
+      return false;
+    }
+    lookedMillis = now;
     boolean wanting = !stopping && repairer.tick(draining);
     if (!stopping && node.settings().isUpToDate()) {
       splitPolicy.tick();

@@ -23,12 +23,17 @@ final class Repairer {
   private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);
   private static final int MOVES_AT_ONCE = 4;
 
+  /** In a cluster of one zone every replica overlaps for good, so the search is not made often. */
+  private static final long OVERLAP_CHECK_MILLIS = 5_000;
+
   private final Wiring node;
   private final Tools tools;
   private final int configuredReplicas;
 
   /** When each led group was first seen untidy with no move claiming it. */
   private final Map<Long, Long> untidySinceMillis = new HashMap<>();
+
+  private long nextOverlapCheckMillis = Long.MIN_VALUE;
 
   Repairer(Wiring node, Tools tools, int configuredReplicas) {
     this.node = node;
@@ -39,13 +44,20 @@ final class Repairer {
   /** Returns whether a replica still lacks a place. */
   boolean tick(boolean draining) {
     untidySinceMillis.keySet().removeIf(group -> !node.replicas().leads(group));
+    boolean mayLeave = draining || node.nowMillis() >= nextOverlapCheckMillis;
+    if (mayLeave) {
+      nextOverlapCheckMillis = node.nowMillis() + OVERLAP_CHECK_MILLIS;
+    }
     boolean wanting = false;
     for (ReplicaView view : node.replicas().all()) {
+      if (!view.serving() && !mayLeave) {
+        continue;
+      }
       if (tools.isBusy(view.group()) || view.leader() == Peers.NOBODY) {
         untidySinceMillis.remove(view.group());
       } else if (tools.underWay() < MOVES_AT_ONCE) {
         wanting |= view.serving() && mend(view);
-        if (!tools.isBusy(view.group()) && tools.isSound(view)) {
+        if (mayLeave && !tools.isBusy(view.group()) && tools.isSound(view)) {
           wanting |= leave(view, draining);
         }
       }
@@ -112,7 +124,11 @@ final class Repairer {
             .filter(
                 taker -> draining || tools.overlap(taker.member(), view, node.self()) < overlap);
     best.ifPresent(
-        taker -> tools.moveAway(taker.member().id(), needed(view, view.serving()), () -> {}));
+        taker ->
+            tools.moveAway(
+                taker.member().id(),
+                needed(view, view.serving()),
+                () -> nextOverlapCheckMillis = node.nowMillis()));
     return draining && best.isEmpty();
   }
 
