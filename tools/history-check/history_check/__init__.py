@@ -1,0 +1,1 @@
+"""Judges Tallyhall from outside, by what its HTTP callers sent and got back."""

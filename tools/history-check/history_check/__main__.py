@@ -1,0 +1,70 @@
+"""The command line."""
+
+import argparse
+import shutil
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from . import history
+from .check import check
+from .record.faults import FAULTS
+from .record.session import Settings, record
+
+
+def _faults(text: str) -> list[str]:
+    if unknown := set(text.split(",")) - set(FAULTS):
+        raise argparse.ArgumentTypeError(f"no fault is named {', '.join(sorted(unknown))}")
+    return text.split(",")
+
+
+def _parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(
+        prog="tools/history-check/run",
+        description="Records a cluster under faults, and checks the history against each promise.",
+    )
+    add = parser.add_argument
+    add("--history", type=Path, help="only check this file, which an earlier run wrote")
+    add("--seed", type=int, default=1, help="of the calls and the faults (1)")
+    add("--seconds", type=int, default=180, help="of load; longer if a fault is still due (180)")
+    add("--nodes", type=int, default=3, choices=range(3, 10), metavar="3..9", help="(3)")
+    add("--processes", type=int, default=4, help="of callers, with 8 threads each (4)")
+    add("--faults", type=_faults, default=list(FAULTS), help=f"some of {', '.join(FAULTS)} (all)")
+    add("--port", type=int, help="the first of 3 x nodes ports (any that are free)")
+    add("--keep", action="store_true", help="keep the history and logs of a clean run too")
+    add("--launcher", type=Path, default=Path(__file__).parents[3] / "tallyhall")
+    return parser
+
+
+def _judge(file: Path) -> bool:
+    report = check(history.read(file))
+    print(report)
+    return report.passed
+
+
+def main() -> int:
+    options = _parser().parse_args()
+    if options.history:
+        return 0 if _judge(options.history) else 1
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    folder = Path(tempfile.mkdtemp(prefix="history-check-"))
+    print(f"Seed {options.seed} on {options.nodes} nodes, in {folder}", flush=True)
+    settings = Settings(
+        launcher=options.launcher,
+        folder=folder,
+        nodes=options.nodes,
+        port=options.port,
+        seed=options.seed,
+        seconds=options.seconds,
+        processes=options.processes,
+        faults=options.faults,
+    )
+    passed = _judge(record(settings))
+    if passed and not options.keep:
+        shutil.rmtree(folder)
+    return 0 if passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

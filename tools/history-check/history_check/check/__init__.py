@@ -1,0 +1,26 @@
+"""Judges a history against the promises that README.md lists. Talks to no cluster."""
+
+from collections import defaultdict
+
+from ..history import Attempt, History
+from . import answers, budgets, changes, holds, keys, reads
+from .faults import Timeline
+from .ledger import Ledgers
+from .report import Report
+
+
+def check(history: History) -> Report:
+    report = Report()
+    timeline = Timeline(history.faults)
+    timeline.judge(report)
+    by_workspace: dict[str, list[Attempt]] = defaultdict(list)
+    for attempt in sorted(answers.judge(history.attempts, report), key=lambda a: a.sent):
+        by_workspace[attempt.request["workspace"]].append(attempt)
+    for attempts in by_workspace.values():
+        decided = keys.judge(attempts, timeline, report)
+        for key in decided:
+            holds.judge(key, report)
+        ledgers = Ledgers(changes.judge(attempts, report), decided, timeline)
+        budgets.judge(ledgers, decided, attempts, report)
+        reads.judge(ledgers, decided, attempts, report)
+    return report

@@ -1,0 +1,154 @@
+"""Puts, deletes and grants: their order, their versions and their replays."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from itertools import pairwise
+
+from ..history import Attempt, Json, seconds
+from .keys import Span
+from .report import Report
+from .sums import Highest
+
+_PERIOD_SECONDS = {"minute": 60, "hour": 3600, "day": 86_400}
+FOREVER = float("inf")
+
+
+@dataclass(frozen=True)
+class Change:
+    op: str
+    request: Json
+    answer: Json
+    span: Span
+
+
+@dataclass(frozen=True)
+class Limit:
+    """A limit in UTC, with its acknowledged changes in order. The first one created it."""
+
+    name: str
+    changes: list[Change]
+
+    @property
+    def meter(self) -> str:
+        return str(self.changes[0].answer["meter"])
+
+    def period(self, time: float) -> tuple[float, float]:
+        put = self.changes[0].request
+        if put["period"] == "lifetime":
+            return -FOREVER, FOREVER
+        length = _PERIOD_SECONDS[put["period"]]
+        anchor = seconds(put["anchor"]) if "anchor" in put else 0
+        start = anchor + (time - anchor) // length * length
+        return start, start + length
+
+    def during(self, span: Span) -> list[Change]:
+        """The puts and deletes that can have been in force at some instant of it."""
+        settings = [change for change in self.changes if change.op != "grant"]
+        ends = [change.span.latest for change in settings[1:]] + [FOREVER]
+        return [
+            change
+            for change, end in zip(settings, ends, strict=True)
+            if change.span.earliest <= span.latest and end >= span.earliest
+        ]
+
+
+def judge(attempts: list[Attempt], report: Report) -> list[Limit]:
+    by_name: dict[str, list[Attempt]] = defaultdict(list)
+    for attempt in attempts:
+        if attempt.op in ("put", "delete", "grant", "get"):
+            by_name[attempt.request["name"]].append(attempt)
+    limits = []
+    for name, own in by_name.items():
+        limit = Limit(name, _changes(own, report))
+        _judge_versions(own, report)
+        _judge_conditions(own, report)
+        if limit.changes:
+            limits.append(limit)
+    return limits
+
+
+def _changes(attempts: list[Attempt], report: Report) -> list[Change]:
+    by_key: dict[str, list[Attempt]] = defaultdict(list)
+    for attempt in attempts:
+        if attempt.op != "get" and not attempt.refused:
+            by_key[attempt.request["key"]].append(attempt)
+    changes = []
+    for own in by_key.values():
+        done = [a for a in own if a.status in ("ok", "granted")]
+        if not done:
+            continue
+        first = min(done, key=lambda a: a.ended)
+        promise = "grants" if first.op == "grant" else "changes"
+        report.count(promise, "resent" if len(own) > 1 else None)
+        for attempt in own:
+            same = attempt.answer | {"replayed": True} == first.answer | {"replayed": True}
+            report.expect(promise, same or attempt.in_doubt, "a resend differs", first, attempt)
+        if first.op == "grant":
+            once = sum(not a.answer.get("replayed") for a in done) <= 1
+            report.expect(promise, once, "granted twice", *done)
+        changes.append(
+            Change(first.op, first.request, first.answer, Span(own[0].sent, first.ended))
+        )
+    return sorted(changes, key=lambda change: change.span.earliest)
+
+
+def _judge_versions(attempts: list[Attempt], report: Report) -> None:
+    """Versions name one size each, and never go back, apart from in a change's own replay."""
+    versioned = [a for a in attempts if a.status == "ok"]
+    newest = Highest((a.ended, a.answer["version"]) for a in versioned)
+    sizes: dict[int, Attempt] = {}
+    first_sent: dict[str, float] = {}
+    for attempt in attempts:
+        began = attempt.sent
+        if attempt.op != "get":
+            began = first_sent.setdefault(attempt.request["key"], began)
+        if attempt.status == "ok":
+            version, size = attempt.answer["version"], attempt.answer["limit"]
+            other = sizes.setdefault(version, attempt)
+            report.expect("changes", other.answer["limit"] == size, "two sizes", other, attempt)
+            report.expect("changes", size == attempt.request.get("limit", size), "resized", attempt)
+            report.expect("changes", version >= newest.before(began), "an old version", attempt)
+    _judge_sizes(attempts, sizes, report)
+
+
+def _judge_sizes(attempts: list[Attempt], seen: dict[int, Attempt], report: Report) -> None:
+    """A new size needs a put of its own: one acknowledged as this version, or one left in doubt."""
+    puts = [a for a in attempts if a.op == "put" and not _failed(a)]
+    versions = {a.request["key"]: a.answer["version"] for a in puts if a.answered}
+    possible: dict[int, set[int | None]] = defaultdict(set)
+    for put in puts:
+        possible[put.request["limit"]].add(versions.get(put.request["key"]))
+    for (old, before), (new, after) in pairwise(sorted(seen.items())):
+        size = after.answer["limit"]
+        if size != before.answer["limit"]:
+            caused = any(version is None or old < version <= new for version in possible[size])
+            report.expect("changes", caused, "no put can have made this change", before, after)
+
+
+def _failed(attempt: Attempt) -> bool:
+    return attempt.refused or attempt.status == "conflict"
+
+
+def _judge_conditions(attempts: list[Attempt], report: Report) -> None:
+    newest = Highest((a.ended, a.answer["version"]) for a in attempts if a.status == "ok")
+    changing = [a for a in attempts if a.op != "get" and not _failed(a)]
+    winners: dict[int, Attempt] = {}
+    for attempt in attempts:
+        condition = attempt.request.get("if_version")
+        if condition is None or not attempt.answered:
+            continue
+        report.count("if_version", attempt.status)
+        key = attempt.request["key"]
+        if attempt.status == "ok":
+            winner = winners.setdefault(condition, attempt)
+            report.expect("if_version", winner.request["key"] == key, "two won", winner, attempt)
+            follows = attempt.answer["version"] == condition + 1
+            report.expect("if_version", follows, "won against another version", attempt)
+        elif newest.before(attempt.ended) <= condition:
+            rivals = (
+                a
+                for a in changing
+                if a.sent < attempt.ended and a.request.get("if_version", condition) == condition
+                if a.request["key"] != key and a.answer.get("version", FOREVER) > condition
+            )
+            report.expect("if_version", any(rivals), "a conflict without a rival", attempt)

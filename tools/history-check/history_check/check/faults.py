@@ -1,0 +1,34 @@
+"""When each fault struck, which tells what an answer had to survive."""
+
+from bisect import bisect_left
+
+from ..history import Fault
+from .report import Report
+
+CRASHES = ("kill", "kill_two", "kill_all")
+RESHAPES = ("split", "stalled_split", "move")
+BAD_DISKS = ("old_disk", "empty_disk", "damaged_disk")
+CLOCK_SECONDS = 1.0
+"""How far a stamp may be from a right clock."""
+
+
+class Timeline:
+    def __init__(self, faults: list[Fault]) -> None:
+        self._faults = faults
+        self._starts: dict[tuple[str, ...], list[float]] = {
+            kinds: sorted(fault.began for fault in faults if fault.fault in kinds)
+            for kinds in (CRASHES, RESHAPES, BAD_DISKS)
+        }
+        self._skews = [(f.began, f.ended) for f in faults if f.fault == "wrong_clock"]
+
+    def between(self, kinds: tuple[str, ...], first: float, last: float) -> bool:
+        starts = self._starts[kinds]
+        return bisect_left(starts, first) < bisect_left(starts, last)
+
+    def skewed(self, time: float, margin: float = 0) -> bool:
+        return any(began - margin <= time <= ended + margin for began, ended in self._skews)
+
+    def judge(self, report: Report) -> None:
+        for fault in self._faults:
+            report.count("recovery")
+            report.expect("recovery", not fault.problem, f"after {fault.fault}: {fault.problem}")

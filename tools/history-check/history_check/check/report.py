@@ -1,0 +1,82 @@
+"""Counts how often each promise was put to the test, and keeps the evidence of each breach."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+
+from ..history import Attempt, line
+
+PROMISES = {
+    "P1": "a key is charged at most once",
+    "P2": "what was acknowledged survives crashes",
+    "P3": "a resent key gets its first decision",
+    "P4": "finish-only never charges, and stays true",
+    "P5": "used + held stays within the limit",
+    "P6": "moving and busy charge nothing",
+    "P7": "reads are current, and used never falls",
+    "P8": "no wrong denial",
+    "P9": "wrong disks and clocks break nothing",
+    "statuses": "each status has its HTTP code and fields",
+    "batch": "a batch answers each call alone, in order",
+    "replays": "a repeated answer is marked, and the same",
+    "mismatch": "another call or amount is a mismatch",
+    "too_old": "an old unknown key is not taken for new",
+    "settling": "a hold ends one way, for good",
+    "shortfall": "an excess is charged as far as it fits",
+    "extend": "a hold lives as long as was asked",
+    "expiry": "a hold ends on time, and frees its budget",
+    "check": "check tells whether amounts fit now",
+    "include_usage": "usage is read after the decision",
+    "changes": "a change binds once, when acknowledged",
+    "cuts": "a cut stops at used + held",
+    "grants": "a grant adds exactly once",
+    "if_version": "one change wins each version",
+    "deletes": "a deleted limit refuses, and keeps its usage",
+    "periods": "each call counts in the period of its stamp",
+    "final": "final comes soon, and used then stays",
+    "recovery": "the cluster heals and answers for every key",
+}
+_REQUIRED = [name for name in PROMISES if name.startswith("P")]
+_SHOWN = 3
+_EVIDENCE = 8
+
+
+class Report:
+    def __init__(self) -> None:
+        self.exercised: Counter[str] = Counter()
+        self.details: dict[str, Counter[str]] = defaultdict(Counter)
+        self.broken: dict[str, list[str]] = defaultdict(list)
+
+    def count(self, promise: str, detail: str | None = None) -> None:
+        """Notes a case in which the promise was at stake."""
+        self.exercised[promise] += 1
+        if detail:
+            self.details[promise][detail] += 1
+
+    def breach(self, promise: str, why: str, evidence: Iterable[Attempt] = ()) -> None:
+        attempts = list(evidence)[:_EVIDENCE]
+        self.broken[promise].append(why + "\n" + "".join(f"    {line(a)}" for a in attempts))
+
+    def expect(self, promise: str, holds: bool, why: str, *evidence: Attempt) -> None:
+        if not holds:
+            self.breach(promise, why, evidence)
+
+    @property
+    def unexercised(self) -> list[str]:
+        return [name for name in _REQUIRED if not self.exercised[name]]
+
+    @property
+    def passed(self) -> bool:
+        """A cluster that refused everything would break nothing, so that fails too."""
+        return not self.broken and not self.unexercised
+
+    def __str__(self) -> str:
+        lines = [f"{name}: {why}" for name, found in self.broken.items() for why in found[:_SHOWN]]
+        lines.append(f"{'promise':60}{'exercised':>10}{'broken':>8}")
+        for name, meaning in PROMISES.items():
+            counts = f"{self.exercised[name]:10,}{len(self.broken.get(name, ())):8,}"
+            details = ", ".join(f"{n:,} {what}" for what, n in sorted(self.details[name].items()))
+            lines.append(f"{name:14}{meaning:46}{counts}  {details}".rstrip())
+        if self.unexercised:
+            lines.append(f"Never exercised: {', '.join(self.unexercised)}")
+        lines.append("PASSED" if self.passed else "FAILED")
+        return "\n".join(lines)

@@ -1,0 +1,1 @@
+"""Drives a real cluster under faults and writes the history. Judges nothing."""

@@ -1,0 +1,100 @@
+"""Sends HTTP requests, and writes each one down with whatever came back."""
+
+import http.client
+import json
+import random
+import threading
+import time
+from pathlib import Path
+from urllib.parse import quote, urlencode
+
+from ..history import Attempt, Fault, Json, line
+
+_LIMIT = "/v1/workspaces/{workspace}/limits/{name}"
+_ROUTES = {
+    "put": ("PUT", _LIMIT),
+    "get": ("GET", _LIMIT),
+    "delete": ("DELETE", _LIMIT),
+    "grant": ("POST", _LIMIT + "/grants"),
+    "usage": ("GET", "/v1/workspaces/{workspace}/usage"),
+    "admin/status": ("GET", "/v1/admin/status"),
+    "admin/ranges": ("GET", "/v1/admin/ranges"),
+    "ready": ("GET", "/health/ready"),
+}
+PATIENCE_SECONDS = 120
+
+
+class Journal:
+    """One process's part of the history."""
+
+    def __init__(self, file: Path) -> None:
+        self._file = file.open("a")
+        self._lock = threading.Lock()
+
+    def write(self, event: Attempt | Fault) -> None:
+        with self._lock:
+            self._file.write(line(event))
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def _encode(op: str, request: Json) -> tuple[str, str, bytes | None, dict[str, str]]:
+    method, path = _ROUTES.get(op, ("POST", f"/v1/{op}"))
+    fields = dict(request)
+    for part in ("workspace", "name"):
+        if f"{{{part}}}" in path:
+            path = path.replace(f"{{{part}}}", quote(fields.pop(part), safe=""))
+    headers = {"Idempotency-Key": fields.pop("key")} if op in ("put", "delete") else {}
+    if method in ("GET", "DELETE"):
+        return method, f"{path}?{urlencode(fields)}" if fields else path, None, headers
+    return method, path, json.dumps(fields).encode(), headers
+
+
+class Caller:
+    """Any thread may use it; each gets connections of its own."""
+
+    def __init__(self, nodes: list[str], journal: Journal, closing: bool = False) -> None:
+        self.nodes = nodes
+        self._journal = journal
+        self._closing = closing
+        self._connections: dict[tuple[int, str], http.client.HTTPConnection] = {}
+
+    def send(self, op: str, request: Json, timeout: float = 5, node: str | None = None) -> Attempt:
+        node = node or random.choice(self.nodes)
+        connection = self._connections.setdefault(
+            (threading.get_ident(), node), http.client.HTTPConnection(node, timeout=1)
+        )
+        attempt = Attempt(op, request, time.time(), 0, {"status": "unsent"}, node=node)
+        attempt.closing = self._closing
+        try:
+            if connection.sock is None:
+                connection.connect()
+            attempt.answer = {"status": "lost"}
+            connection.sock.settimeout(timeout)
+            connection.request(*_encode(op, request))
+            response = connection.getresponse()
+            attempt.answer = _parse(response.read())
+            attempt.code = response.status
+            attempt.retry_after = response.getheader("Retry-After")
+        except (OSError, http.client.HTTPException):
+            connection.close()
+        attempt.ended = time.time()
+        self._journal.write(attempt)
+        return attempt
+
+    def insist(self, op: str, request: Json, first_timeout: float = 3) -> Attempt:
+        """Resends until there is an answer, or until patience ends."""
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        attempt = self.send(op, request, first_timeout)
+        while not attempt.answered and time.monotonic() < deadline:
+            time.sleep(0.05)
+            attempt = self.send(op, request, 3)
+        return attempt
+
+
+def _parse(body: bytes) -> Json:
+    try:
+        return dict(json.loads(body))
+    except (ValueError, TypeError):
+        return {"status": "not JSON", "body": body.decode(errors="replace")}

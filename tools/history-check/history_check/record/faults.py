@@ -1,0 +1,163 @@
+"""Each fault strikes, lasts a while and is undone. It returns what it struck."""
+
+import random
+import shutil
+import signal
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from ..history import Json
+from .caller import Caller
+from .cluster import Cluster, Node, stop
+from .workspaces import WORKSPACES
+
+# A node hides a refusal for two seconds, so only a longer stall reaches its callers.
+_STALL = {"stall_ms": 3500}
+_MOST_WAYS = 16
+
+
+class Faults:
+    def __init__(self, seed: int, cluster: Cluster, caller: Caller) -> None:
+        self._nodes = cluster.nodes
+        self._caller = caller
+        self._random = random.Random(seed)
+        self._ways = {workspace.name: 1 for workspace in WORKSPACES}
+        self._copied = self._any()
+
+    def _any(self) -> Node:
+        return self._random.choice(self._nodes)
+
+    def _linger(self) -> None:
+        time.sleep(self._random.choice((0.2, 1, 3, 6)))
+
+    def _restart(
+        self,
+        nodes: list[Node],
+        meanwhile: Callable[[], object],
+        number: int = signal.SIGKILL,
+    ) -> str:
+        stop(nodes, number)
+        meanwhile()
+        for node in nodes:
+            node.start()
+        return ",".join(node.name for node in nodes)
+
+    def kill(self) -> str:
+        return self._restart([self._any()], self._linger)
+
+    def kill_two(self) -> str:
+        return self._restart(self._random.sample(self._nodes, 2), self._linger)
+
+    def kill_all(self) -> str:
+        return self._restart(self._nodes, lambda: None)
+
+    def restart(self) -> str:
+        return self._restart([self._any()], lambda: None, signal.SIGTERM)
+
+    def pause(self) -> str:
+        node = self._any()
+        node.signal(signal.SIGSTOP)
+        self._linger()
+        node.signal(signal.SIGCONT)
+        return node.name
+
+    def _control(self, control: str, request: Json) -> str:
+        node, lasting = self._any(), self._random.choice((1, 4, 7))
+        request = request | {"for_ms": lasting * 1000}
+        self._caller.send(f"testing/{control}", request, node=node.address)
+        time.sleep(lasting)
+        return f"{node.name} {request}"
+
+    def cut_off(self) -> str:
+        sides = ("servers", "servers", "servers", "all", "clients")
+        return self._control("partition", {"from": self._random.choice(sides)})
+
+    def wrong_clock(self) -> str:
+        offset = self._random.choice((700, 5_000, 90_000, 3 * 86_400_000))
+        return self._control("skew", {"ms": offset * self._random.choice((-1, 1))})
+
+    def _copy(self) -> Path:
+        return self._copied.data.with_suffix(".old")
+
+    def copy_disk(self) -> None:
+        """Copies a frozen node's folder, as a snapshot of its volume would."""
+        self._copied = self._any()
+        shutil.rmtree(self._copy(), ignore_errors=True)
+        self._copied.signal(signal.SIGSTOP)
+        time.sleep(0.2)
+        shutil.copytree(self._copied.data, self._copy())
+        self._copied.signal(signal.SIGCONT)
+
+    def old_disk(self) -> str:
+        def restore() -> None:
+            shutil.rmtree(self._copied.data)
+            shutil.copytree(self._copy(), self._copied.data)
+
+        return self._restart([self._copied], restore)
+
+    def empty_disk(self) -> str:
+        node = self._any()
+        return self._restart([node], lambda: shutil.rmtree(node.data))
+
+    def damaged_disk(self) -> str:
+        node = self._any()
+
+        def rot() -> None:
+            files = sorted(f for f in node.data.rglob("*") if f.is_file() and f.stat().st_size)
+            file = self._random.choice(files)
+            content = bytearray(file.read_bytes())
+            content[self._random.randrange(len(content.rstrip(b"\0")) or 1)] ^= 0x10
+            file.write_bytes(content)
+
+        return self._restart([node], rot)
+
+    def _split(self, workspace: str, options: Json) -> None:
+        self._ways[workspace] = min(_MOST_WAYS, self._ways[workspace] + self._random.randint(1, 2))
+        request = {"workspace": workspace, "ways": self._ways[workspace]}
+        self._caller.send("admin/split", request | options, 15)
+
+    def split(self) -> str:
+        for workspace in self._random.sample(list(self._ways), 4):
+            self._split(workspace, {})
+        return "four workspaces"
+
+    def stalled_split(self) -> str:
+        workspace = min(self._ways, key=self._ways.__getitem__)
+        self._split(workspace, _STALL)
+        return workspace
+
+    def move(self) -> str:
+        """Moves replicas; where every node already has one, the leadership."""
+        for workspace in self._random.sample(list(self._ways), 3):
+            ranges = self._caller.send("admin/ranges", {"workspace": workspace}).answer.get(
+                "ranges"
+            )
+            if not ranges:
+                continue
+            moved = self._random.choice(ranges)
+            source = moved["leader"] or moved["replicas"][0]
+            others = [node.name for node in self._nodes if node.name != source]
+            target = self._random.choice(others)
+            request = {"range": moved["id"], "from": source, "to": target}
+            self._caller.send(
+                "admin/move", request | {"leader_only": target in moved["replicas"]}, 15
+            )
+        return "three ranges"
+
+
+FAULTS: dict[str, Callable[[Faults], str]] = {
+    "split": Faults.split,
+    "stalled_split": Faults.stalled_split,
+    "move": Faults.move,
+    "kill": Faults.kill,
+    "kill_two": Faults.kill_two,
+    "kill_all": Faults.kill_all,
+    "restart": Faults.restart,
+    "pause": Faults.pause,
+    "cut_off": Faults.cut_off,
+    "wrong_clock": Faults.wrong_clock,
+    "old_disk": Faults.old_disk,
+    "empty_disk": Faults.empty_disk,
+    "damaged_disk": Faults.damaged_disk,
+}

@@ -1,0 +1,160 @@
+"""One recording: start a cluster, load it, strike it, heal it, and ask it for everything."""
+
+import contextlib
+import multiprocessing
+import random
+import shutil
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from multiprocessing.synchronize import Event
+from pathlib import Path
+
+from .. import history
+from ..history import Fault, instant
+from .caller import Caller, Journal
+from .closing import close, keys_of
+from .cluster import Cluster, NotRecovered
+from .customer import Customer
+from .faults import FAULTS, Faults
+from .steward import Steward, definition
+from .workspaces import CONTESTED, LONGEST_TTL_MS, WORKSPACES
+
+_THREADS = 8
+
+
+@dataclass(frozen=True)
+class Settings:
+    launcher: Path
+    folder: Path
+    nodes: int
+    port: int | None
+    seed: int
+    seconds: int
+    processes: int
+    faults: list[str]
+
+
+def record(settings: Settings) -> Path:
+    """Returns the history file. It is written even if the cluster never recovers."""
+    folder, file = settings.folder, settings.folder / "history.jsonl"
+    cluster = Cluster(settings.launcher, folder / "cluster", settings.nodes, settings.port)
+    try:
+        journal = Journal(folder / "main.part")
+        with contextlib.closing(journal), contextlib.suppress(NotRecovered):
+            _Session(settings, cluster, journal).run()
+    finally:
+        cluster.close()
+        history.join(sorted(folder.glob("*.part")), file)
+    for copy in (folder / "cluster").glob("*.old"):
+        shutil.rmtree(copy)
+    return file
+
+
+class _Session:
+    def __init__(self, settings: Settings, cluster: Cluster, journal: Journal) -> None:
+        self._settings = settings
+        self._cluster = cluster
+        self._journal = journal
+        self._caller = Caller([node.address for node in cluster.nodes], journal)
+        self._faults = Faults(settings.seed, cluster, self._caller)
+        self._began = time.time()
+        # So that even a short run sees a minute and an hour end.
+        self._anchor = instant(int(self._began) + 15)
+
+    def run(self) -> None:
+        puts = [definition(w, limit, self._anchor) for w in WORKSPACES for limit in w.limits]
+        for put in (*puts, CONTESTED | {"limit": 0, "period": "lifetime"}):
+            self._caller.insist("put", put | {"key": f"first {put['name']}"})
+        with self._load():
+            self._strike_until(self._began + self._settings.seconds)
+        # This ends every attempt that is still under way, and makes the closing reads cold.
+        self._strike("kill_all")
+        time.sleep(LONGEST_TTL_MS / 1000 + 1)
+        keys: set[tuple[str, str]] = set()
+        for part in self._settings.folder.glob("load-*.part"):
+            keys |= keys_of(history.parse(part.read_text().splitlines()).attempts)
+        close(Caller(self._caller.nodes, self._journal, closing=True), keys, self._began)
+
+    @contextlib.contextmanager
+    def _load(self) -> Iterator[None]:
+        spawn = multiprocessing.get_context("spawn")
+        done = spawn.Event()
+        shared = (self._settings, self._caller.nodes, self._anchor, done)
+        processes = [
+            spawn.Process(target=_call_until_done, args=(index, *shared))
+            for index in range(self._settings.processes)
+        ]
+        for process in processes:
+            process.start()
+        try:
+            yield
+        finally:
+            done.set()
+            for process in processes:
+                process.join()
+        if any(process.exitcode for process in processes):
+            now = time.time()
+            self._journal.write(Fault("load", "", now, now, "a caller failed; see its traceback"))
+
+    def _strike_until(self, end: float) -> None:
+        """Deals the faults like cards, so that each one strikes at least once."""
+        dealer = random.Random(self._settings.seed)
+        deck = self._settings.faults
+        first_round = True
+        if "split" in deck:
+            self._strike("split")
+        while first_round or time.time() < end:
+            time.sleep(1)
+            self._faults.copy_disk()
+            for name in dealer.sample(deck, len(deck)):
+                if first_round or time.time() < end:
+                    time.sleep(dealer.uniform(0.5, 2.5))
+                    reshapes = [other for other in deck if other in ("split", "move")]
+                    with ThreadPoolExecutor(1) as beside:
+                        if reshapes and dealer.random() < 0.4:
+                            beside.submit(self._reshape, dealer.choice(reshapes))
+                            time.sleep(dealer.uniform(0, 0.1))
+                        self._strike(name)
+            first_round = False
+
+    def _reshape(self, name: str) -> None:
+        """Runs beside another fault, which catches it half done."""
+        began = time.time()
+        self._journal.write(Fault(name, FAULTS[name](self._faults), began, time.time()))
+
+    def _strike(self, name: str) -> None:
+        fault = Fault(name, "", time.time(), 0)
+        try:
+            fault.target = FAULTS[name](self._faults)
+            self._cluster.await_health(self._caller)
+        except NotRecovered as problem:
+            fault.problem = str(problem)
+            raise
+        finally:
+            fault.ended = time.time()
+            self._journal.write(fault)
+            since, took = fault.began - self._began, fault.ended - fault.began
+            print(f"{since:5.0f} s  {name} {fault.target}, for {took:.1f} s", flush=True)
+
+
+def _call_until_done(
+    index: int, settings: Settings, nodes: list[str], anchor: str, done: Event
+) -> None:
+    def repeat(step: Callable[[], None]) -> None:
+        while not done.is_set():
+            step()
+
+    with (
+        contextlib.closing(Journal(settings.folder / f"load-{index}.part")) as journal,
+        ThreadPoolExecutor(_THREADS) as hedges,
+    ):
+        caller = Caller(nodes, journal)
+        names = (f"{settings.seed}.{index}.{thread}" for thread in range(_THREADS))
+        steps = [Customer(name, caller, hedges).step for name in names]
+        if index == 0:
+            changed = ((w, limit) for w in WORKSPACES for limit in w.limits if limit.changes)
+            steps += [Steward(settings.seed, caller, *pair, anchor).step for pair in changed]
+        with ThreadPoolExecutor(len(steps)) as threads:
+            list(threads.map(repeat, steps))

@@ -1,0 +1,61 @@
+"""Changes one limit, one change at a time, and keeps it near its last drop."""
+
+import random
+import time
+
+from ..history import Json
+from .caller import Caller
+from .workspaces import Limit, Workspace
+
+
+def definition(workspace: Workspace, limit: Limit, anchor: str) -> Json:
+    path = {"workspace": workspace.name, "name": limit.name}
+    fields = {"limit": limit.size, "meter": limit.meter, "period": limit.period}
+    return path | fields | ({} if limit.period == "lifetime" else {"anchor": anchor})
+
+
+class Steward:
+    def __init__(
+        self, seed: int, caller: Caller, workspace: Workspace, limit: Limit, anchor: str
+    ) -> None:
+        self._caller = caller
+        self._limit = limit
+        self._stride = workspace.largest_amount * 25
+        self._path = {"workspace": workspace.name, "name": limit.name}
+        self._definition = definition(workspace, limit, anchor)
+        self._random = random.Random(f"{seed}/{workspace.name}/{limit.name}")
+        self._keys = 0
+        self._earlier: list[tuple[str, Json]] = []
+
+    def step(self) -> None:
+        time.sleep(self._random.uniform(0.1, 0.8))
+        change = self._random.choice(self._limit.changes)
+        if change == "grant":
+            self._change("grant", self._path | {"amount": self._random.randint(1, self._stride)})
+        else:
+            self._resize(change)
+        if self._earlier and self._random.random() < 0.3:
+            # As a copy that was held up in the network would: it must change nothing.
+            self._caller.send(*self._random.choice(self._earlier[-10:]))
+
+    def _resize(self, change: str) -> None:
+        usage = self._caller.insist("usage", {"workspace": self._path["workspace"]}).answer
+        limit = self._caller.insist("get", self._path).answer
+        (row,) = (row for row in usage["usage"] if row["name"] == self._limit.name)
+        granted = max(0, row["limit"] - limit["limit"])
+        step = self._random.randint(1, self._stride) * (-1 if change == "cut" else 2)
+        size = max(0, row["used"] + row["held"] - granted + step)
+        put = self._definition | {"limit": size + (size == limit["limit"])}
+        condition = {"if_version": limit["version"]} if self._random.random() < 0.5 else {}
+        if change == "delete":
+            self._change("delete", self._path | condition)
+            time.sleep(0.1)
+            self._change("put", put)
+        else:
+            self._change("put", put | condition)
+
+    def _change(self, op: str, request: Json) -> None:
+        self._keys += 1
+        request = request | {"key": f"{self._limit.name}-{self._keys}"}
+        self._caller.insist(op, request, first_timeout=self._random.choice((0.002, 0.3, 3)))
+        self._earlier.append((op, request))

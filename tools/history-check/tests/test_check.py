@@ -1,0 +1,180 @@
+"""The checker passes an honest history, and names the promise that a doctored one breaks."""
+
+import tempfile
+import unittest
+from collections.abc import Callable
+from pathlib import Path
+
+from history_check import history
+from history_check.check import check
+from history_check.check.report import PROMISES
+from history_check.history import Fault
+
+from .honest import START, Script, answer, at, denied, tokens, usage
+
+Doctor = Callable[[Script], object]
+
+
+def amend(label: str, **fields: object) -> Doctor:
+    return lambda script: script.amend(label, **fields)
+
+
+def ask(label: str, **fields: object) -> Doctor:
+    return lambda script: script.calls[label].request.update(fields)
+
+
+def both(*doctors: Doctor) -> Doctor:
+    return lambda script: [doctor(script) for doctor in doctors]
+
+
+def fault(name: str, second: float, problem: str | None = None) -> Doctor:
+    event = Fault(name, "", START + second, START + second + 2, problem)
+    return lambda script: script.faults.append(event)
+
+
+def charged(key: str, second: float) -> Doctor:
+    record = {"decision": "allowed", "amounts": tokens(0), "decided_at": at(second)}
+    return amend(f"lookup {key}", status="found", **record)
+
+
+def without_bad_disk(script: Script) -> None:
+    script.faults = [fault for fault in script.faults if fault.fault != "old_disk"]
+
+
+def rival_wins_too(script: Script) -> None:
+    cut = script.calls["cut"]
+    script.add("rival", 18, "put", cut.answer, **cut.request | {"key": "rival"})
+
+
+def grant_repeats(script: Script) -> None:
+    grant = script.calls["grant"]
+    script.add("again", 16.5, "grant", grant.answer, **grant.request)
+
+
+def seen_open_after_its_commit(script: Script) -> None:
+    script.add(
+        "late look", 12, "lookup", script.calls["lookup h"].answer | {"hold": "open"}, key="h"
+    )
+
+
+LOSE_A = amend("lookup a", status="not_found")
+SHORT = {"amounts": tokens(22), "shortfall": tokens(3)}
+DOCTORED: list[tuple[str, str, Doctor]] = [
+    ("P1", "two first answers", amend("resend", replayed=False)),
+    ("P1", "a key counted twice", amend("invoice", usage=usage(210, 90, final=True))),
+    ("P2", "a lost key", both(without_bad_disk, LOSE_A)),
+    ("P2", "lost usage", amend("invoice", usage=usage(210, 59, final=True))),
+    ("P3", "another decision", amend("resend", **denied(1))),
+    ("P3", "another stamp", amend("resend", decided_at=at(3))),
+    ("P4", "a charge by finish-only", both(amend("finish", status="lost"), charged("b", 4))),
+    ("P4", "voided, then charged", charged("b", 4)),
+    (
+        "P5",
+        "one too many",
+        both(amend("denial", status="allowed"), amend("lookup d", decision="allowed")),
+    ),
+    ("P5", "a read above the limit", amend("read", usage=usage(54, 55))),
+    ("P6", "busy, yet charged", charged("c", 5)),
+    ("P6", "busy, yet committed", amend("commit", status="busy", retry_after_ms=1)),
+    ("P7", "a stale read", amend("read", usage=usage(100, 54))),
+    ("P7", "usage from nowhere", amend("read", usage=usage(100, 56))),
+    ("P7", "a wrong remainder", amend("read", usage=usage(100, 55, remaining=46))),
+    (
+        "P8",
+        "one unit stranded",
+        both(ask("denial", amounts=tokens(45)), amend("lookup d", amounts=tokens(45))),
+    ),
+    ("P8", "a check that fitted", amend("check", **denied(15))),
+    ("P9", "a key lost with a disk", LOSE_A),
+    (
+        "P9",
+        "a wrong clock's stamp",
+        both(fault("wrong_clock", 13), amend("lookup d", decided_at=at(19))),
+    ),
+    ("statuses", "a refusal with 200", lambda s: setattr(s.calls["denial"], "code", 200)),
+    ("statuses", "no Retry-After", lambda s: setattr(s.calls["refused"], "retry_after", None)),
+    ("batch", "answers swapped", lambda s: s.calls["batch"].answer["answers"].reverse()),
+    ("batch", "an answer missing", lambda s: s.calls["batch"].answer["answers"].pop()),
+    ("replays", "unmarked", both(amend("charge", replayed=True), amend("resend", replayed=False))),
+    (
+        "mismatch",
+        "taken for a replay",
+        amend("other amount", **answer("allowed", decided_at=at(1), replayed=True)),
+    ),
+    ("mismatch", "a true resend refused", amend("resend", status="mismatch")),
+    ("too_old", "taken for new", amend("ancient", status="allowed", decided_at=at(23))),
+    ("settling", "a commit undone", amend("lookup h", hold="expired")),
+    ("settling", "a hold reopened", seen_open_after_its_commit),
+    (
+        "shortfall",
+        "the excess fitted",
+        both(amend("commit", **SHORT), amend("lookup h", committed=tokens(22))),
+    ),
+    ("shortfall", "more than was asked", amend("lookup h", committed=tokens(26))),
+    ("extend", "an extension lost", amend("lookup h", expires_at=at(11))),
+    ("expiry", "still held", amend("read", usage=usage(100, 55, held=10))),
+    (
+        "expiry",
+        "too soon",
+        both(ask("reserve x", ttl_ms=9000), amend("lookup x", expires_at=at(18))),
+    ),
+    ("check", "it did not fit", ask("check", amounts=tokens(46))),
+    ("include_usage", "read before deciding", amend("commit", usage=usage(100, 30, held=20))),
+    ("changes", "a raise ignored", amend("after raise", usage=usage(110, 55, next_limit=200))),
+    ("changes", "a late copy undoes a change", amend("get", limit=20, version=7)),
+    ("changes", "a version goes back", amend("get", version=4)),
+    ("cuts", "a cut ignored", amend("after cut", usage=usage(56, 55, next_limit=20))),
+    ("cuts", "a cut not shown", amend("after cut", usage=usage(55, 55))),
+    ("grants", "added twice", amend("after grant", usage=usage(120, 55, next_limit=100))),
+    ("grants", "two first answers", grant_repeats),
+    ("if_version", "two winners", rival_wins_too),
+    ("if_version", "a stale condition passes", ask("cut", if_version=1)),
+    (
+        "deletes",
+        "charged while deleted",
+        both(amend("while deleted", status="allowed", decided_at=at(26)), charged("f", 26)),
+    ),
+    ("deletes", "no_limit on a live limit", amend("check", status="no_limit")),
+    ("periods", "a wrong reset", amend("denial", resets_at=at(120))),
+    ("final", "before the end", amend("read", usage=usage(100, 55, final=True))),
+    ("final", "never", amend("invoice", usage=usage(210, 60))),
+    ("recovery", "no healing", fault("kill", 50, "node1 is not ready")),
+    ("recovery", "a key unanswered", amend("lookup a", status="lost")),
+]
+
+
+class CheckTest(unittest.TestCase):
+    def test_an_honest_history_passes(self) -> None:
+        report = check(Script().history())
+        assert report.passed, report
+
+    def test_each_doctored_history_breaks_its_promise(self) -> None:
+        for promise, how, doctor in DOCTORED:
+            with self.subTest(f"{promise}: {how}"):
+                script = Script()
+                doctor(script)
+                report = check(script.history())
+                assert promise in report.broken, report
+                assert not report.passed
+
+    def test_each_promise_has_a_doctored_history_and_a_row_in_the_readme(self) -> None:
+        readme = (Path(__file__).parents[1] / "README.md").read_text()
+        assert {promise for promise, _, _ in DOCTORED} == set(PROMISES)
+        assert [name for name in PROMISES if f"\n| {name} |" not in readme] == []
+
+    def test_an_attempt_in_doubt_may_have_counted(self) -> None:
+        script = Script()
+        both(amend("refused", status="lost"), charged("c", 5))(script)
+        assert not check(script.history()).broken
+
+    def test_a_history_in_which_nothing_was_at_stake_fails(self) -> None:
+        assert not check(history.History()).passed
+
+    def test_the_file_keeps_every_event(self) -> None:
+        written = Script().history()
+        with tempfile.TemporaryDirectory() as folder:
+            part, file = Path(folder, "part"), Path(folder, "history.jsonl")
+            lines = [*map(history.line, written.attempts), *map(history.line, written.faults)]
+            part.write_text("".join(lines))
+            history.join([part], file)
+            assert history.read(file) == written
