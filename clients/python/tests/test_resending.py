@@ -70,9 +70,12 @@ def test_a_hint_is_obeyed(monkeypatch: pytest.MonkeyPatch) -> None:
     assert sleeps == [0.7]
 
 
-def test_a_change_of_limit_in_doubt_is_not_repeated() -> None:
-    script = Script(LOST, {"status": "conflict"})
-    assert script.client().put_limit("w", "tokens", 5, "day", if_version=1).status == "unknown"
+def test_a_change_of_limit_in_doubt_is_resent_under_a_key_of_its_own() -> None:
+    script = Script(LOST, {"status": "ok"}, LOST, {"status": "ok"})
+    assert script.client().put_limit("w", "tokens", 5, "day", if_version=1).status == "ok"
+    assert script.client().delete_limit("w", "tokens").status == "ok"
+    put, put_again, delete, delete_again = (r.headers["Idempotency-Key"] for r in script.requests)
+    assert put == put_again != delete == delete_again
 
 
 def test_a_cancelled_task_still_commits_what_it_used() -> None:

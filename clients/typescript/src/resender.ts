@@ -77,15 +77,23 @@ export class Resender {
 
   async #resend(call: Call, timeoutMs: number, startsInDoubt: boolean): Promise<AnyAnswer> {
     const deadline = performance.now() + timeoutMs;
-    const body = JSON.stringify(call.body);
-    // A change of limit has no key, so a repeat could conflict with the change itself.
-    const repeatable = call.method === "GET" || call.method === "POST";
+    const headers = new Headers(this.#headers);
+    if (call.method === "PUT" || call.method === "DELETE") {
+      // So that a late copy of a change of limit cannot undo a later change.
+      headers.set("idempotency-key", crypto.randomUUID());
+    }
+    const request = { method: call.method, headers, body: JSON.stringify(call.body) };
     let inDoubt = startsInDoubt;
     for (let backoffMs = FIRST_PAUSE_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_PAUSE_MS)) {
       let node = this.#node;
       const attempt = () => {
         node = this.#node;
-        return this.#attempt(`${this.#urls[node]}`, call, body, deadline - performance.now());
+        return this.#attempt(
+          `${this.#urls[node]}`,
+          call.path,
+          request,
+          deadline - performance.now(),
+        );
       };
       const answer =
         (await this.#turns.run(attempt, deadline - performance.now())) ??
@@ -98,20 +106,23 @@ export class Resender {
       this.#node = (node + 1) % this.#urls.length;
       const pauseMs = Math.max(answer.retry_after_ms ?? 0, (backoffMs * (1 + Math.random())) / 2);
       const leftMs = deadline - performance.now() - pauseMs;
-      if (leftMs < MIN_ATTEMPT_MS || (inDoubt && !repeatable)) {
+      if (leftMs < MIN_ATTEMPT_MS) {
         return inDoubt && answer.status !== "unknown" ? stillInDoubt() : answer;
       }
       await new Promise((resolve) => setTimeout(resolve, pauseMs));
     }
   }
 
-  async #attempt(url: string, call: Call, body: string, leftMs: number): Promise<AnyAnswer> {
+  async #attempt(
+    url: string,
+    path: string,
+    request: RequestInit,
+    leftMs: number,
+  ): Promise<AnyAnswer> {
     const send = this.#fetch;
     try {
-      const response = await send(url + call.path, {
-        method: call.method,
-        headers: this.#headers,
-        body,
+      const response = await send(url + path, {
+        ...request,
         redirect: "error",
         signal: AbortSignal.timeout(
           Math.ceil(Math.min(Math.max(leftMs, MIN_ATTEMPT_MS), ATTEMPT_MS)),

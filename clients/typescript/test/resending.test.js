@@ -11,9 +11,9 @@ const REFUSED = new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } 
 /** A client that meets these outcomes in order, and the last one from then on. */
 function scripted(timeoutMs, ...outcomes) {
   const sent = [];
-  const fetch = async (url, { body }) => {
+  const fetch = async (url, { body, headers }) => {
     const outcome = outcomes[Math.min(sent.length, outcomes.length - 1)];
-    sent.push({ url, body: JSON.parse(body) });
+    sent.push({ url, body: JSON.parse(body ?? "null"), key: headers.get("idempotency-key") });
     if (outcome instanceof Error) {
       throw outcome;
     }
@@ -62,10 +62,14 @@ test("a hint is obeyed", async (t) => {
   );
 });
 
-test("a change of limit in doubt is not repeated", async () => {
-  const { client } = scripted(60_000, LOST, { status: "conflict" });
+test("a change of limit in doubt is resent under a key of its own", async () => {
+  const { sent, client } = scripted(60_000, LOST, { status: "ok" }, LOST, { status: "ok" });
   const answer = await client.putLimit("w", "tokens", { limit: 5, period: "day", ifVersion: 1 });
-  assert.equal(answer.status, "unknown");
+  assert.equal(answer.status, "ok");
+  assert.equal((await client.deleteLimit("w", "tokens")).status, "ok");
+  const [put, putAgain, remove, removeAgain] = sent.map(({ key }) => key);
+  assert.deepEqual([putAgain, removeAgain], [put, remove]);
+  assert.notEqual(put, remove);
 });
 
 test("a misspelt option reaches the server, which will refuse it", async () => {

@@ -3,6 +3,7 @@
 import json
 import random
 import time
+import uuid
 from collections.abc import Generator, Sequence
 from dataclasses import dataclass, replace
 from typing import Any
@@ -20,7 +21,7 @@ _NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 
 @dataclass(frozen=True)
 class Call:
-    """One request to the API. A change of limit has no key, so is not repeated when in doubt."""
+    """One request to the API."""
 
     method: str
     path: str
@@ -35,6 +36,7 @@ class Call:
 class Send:
     method: str
     url: str
+    headers: dict[str, str]
     content: str | None
     timeout: float
 
@@ -68,12 +70,16 @@ class Resender:
     def _resend(self, call: Call, seconds: float, *, in_doubt: bool) -> Steps:
         deadline = time.monotonic() + seconds
         content = None if call.body is None else json.dumps(call.body)
+        # So that a late copy of a change of limit cannot undo a later change.
+        is_change = call.method in ("PUT", "DELETE")
+        headers = {"Idempotency-Key": str(uuid.uuid4())} if is_change else {}
         backoff = _FIRST_PAUSE_SECONDS
         while True:
             node = self._node
             url = self._urls[node]
             timeout = min(seconds, _ATTEMPT_SECONDS)
-            answer = _read((yield Send(call.method, url + call.path, content, timeout)), url, call)
+            outcome = yield Send(call.method, url + call.path, headers, content, timeout)
+            answer = _read(outcome, url, call)
             if in_doubt and answer.status in ("unauthorized", "forbidden"):
                 break
             if answer.status not in ("moving", "busy", "unknown"):
@@ -84,7 +90,7 @@ class Resender:
             backoff = min(2 * backoff, _MAX_PAUSE_SECONDS)
             # An attempt with next to no time would only turn a refusal into doubt.
             seconds = deadline - time.monotonic() - pause
-            if seconds < 0.05 or (in_doubt and call.method in ("PUT", "DELETE")):
+            if seconds < 0.05:
                 break
             yield pause
         if in_doubt and answer.status != "unknown":

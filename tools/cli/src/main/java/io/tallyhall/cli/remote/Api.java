@@ -17,6 +17,8 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLException;
@@ -91,12 +93,27 @@ final class Api {
     }
   }
 
+  /** Under one key for all attempts, so that a late copy cannot undo a later change. */
+  JsonNode changeLimit(String method, String path, @Nullable JsonNode body) throws IOException {
+    return send(method, path, Map.of("Idempotency-Key", UUID.randomUUID().toString()), body, true);
+  }
+
   /**
    * Resends until the timeout while the cluster is moving or busy.
    *
    * @param repeatable whether it may also be resent when its outcome is in doubt
    */
   JsonNode send(String method, String path, @Nullable JsonNode body, boolean repeatable)
+      throws IOException {
+    return send(method, path, Map.of(), body, repeatable);
+  }
+
+  private JsonNode send(
+      String method,
+      String path,
+      Map<String, String> headers,
+      @Nullable JsonNode body,
+      boolean repeatable)
       throws IOException {
     long deadline = System.nanoTime() + timeout.toNanos();
     IOException doubt = null;
@@ -105,7 +122,7 @@ final class Api {
       IOException failure;
       long pauseMs = MIN_PAUSE_MS;
       try {
-        return sendOnce(url, method, path, body);
+        return sendOnce(url, method, path, headers, body);
       } catch (Refusal refusal) {
         if (refusal.is("unknown")) {
           doubt = refusal;
@@ -151,7 +168,8 @@ final class Api {
     }
   }
 
-  private JsonNode sendOnce(String url, String method, String path, @Nullable JsonNode body)
+  private JsonNode sendOnce(
+      String url, String method, String path, Map<String, String> headers, @Nullable JsonNode body)
       throws IOException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url + path))
@@ -159,6 +177,7 @@ final class Api {
             .header("Content-Type", "application/json")
             .method(
                 method, HttpRequest.BodyPublishers.ofString(body == null ? "" : body.toString()));
+    headers.forEach(request::header);
     if (!token.isEmpty()) {
       request.header("Authorization", "Bearer " + token);
     }

@@ -33,7 +33,6 @@ public final class LimitsCommand {
     Table.print(out, limits, "name", "limit", "period", "meter", "time_zone", "anchor", "version");
   }
 
-  /** A conditional change that was applied would conflict with its own repeat. */
   private static JsonNode put(Api api, LimitRow row, @Nullable Long ifVersion) throws IOException {
     LimitSpec spec = row.spec();
     ObjectNode body =
@@ -48,7 +47,7 @@ public final class LimitsCommand {
     if (ifVersion != null) {
       body.put("if_version", ifVersion);
     }
-    return api.send("PUT", Api.limitPath(row.workspace(), row.name()), body, ifVersion == null);
+    return api.changeLimit("PUT", Api.limitPath(row.workspace(), row.name()), body);
   }
 
   /** A command about one limit. */
@@ -138,7 +137,7 @@ public final class LimitsCommand {
     @Override
     JsonNode ask(Api api) throws IOException {
       String query = ifVersion == null ? "" : "?if_version=" + ifVersion;
-      return api.send("DELETE", Api.limitPath(workspace, name) + query, null, false);
+      return api.changeLimit("DELETE", Api.limitPath(workspace, name) + query, null);
     }
 
     @Override
