@@ -1,0 +1,65 @@
+# Bugs found, and what found them
+
+Bugs that could lose data, give a wrong answer or stop a range, in code that had been written. The
+fixes are in the journal page of each part. "Reading" means a model reading the code against the
+contract. Bugs in the tests themselves are in [simulation.md](simulation.md).
+
+## Wrong answers and lost data
+
+| Bug | Promise | Found by |
+|---|---|---|
+| A leader that had just restarted served before it knew the time. It took a forgotten key for a new one | P1, P4 | Simulation, 1 seed in 2,000 |
+| For the same reason it swept no holds, and counted ones that had long expired | P7, P8 | Simulation, 1 in 2,000 |
+| The sweep skipped an overdue hold while any attempt on its key was in flight. After a stall, a charge that fitted was denied | P8 | Simulation, 1 in 6,000 |
+| A machine that slept woke with its agreed time behind by the whole sleep, for 5 s | P9 | Simulation, 1 in 35, once it had that fault |
+| After that fix, three sleeps below the threshold added up to more than a second | P9 | Simulation, 1 in 20,000 |
+| A parent whose split was committed but not applied took budget meant for its child | P5 | Reading |
+| A late report displaced a census answer, so a cut stopped too high | P5 | Reading |
+| A late copy of a refused DELETE deleted a limit made since | P2 | Reading |
+| Over HTTP, a late copy of a resent PUT or DELETE undid a later change | P2 | Reading |
+| Entries acknowledged after a damaged log was opened vanished in the next crash | P2 | Reading |
+| A dropped replica's tombstone hid the newer membership from an old disk | P9 | Reading |
+| A snapshot could skip a split whose only other copy was on a dead node | P2 | Designing snapshots |
+| A promotion committed on a quorum that nobody else knew of | P9 | Random faults on one Raft group, 1 in 10,000 |
+| Only a learner remembered its promotion | P9 | The same, 1 in 3,000 |
+| A learner stood with a forgotten vote: two leaders in one term | P9 | Spin |
+| A leader removed itself on a forgotten acknowledgement | P9 | Spin |
+| Two of five forgot an acknowledgement in turn | P9 | Spin |
+
+## Ranges lost for good after one failure
+
+All were found by the simulation's demand for progress.
+
+| Bug | How often |
+|---|---|
+| A move removed its source when that was only restarting, leaving two voters | About 1 seed in 700, with the next |
+| After its own long pause, a node took all its peers for dead | |
+| Just after a restart the count of members was 0, so a live voter was removed as surplus | 1 in 3,000 |
+| A node was listed as `drained` while it still had a vote in a range that the directory had not heard of | 1 in 16,000 |
+
+## Stalls and crashes
+
+| Bug | Found by |
+|---|---|
+| With one voter dead and the other in need of a snapshot, the leader stepped down for lack of a quorum, which aborted the snapshot, for ever | Simulation, 1 in 32,000. With snapshots of real size it would have been certain |
+| A recovering replica waited for a dead learner named only in an entry that had since been overwritten | Simulation, 1 in 32,000 |
+| One of two voters lost its disk and could never vote for the other | Simulation |
+| An operator's move waited for a repair, which waited for the move | Simulation, 1 in 2,000 |
+| Two moves passed the leadership back and forth: 749 terms in 80 s | Simulation, 1 in 6,000 |
+| A move kept offering leadership to a replica that waited for a dead voter, and so kept that voter from being removed | Simulation, 1 in 10,000 |
+| A node that had missed the directory's move, and shared no range, could reach nobody | Simulation, 1 in 6,000 |
+| No repair finished, since a new replica waited to hear from the dead one | Placement's own seeded tests |
+| A recovering replica waited for a log that its owner had lost | Random faults on one Raft group |
+| At 1,000 nodes, relays to the directory fell out of use, and one node talked to 780 others | Simulation at that size |
+| A deposed leader crashed on a notice that named a newer limit | Reading |
+| Each retry on a full disk made a new log segment | Reading |
+| A client took a slow but healthy node for gone | Reading |
+
+## What the pattern says
+
+- The core of escrow and of Raft, which had been modelled before they were written, gave the simulation
+  nothing. Every wrong answer that it found was about time, and nearly every stall about membership.
+- No method was enough alone. Spin found three bugs in code that had passed 200,000 random runs, and
+  reading found one that the simulation cannot reach. Neither found the livelock of the snapshot.
+- A rate of one in 30,000 seeds says little about production. That livelock was rare only because
+  simulated snapshots are tiny.
