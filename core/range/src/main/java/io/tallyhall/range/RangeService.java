@@ -255,6 +255,11 @@ public final class RangeService {
     }
 
     @Override
+    public int ledRanges() {
+      return Math.max(1, byRange.size());
+    }
+
+    @Override
     public long holdsPerRange() {
       return holdsPerRange;
     }

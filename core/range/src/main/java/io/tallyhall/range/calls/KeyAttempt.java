@@ -191,7 +191,9 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     if (parked == null) {
       parked =
           new Parked(
-              term, spending instanceof Command.Commit ? spending.with(Proof.NONE) : spending) {
+              term,
+              spending instanceof Command.Commit ? spending.with(Proof.NONE) : spending,
+              call.deadlineNanos()) {
             @Override
             protected void retry(Command.Spending provenCommand) {
               proposeNew(provenCommand);

@@ -27,7 +27,9 @@ public final class Holder {
   private static final long TOP_UP_NANOS = 200_000_000;
 
   /** Each notice visits them all, so more would slow the very censuses that they wait for. */
-  private static final int MAX_PARKED = 2_048;
+  private static final int MAX_PARKED_ON_NODE = 3_072;
+
+  private static final int MIN_PARKED = 128;
 
   private static final int MAX_CLAIMS_PER_REPORT = 256;
 
@@ -73,7 +75,8 @@ public final class Holder {
   }
 
   public void park(Parked request) {
-    if (parked.size() >= MAX_PARKED || isOverdue(request)) {
+    if (parked.size() >= Math.max(MIN_PARKED, MAX_PARKED_ON_NODE / term.node().ledRanges())
+        || isOverdue(request)) {
       request.giveUp();
       return;
     }
@@ -163,11 +166,18 @@ public final class Holder {
   private void learn(Census census, Ticket covered) {
     byUsageAlone = census.prove(Census.NONE);
     if (covered.spell() == spell) {
+      // Neighbours in the queue mostly share their first census, and so their proof.
+      Census first = Census.NONE;
+      Census kept = census;
+      Proof proof = census.prove(kept);
       for (Parked request : parked.headMap(covered.serial(), true).values()) {
-        if (!request.first.leadsTo(census)) {
-          request.first = census;
+        if (request.first.id() != first.id()) {
+          first = request.first;
+          kept = first.leadsTo(census) ? first : census;
+          proof = census.prove(kept);
         }
-        request.command = request.command.with(census.prove(request.first));
+        request.first = kept;
+        request.command = request.command.with(proof);
       }
     }
   }
@@ -274,7 +284,7 @@ public final class Holder {
   }
 
   private boolean isOverdue(Parked request) {
-    return term.node().nanos() - request.sinceNanos > PARK_NANOS;
+    return term.node().nanos() > Math.min(request.sinceNanos + PARK_NANOS, request.deadlineNanos);
   }
 
   private @Nullable Account account() {

@@ -9,13 +9,15 @@ import io.tallyhall.range.leader.Term;
 public abstract class Parked {
   final long sinceNanos;
   final long sinceMs;
+  final long deadlineNanos;
   Command.Spending command;
   long serial;
 
   /** The first census that began after this request arrived. */
   Census first = Census.NONE;
 
-  protected Parked(Term term, Command.Spending command) {
+  protected Parked(Term term, Command.Spending command, long deadlineNanos) {
+    this.deadlineNanos = deadlineNanos;
     this.sinceNanos = term.node().nanos();
     this.sinceMs = term.nowMs();
     this.command = command;

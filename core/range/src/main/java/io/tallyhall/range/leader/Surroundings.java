@@ -14,6 +14,9 @@ public interface Surroundings {
 
   long retentionMs();
 
+  /** At least one, since the caller is one. */
+  int ledRanges();
+
   /** How many open holds a range may have before it refuses more. */
   long holdsPerRange();
 
