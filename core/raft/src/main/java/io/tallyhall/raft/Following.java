@@ -33,7 +33,7 @@ final class Following {
     return term == durability.term();
   }
 
-  void receive(Append append) {
+  void receive(Append append, boolean counts) {
     round = Math.max(round, append.round());
     LogId previous = append.previous();
     if (previous.index() < log.committed()) {
@@ -43,7 +43,8 @@ final class Following {
     } else if (previous.index() > log.committed()) {
       long index = Math.max(log.lastPossibleMatch(previous), log.committed());
       durability.sendAfterVote(
-          leader, new Rejected(append.term(), append.round(), self.incarnation(), log.idAt(index)));
+          leader,
+          new Rejected(append.term(), append.round(), self.incarnation(), log.idAt(index), counts));
     }
     // Otherwise it contradicts a committed entry, so it comes from a leader already deposed.
   }

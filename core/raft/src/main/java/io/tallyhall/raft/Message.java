@@ -27,7 +27,8 @@ public sealed interface Message {
       implements Message {}
 
   /** The logs match at {@code hint} at best; {@link LogId#NONE} asks for a snapshot. */
-  record Rejected(long term, long round, long incarnation, LogId hint) implements Message {}
+  record Rejected(long term, long round, long incarnation, LogId hint, boolean counts)
+      implements Message {}
 
   /** Asks for a vote in {@code term}, or with {@code preVote} whether one would be given. */
   record VoteRequest(long term, long incarnation, LogId last, boolean preVote) implements Message {}

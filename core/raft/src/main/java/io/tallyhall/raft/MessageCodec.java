@@ -38,6 +38,7 @@ final class MessageCodec {
       case Rejected m -> {
         out.u8(REJECTED).varint(m.term()).varint(m.round()).fixed64(m.incarnation());
         m.hint().write(out);
+        out.bool(m.counts());
       }
       case VoteRequest m -> {
         m.last().write(out.u8(VOTE_REQUEST).varint(m.term()).fixed64(m.incarnation()));
@@ -64,7 +65,8 @@ final class MessageCodec {
     return switch (tag) {
       case APPEND -> readAppend(in);
       case ACCEPTED -> new Accepted(in.varint(), in.varint(), in.fixed64(), in.varint(), in.bool());
-      case REJECTED -> new Rejected(in.varint(), in.varint(), in.fixed64(), LogId.read(in));
+      case REJECTED ->
+          new Rejected(in.varint(), in.varint(), in.fixed64(), LogId.read(in), in.bool());
       case VOTE_REQUEST -> new VoteRequest(in.varint(), in.fixed64(), LogId.read(in), in.bool());
       case VOTE_REPLY -> new VoteReply(in.varint(), in.fixed64(), in.bool(), in.bool());
       case HANDOVER -> new Handover(in.varint(), in.fixed64(), LogId.read(in));

@@ -78,7 +78,12 @@ final class Progress {
   }
 
   void rejected(Rejected reply) {
-    if (!isFromCurrentRun(reply.round(), reply.incarnation()) || reply.round() != round) {
+    if (!isFromCurrentRun(reply.round(), reply.incarnation())) {
+      return;
+    }
+    // A follower that is being sent a snapshot may be all that keeps this leader in office.
+    counts |= reply.counts();
+    if (reply.round() != round) {
       return;
     }
     long guess = Math.max(matched, log.lastPossibleMatch(reply.hint()));

@@ -318,7 +318,7 @@ final class RaftReplica implements Raft {
   private void receiveAppend(long from, Append append) {
     if (!observe(append.term())) {
       durability.sendAfterVote(
-          from, new Rejected(term(), NO_ROUND, self.incarnation(), log.last()));
+          from, new Rejected(term(), NO_ROUND, self.incarnation(), log.last(), false));
       return;
     }
     if (leadership != null) {
@@ -331,7 +331,7 @@ final class RaftReplica implements Raft {
     if (following == null || !following.isCurrent()) {
       following = new Following(self, log, durability, from);
     }
-    following.receive(append);
+    following.receive(append, !recovery.isAsking());
   }
 
   private void receiveVoteRequest(long from, VoteRequest request) {

@@ -70,14 +70,14 @@ final class Recovery {
    */
   void askedForVoteBy(long candidate) {
     if (!isDone() && log.isEmpty()) {
-      Stream.concat(Stream.of(candidate), unheard().stream()).distinct().forEach(this::question);
+      askEveryone(List.of(candidate));
     }
   }
 
-  /** A replica that is behind asks again: the best log may since have been lost or removed. */
+  /** Those who have answered are asked again: their log or their change may since be gone. */
   void ask() {
     if (!isDone() && !log.isEmpty()) {
-      Stream.concat(unheard().stream(), bestLogOwners.stream()).distinct().forEach(this::question);
+      askEveryone(bestLogOwners);
     }
   }
 
@@ -140,8 +140,11 @@ final class Recovery {
     }
   }
 
-  private void question(long node) {
-    durability.sendNow(node, new Question(self.incarnation(), round));
+  private void askEveryone(List<Long> including) {
+    Set<Long> nodes = new TreeSet<>(including);
+    nodes.addAll(unheard());
+    nodes.addAll(reports.keySet());
+    nodes.forEach(node -> durability.sendNow(node, new Question(self.incarnation(), round)));
   }
 
   /** If another voter is empty too, what was committed may be gone; an operator must decide. */

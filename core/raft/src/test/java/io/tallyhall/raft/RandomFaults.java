@@ -36,6 +36,7 @@ final class RandomFaults {
 
   void run() {
     group.lossPercent = random.nextInt(4) * 5;
+    group.snapshotMillis = 1 << random.nextInt(12);
     group.jitterMillis = 1 << random.nextInt(7);
     for (int step = 0; step < STEPS; step++) {
       work();
@@ -135,7 +136,7 @@ final class RandomFaults {
     group.jitterMillis = 0;
     group.nodes.forEach(node -> node.syncMillis = 1);
     restartAll();
-    group.run(6_000);
+    group.run(10_000);
     TestNode leader = group.awaitLeader();
     group.commit(leader.id, "last");
     for (long member : leader.raft().membership().nodes()) {

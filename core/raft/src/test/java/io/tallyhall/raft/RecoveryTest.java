@@ -128,6 +128,23 @@ class RecoveryTest {
   }
 
   @Test
+  void itStopsWaitingForALearnerWhoseAdditionWasOverwritten() {
+    var five = new TestGroup(5);
+    five.node(6).crash();
+    five.isolate(1, 2);
+    five.node(2).crash();
+    assertThat(five.raft(1).changeMembership(ADD_LEARNER, 6)).isTrue();
+    five.node(2).restart();
+    five.run(3_000);
+    assertWaits(five, 2, Reason.UNHEARD_VOTERS, 3L, 4L, 5L, 6L);
+
+    five.heal();
+    five.run(1_000);
+
+    assertThat(five.raft(2).recoveryWait()).isNull();
+  }
+
+  @Test
   void aQuorumCommitsNothingUntilItHoldsTheMembershipThatMakesItOne() {
     var pair = new TestGroup(2);
     pair.change(1, ADD_LEARNER, 3);

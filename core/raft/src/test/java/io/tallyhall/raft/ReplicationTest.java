@@ -112,6 +112,21 @@ class ReplicationTest {
   }
 
   @Test
+  void aLeaderWhoseOnlyFollowerNeedsALongSnapshotStaysInOffice() {
+    group.snapshotMillis = 5_000;
+    group.isolate(3);
+    group.commit(1, "a");
+    group.node(1).checkpoint(0);
+    group.node(2).crash();
+    group.run(2_000);
+
+    group.heal();
+
+    assertThat(group.awaitLeader().snapshotsShipped).isEqualTo(1);
+    assertThat(group.raft(1).term()).isEqualTo(2);
+  }
+
+  @Test
   void compactionWaitsForALaggardOnlyWithinItsBudget() {
     group.isolate(3);
     group.commit(1, "a");
