@@ -1,0 +1,60 @@
+# Auditing from outside
+
+## The problem
+
+A benchmark that does not check its answers rewards cheating, and a check that calls the ledger repeats the ledger's
+mistakes. So the audit sees only requests, answers and the caller's clock. It has to cope with tens of millions of keys in
+one process, with dozens of processes that never meet, and with P8, which is a claim about a sum at moments nobody observed.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Search for a linearization, as Knossos and Porcupine do | Not tried. The search is exponential in concurrent calls, and one hot limit has thousands open. P8 also allows denials that no serial order explains |
+| Compare final totals, as the first Valkey and PostgreSQL driver did | Catches a double charge. Blind to wrong denials, to holds that overlapped beyond the limit and were released, and to stale reads |
+| Replay a model in order of `decided_at` | Trusts the clock under test, has only milliseconds, and commits carry no time |
+| **Bound every sum from both sides** | Chosen. One sort and a binary search per question, and evidence from several processes simply adds |
+
+Each effect lies between the first send and the first answer. That gives three growing sums (admitted, used, freed), each with
+an early and a late version. A denial between `s` and `e` is wrong if `amount + admitted.atMost(e) - freed.atLeast(s)` fits:
+the rule that the ledger denies by, evaluated on what callers know. The escrow model had shown that a stricter reading would
+reject the only policy without `busy`: 27% of its denials would have fitted at every instant. The audit counts those apart.
+
+The price is slack of one round trip. At 80,000 a second and 2 ms, some 160 requests are undetermined at any moment, so a denial
+that is wrong by less than their sum passes while traffic is heavy. The last read is exact, and so is everything about single keys.
+
+## One key
+
+Most promises need no sums. P6 looked hard, since a refused attempt that did charge is invisible until the resend. The trick is
+to count attempts that may have made the decision: all plain ones, less those refused, less those answered `replayed`. A decided
+key with a count of zero breaks P6, in whatever order the answers came. This needs each attempt to arrive at most once, so it is
+weaker when the library resends.
+
+## Memory
+
+The first plan was a table of primitive rows for all keys, about 80 bytes each. But a key needs its story only while someone may
+still resend it, and then that someone holds a reference. So stories are plain objects that mostly die young, and a finished key leaves
+40 bytes per effect in chunks of `long`. History keys are recomputed from their number and take nothing. A limit that stayed far from
+its size and was read only at the end keeps totals alone.
+
+## Many processes
+
+If every process sent to every workspace, the evidence for 40,000 mostly cold workspaces would be as large as the history, since time
+buckets would hold one event each. Coarser buckets would blunt the audit, and exchanging questions would need a second round.
+Instead each workspace belongs to one process, and only those above a quarter of a process's load are shared. No barrier is needed at
+the end either: everyone reads the shared workspaces, and the last read is the exact one.
+
+## What went wrong
+
+| Bug | Found by |
+|---|---|
+| Facts kept without times were placed before the limit was put, and held to a limit of 0: a false P5 | The scripted violations, which demand exactly the expected promise |
+| Two limits of a workspace were put with one change id, so the second was taken for a resend | `every-feature.json` |
+| A move event failed when the balancer took the chosen server first | The same file, on a busy machine |
+| The generator caused the collapse that it reported | The first run at 80,000 a second |
+
+That collapse had two parts. Under ZGC the generator's threads sat in `shmem_fallocate` with 560,000 page faults each, because that heap
+gets no huge pages on this kernel; touching 4 GB took 2.8 s, against 0.2 s under Shenandoah. This was real, but changing it cured
+nothing. The cause was that Netty 4.2 runs queued tasks for up to a second before it reads again, and the pacer kept the queue
+full. Answers lay unread, the 100 ms timeouts fired, and the retries made more tasks. Now a lane reads between any two turns, and a turn is
+bounded. The lesson is in every report: the generator's lag stands beside the waits.
