@@ -126,6 +126,7 @@ function plots(name, group) {
     ["p50", GREEN, waits(seconds.p50_ms)],
     ["p99", BLUE, waits(group.p99_ms_by_second)],
     ["p99.9", GREY, waits(seconds.p999_ms)],
+    ["generator's lag, p99", ORANGE, waits(seconds.generator_lag_p99_ms)],
   ], true);
   plot(grid, "Rate per second, in steps of 100 ms", 0.1, [
     ["decisions", BLUE, rate(tenths.decisions)],

@@ -48,6 +48,7 @@ abstract class Call {
   final void start() {
     Lane lane = load.lane;
     figures.offered++;
+    figures.lag.record(lane.now() - startAt);
     lane.unfinished++;
     Client.Hedge hedge = load.client.hedge();
     if (hedge != null && lane.jitter.nextDouble() < hedge.share()) {

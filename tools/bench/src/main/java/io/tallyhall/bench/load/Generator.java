@@ -12,7 +12,6 @@ import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.Plan;
 import io.tallyhall.bench.plan.Tenant;
 import io.tallyhall.bench.stats.GroupStats;
-import io.tallyhall.bench.stats.Waits;
 import io.tallyhall.client.LoopClient;
 import java.time.Duration;
 import java.time.Instant;
@@ -175,13 +174,6 @@ public final class Generator implements AutoCloseable {
       lane.groups.forEach((name, load) -> requireNonNull(sums.get(name)).add(load.finalStats()));
     }
     return sums;
-  }
-
-  /** Call after {@link #close}. */
-  public Waits lag() {
-    Waits sum = new Waits();
-    lanes.forEach(lane -> sum.add(lane.lag));
-    return sum;
   }
 
   /** Asks every lane something on its own thread. */

@@ -38,7 +38,7 @@ final class GroupLoad {
   }
 
   void arrive(long startAt) {
-    lane.noteLag(startAt);
+
     Tenant tenant = plan.pick(startAt / 1e9, draws);
     Group.Mix mix = plan.group.mix();
     double kind = draws.nextDouble();

@@ -5,7 +5,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.tallyhall.bench.audit.Witness;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.Plan;
-import io.tallyhall.bench.stats.Waits;
 import io.tallyhall.bench.workload.Event;
 import io.tallyhall.bench.workload.RateCurve;
 import io.tallyhall.client.LoopClient;
@@ -36,9 +35,6 @@ public final class Lane {
   final RandomGenerator jitter;
   final Map<String, GroupLoad> groups = new LinkedHashMap<>();
   final Set<LoopClient> callers = new LinkedHashSet<>();
-
-  /** From intended start to first send, after the warm-up. */
-  final Waits lag = new Waits();
 
   final long warmupNanos;
   final long endNanos;
@@ -134,12 +130,6 @@ public final class Lane {
 
   long nextKeyNumber() {
     return ++lastKeyNumber;
-  }
-
-  void noteLag(long startAt) {
-    if (startAt >= warmupNanos) {
-      lag.record(now() - startAt);
-    }
   }
 
   private void turn() {

@@ -3,6 +3,7 @@ package io.tallyhall.bench.report;
 import io.tallyhall.bench.audit.Findings;
 import io.tallyhall.bench.audit.LimitEvidence;
 import io.tallyhall.bench.stats.GroupStats;
+import io.tallyhall.bench.stats.Traffic;
 import io.tallyhall.bench.stats.Waits;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ public final class Merger {
   private final List<Outcome.Happening> events = new ArrayList<>();
   private final List<String> skipped = new ArrayList<>();
   private final Findings findings = new Findings();
-  private final Waits lag = new Waits();
+
   private double nodeCpuS;
   private int clients;
 
@@ -63,7 +64,7 @@ public final class Merger {
         .forEach(events::add);
     skipped.addAll(part.skipped());
     findings.add(part.findings());
-    lag.add(part.lag());
+
     nodeCpuS += part.nodeCpuS();
     clients += part.clients();
   }
@@ -94,6 +95,10 @@ public final class Merger {
         });
     long decisions = groups.values().stream().mapToLong(it -> it.timedDecisions).sum();
     double timedS = setting.durationS() - setting.warmupS();
+    Waits lag = new Waits();
+    groups.values().stream()
+        .flatMap(stats -> stats.afterWarmup(Traffic.DECISIONS, setting.warmupS()).stream())
+        .forEach(calls -> lag.add(calls.lag));
     events.sort(Comparator.comparingDouble(Outcome.Happening::atS));
     return new Report(
         setting.workload(),

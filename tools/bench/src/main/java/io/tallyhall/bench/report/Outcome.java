@@ -5,7 +5,6 @@ import io.tallyhall.bench.audit.Findings;
 import io.tallyhall.bench.audit.LimitEvidence;
 import io.tallyhall.bench.json.Json;
 import io.tallyhall.bench.stats.GroupStats;
-import io.tallyhall.bench.stats.Waits;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -30,7 +29,6 @@ public record Outcome(
     int nodes,
     int clients,
     double nodeCpuS,
-    Waits lag,
     Map<String, GroupStats> groups,
     Map<String, List<Spread>> spreads,
     List<Happening> events,

@@ -185,7 +185,6 @@ public final class Run {
         cluster.servers.size(),
         generator.clients(),
         cpu.state() == Future.State.SUCCESS ? cpu.resultNow() : 0,
-        generator.lag(),
         generator.stats(),
         progress.spreads,
         happenings.done,

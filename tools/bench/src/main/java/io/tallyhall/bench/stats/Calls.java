@@ -3,6 +3,10 @@ package io.tallyhall.bench.stats;
 /** What became of the calls of one kind that were meant to start in one stretch of time. */
 public final class Calls {
   public Waits waits = new Waits();
+
+  /** From intended start to first send: the generator's own share of the waits. */
+  public Waits lag = new Waits();
+
   public long offered;
   public long attempts;
   public long moving;
@@ -17,6 +21,7 @@ public final class Calls {
 
   public void add(Calls other) {
     waits.add(other.waits);
+    lag.add(other.lag);
     offered += other.offered;
     attempts += other.attempts;
     moving += other.moving;

@@ -1,7 +1,9 @@
 package io.tallyhall.bench.workload;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import io.tallyhall.bench.json.Json;
@@ -48,11 +50,10 @@ public record Workload(
   /**
    * @throws IllegalArgumentException naming the field that is wrong
    */
-  public static Workload parse(String json) {
+  public static Workload parse(String json) throws IOException {
     try {
-      Workload workload = Json.MAPPER.readValue(json, Workload.class);
-      Checks.that(workload != null, "a workload is a JSON object");
-      return workload;
+      refuseNulls(json);
+      return Json.MAPPER.readValue(json, Workload.class);
     } catch (JsonMappingException e) {
       String path =
           e.getPath().stream()
@@ -64,7 +65,12 @@ public record Workload(
               .collect(Collectors.joining());
       throw new IllegalArgumentException("workload" + path + ": " + problem(e), e);
     } catch (JsonProcessingException e) {
-      throw new IllegalArgumentException("workload: " + e.getMessage(), e);
+      throw new IllegalArgumentException(
+          "workload: not JSON at line "
+              + e.getLocation().getLineNr()
+              + ": "
+              + e.getOriginalMessage(),
+          e);
     }
   }
 
@@ -104,6 +110,16 @@ public record Workload(
         .map(kind::cast)
         .filter(event -> event.group().equals(group.name()))
         .toList();
+  }
+
+  private static void refuseNulls(String json) throws IOException {
+    try (JsonParser parser = Json.MAPPER.createParser(json)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        Checks.that(
+            token != JsonToken.VALUE_NULL,
+            "workload: " + parser.getParsingContext().pathAsPointer() + " must not be null");
+      }
+    }
   }
 
   private static String problem(JsonMappingException e) {

@@ -15,7 +15,6 @@ import io.tallyhall.bench.audit.KeyStory;
 import io.tallyhall.bench.audit.Violation;
 import io.tallyhall.bench.stats.GroupStats;
 import io.tallyhall.bench.stats.Traffic;
-import io.tallyhall.bench.stats.Waits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -86,7 +85,6 @@ class MergerTest {
             3,
             1,
             0,
-            new Waits(),
             Map.of("g", stats),
             Map.of(),
             List.of(),

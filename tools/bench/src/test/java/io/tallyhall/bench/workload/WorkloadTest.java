@@ -35,6 +35,7 @@ class WorkloadTest {
           "count": 1,    | "count": 0,    | count must be from 1
           "charge": 0.69 | "charge": 0.5  | groups[1].mix: the shares of mix must sum to 1
           "uuid4"        | "uuid5"        | groups[0].keys.shape
+          "uuid4"        | null           | /groups/0/keys/shape must not be null
           "lognormal"    | "normal"       | groups[0].amount: a distribution is
           "ways": 32     | "for_s": 32    | ways
           "do": "split"  | "do": "merge"  | events[1]
