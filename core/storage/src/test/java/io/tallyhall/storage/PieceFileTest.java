@@ -41,6 +41,21 @@ class PieceFileTest {
   }
 
   @Test
+  void whatIsReadAfterAKillSurvivesALaterPowerCut() throws IOException {
+    for (int seed = 0; seed < 200; seed++) {
+      MemoryDisk disk = new FakeMachine(seed).disk();
+      PieceFile.write(disk, "state", OLD::forEach);
+      disk.crashAfter(seed % 6);
+      assertThatThrownBy(() -> PieceFile.write(disk, "state", NEW::forEach))
+          .isInstanceOf(MemoryDisk.Crash.class);
+      disk.kill();
+      List<byte[]> read = PieceFile.read(disk, "state").orElseThrow();
+      disk.powerCut();
+      assertThat(PieceFile.read(disk, "state").orElseThrow()).containsExactlyElementsOf(read);
+    }
+  }
+
+  @Test
   void everyFlippedBitAndEveryTruncationIsDamage() throws IOException {
     PieceFile.write(disk, "state", OLD::forEach);
     for (int offset = 0; offset < disk.size("state"); offset++) {

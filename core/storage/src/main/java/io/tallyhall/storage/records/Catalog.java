@@ -119,8 +119,10 @@ final class Catalog {
         new ArrayList<>(losses.stream().flatMap(loss -> loss.without(bounds).stream()).toList());
   }
 
-  /** Forgets the files and losses whose records are all older than this. */
-  void expire(long oldestKeptMs) {
+  /** Forgets the files and losses whose records are all older than they need be kept. */
+  void expire(long nowMs, long keepMs) {
+    long oldestKeptMs = nowMs - keepMs;
+    losses.replaceAll(loss -> loss.dated(nowMs));
     List<RecordFile> expired =
         files.stream().filter(file -> file.summary.newestMs() < oldestKeptMs).toList();
     if (losses.removeIf(loss -> loss.newestMs() < oldestKeptMs) || !expired.isEmpty()) {

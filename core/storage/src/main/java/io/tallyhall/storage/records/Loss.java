@@ -8,6 +8,14 @@ import java.util.List;
 
 /** Records within the bounds, none newer than {@code newestMs}, may be missing. */
 record Loss(Bounds bounds, long newestMs) {
+  /** For when not even the time of the lost records is known. */
+  static final long UNDATED = Long.MAX_VALUE;
+
+  /** Nothing that was lost can be newer than now. */
+  Loss dated(long nowMs) {
+    return newestMs == UNDATED ? new Loss(bounds, nowMs) : this;
+  }
+
   /** What is still lost once {@code restored} has all its records again. */
   List<Loss> without(Bounds restored) {
     if (!bounds.overlaps(restored)) {

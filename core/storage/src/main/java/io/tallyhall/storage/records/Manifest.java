@@ -16,7 +16,7 @@ record Manifest(List<Entry> files, List<Loss> losses) {
   private static final String NAME = "records";
   private static final int VERSION = 1;
   private static final Manifest ALL_LOST =
-      new Manifest(List.of(), List.of(new Loss(Bounds.ALL, Long.MAX_VALUE)));
+      new Manifest(List.of(), List.of(new Loss(Bounds.ALL, Loss.UNDATED)));
 
   /** A file, and those of its blocks whose loss is accounted for. */
   record Entry(FileSummary summary, List<Integer> badBlocks) {

@@ -228,7 +228,7 @@ public final class RecordStore implements KeyRecords {
   private void tidy(AgreedClock clock, long retentionMs) {
     recent.tidy();
     if (clock.isKnown()) {
-      catalog.expire(clock.millis() - retentionMs - MARGIN_MS);
+      catalog.expire(clock.millis(), retentionMs + MARGIN_MS);
       merger.setTime(clock.millis());
     }
   }

@@ -91,5 +91,11 @@ class RecordDamageTest {
     assertThat(node.store.isDamaged(repaired)).isFalse();
     assertThat(node.find(repaired.first().previous())).isEqualTo(TestStore.UNAVAILABLE);
     assertThat(node.find(repaired.last().next())).isEqualTo(TestStore.UNAVAILABLE);
+
+    node.machine.advanceMillis(60_000);
+    node.machine.advanceMillis(TestStore.RETENTION_MS);
+    assertThat(node.store.isDamaged(Bounds.ALL)).isTrue();
+    node.machine.advanceMillis(2 * RecordStore.MARGIN_MS);
+    assertThat(node.store.isDamaged(Bounds.ALL)).isFalse();
   }
 }
