@@ -58,3 +58,9 @@ gets no huge pages on this kernel; touching 4 GB took 2.8 s, against 0.2 s under
 nothing. The cause was that Netty 4.2 runs queued tasks for up to a second before it reads again, and the pacer kept the queue
 full. Answers lay unread, the 100 ms timeouts fired, and the retries made more tasks. Now a lane reads between any two turns, and a turn is
 bounded. The lesson is in every report: the generator's lag stands beside the waits.
+
+## Random faults on real processes
+
+The first 30 minutes of `tallyhall chaos` (commit 03a1229, five nodes) dealt 220 events: 19 wipes, 18 restored disks, 19 kills of all
+nodes, and 18 or 19 of each other kind. The audit of 2,517,871 keys, 454,727 of them denied, was clean, and nothing was undecided.
+The longest wait was 71 s, when restarted JVMs took 36 s and more to start on starved cores.
