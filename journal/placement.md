@@ -52,9 +52,17 @@ Noise and change still made it restless (simulated, 3 nodes growing to 12):
   So the tolerance follows a peak that halves every 10 s. That peak then hid real gaps for 20 s after
   the cluster grew, so it is scaled by the number of nodes.
 
-Over 8 seeds at 100,000 requests a second it settled within 20 s, every node within 11% of the mean
-led load, and then changed nothing for 70 s. At 5,000 a second noise widens the tolerance; the worst
-node was 24% off, and the allowance for noise was cut from three standard deviations to two.
+Over 30 seeds, 30 s after the nine nodes joined:
+
+| Requests a second | Lightest and heaviest node of any seed, of the mean | Seeds that changed anything in the next 60 s |
+|---|---|---|
+| 100,000 | 0.87 to 1.15 | 0 |
+| 5,000 | 0.80 to 1.23 | 4 |
+
+At 5,000 a node has only twice the least rate that is split for, so the pieces are coarse, and noise
+now and then tips a gap over the tolerance. Two cures were tried and dropped, since neither showed
+above chance: waiting 3 s when the gain is slight (4 seeds), and letting any nearby change make a
+node thorough (3 seeds).
 
 ## When to split
 
