@@ -97,3 +97,17 @@ change it cannot tell which is newer, so it forgets both and trusts only replies
   before its replacement is promoted, and the group has two voters in between. Letting a learner hear
   only a majority looked safe for odd groups but not for even ones, and was not pursued.
 - A copy of a disk from when its group had one voter elects itself. Nothing in the group can notice.
+
+## Stalls that only the whole cluster showed
+
+The group's own random test heals every fault before it demands progress, and shipped snapshots in
+20 ms. The cluster's simulation loses nodes for good, and found two stalls in 32,000 seeds.
+
+- With one voter dead and the other needing a snapshot, that follower sent only rejections, which did
+  not say that it counts. The leader gave up after 800 ms, the new term ended the snapshot, and so on
+  for ever. Rejections now say it.
+- A recovering replica waited for a dead learner whose addition had been overwritten, because it never
+  asked again those who had answered. Now it does.
+
+It also lost a two-voter range to one damaged disk, since an empty replica never voted. An empty voter
+now asks when a candidate asks it, and votes once every member has answered and no other voter is empty.

@@ -136,7 +136,7 @@ final class RandomFaults {
     group.jitterMillis = 0;
     group.nodes.forEach(node -> node.syncMillis = 1);
     restartAll();
-    group.run(10_000);
+    group.run(6_000);
     TestNode leader = group.awaitLeader();
     group.commit(leader.id, "last");
     for (long member : leader.raft().membership().nodes()) {
