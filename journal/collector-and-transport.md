@@ -1,0 +1,66 @@
+# The collector and the transport
+
+Figures are single runs on a quiet 32-core AMD EPYC VM with three nodes and Temurin 25, unless a
+paragraph says otherwise. They date from before the decision thread was tuned, so compare them only
+with each other.
+
+## The problem
+
+The aim is a p99 of 10 ms in every second. A pause on the leader delays every request in flight, so
+one pause of 20 ms in a second spoils that second. Open holds live for seconds, which is the worst
+age for a copying collector: too old to die young, and too many to copy quickly.
+
+## Two wrong defaults
+
+The first default was plain ZGC. Under load each node grew to 7.6 GB, since a concurrent collector
+uses what it is given and the JVM gives a quarter of the machine. ZGC keeps its heap in shared
+memory, which had no huge pages, and threads were found waiting in page faults as it grew.
+
+The quick cure was G1 with `MaxGCPauseMillis=5`, on the guess that it would keep near that goal. It
+did not.
+
+## Collectors
+
+A 20-second cut of `hot-split.json` at full rate, with a split at second 13. Pauses are all
+safepoints of all nodes over 12 s, from `-Xlog:safepoint`.
+
+| Collector | Pauses | Median | Longest | CPU per decision | Memory of a node |
+|---|---|---|---|---|---|
+| G1, 5 ms goal, huge pages | 23 | 31 ms | 114 ms | 101 µs | 1.0 to 1.7 GB |
+| G1, 128 MB young, tenuring after 1 | 54 | 8.5 ms | 23 ms | 99 µs | 0.8 to 1.3 GB |
+| Parallel, 128 MB young | 62 | 12 ms | 33 ms | 98 µs | 0.6 to 0.7 GB |
+| Shenandoah, 1 GB soft limit | 1,840 | 0.24 ms | 7 ms | 147 µs, and fell 4 s behind | 0.5 to 1.0 GB |
+| Generational Shenandoah, the same | 51 | 0.28 ms | 0.7 ms | 109 µs | 1.8 to 1.9 GB |
+| ZGC, the same | 42 | 0.22 ms | 2 ms | 96 µs | 1.3 to 1.4 GB |
+
+Only the last two fit the aim. Idle, on a crowded machine and with the heap target below, a node took
+180 to 210 MB on ZGC and 370 MB on Shenandoah, whose control threads also woke fourteen times as
+often. Oracle's builds have no Shenandoah. So ZGC it is.
+
+The split's second had a p99 of 100 ms or more under every collector, so the collector was not its
+cause; see [warm-up.md](warm-up.md).
+
+## A heap that follows the load
+
+A fixed soft limit cannot serve both an idle node in 200 MB and one with a million holds, and the JVM
+refuses to start if the limit is above a small machine's maximum heap. `HeapTarget` sets it once a
+second to one and a half times what survived, plus two seconds of the recent peak of allocation.
+
+## Transports
+
+Single charges over HTTP on 256 connections: `tools/http-load/run 256 1 4 URL...`.
+
+| I/O threads a node | NIO | epoll | io_uring |
+|---|---|---|---|
+| 1 | 92,000/s, 76 µs | 97,000/s, 71 µs | |
+| 2 | 119,000/s, 85 µs | 117,000/s, 80 µs | 118,000/s, 78 µs |
+| 4 | 126,000/s, 102 µs | 122,000/s, 104 µs | |
+| 8 | 107,000/s, 144 µs | | |
+
+Native transports saved at most 9% of the CPU and gave no clear gain in rate. NIO stays: one code
+path, no native library, and it runs on a Mac. The number of threads matters more, because each
+thread has its own smaller batches and wake-ups. The default stops at four.
+
+NIO has no `TCP_USER_TIMEOUT`, so a peer connection could sit in TCP's back-off long after a partition
+heals. The receiver therefore sends one byte within a second of hearing anything, and a sender that
+misses it for about five seconds dials again.
