@@ -11,7 +11,7 @@ Two things differ from an ordinary client. The node does not stamp `first_sent_a
 clock is two days behind would turn every new key into `too_old`. And it gives up after 2 s: enough to
 hide a failover, and short enough that a stalled range is reported honestly.
 
-Single calls cost about ten times the CPU of batched ones, two thirds of it on the I/O threads, which
+Single calls cost about nine times the CPU of batched ones, two thirds of it on the I/O threads, which
 pay a read and a write for each call. Batches were fast enough with Jackson's tree model that a
 streaming parser was never written.
 
