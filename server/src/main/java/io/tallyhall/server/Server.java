@@ -52,6 +52,7 @@ public final class Server {
   private static final Logger log = LoggerFactory.getLogger(Server.class);
   private static final int MAX_FORWARDED_PER_THREAD = 65_536;
   private static final long STOP_POLL_MS = 10;
+  private static final long MAX_HAND_OVER_MS = 5_500;
 
   /** Allows for the holds that a node keeps as a follower, and for room to collect garbage in. */
   private static final long HEAP_BYTES_PER_LED_HOLD = 2_048;
@@ -105,7 +106,7 @@ public final class Server {
   /** Gives away leadership and lets calls under way end. The caller then ends the process. */
   public void stop() throws InterruptedException {
     log.info("Handing over leadership");
-    node.handOver().join();
+    node.handOver().completeOnTimeout(null, MAX_HAND_OVER_MS, TimeUnit.MILLISECONDS).join();
     long deadline = clock.nanos() + TimeUnit.MILLISECONDS.toNanos(Forwarding.TIMEOUT_MS);
     clientSockets.stopListening();
     do {
