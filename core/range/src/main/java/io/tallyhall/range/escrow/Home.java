@@ -1,7 +1,5 @@
 package io.tallyhall.range.escrow;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.budget.Account;
@@ -23,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * Home's side of escrow for one workspace: funds the holders and runs the censuses.
  *
  * <p>It works in steps, one at a time. A step logs the credits and debits that the newest reports
- * call for. Once those are applied it ends a complete census, begins the next if anyone needs one,
- * and sends the notices. Steps do not wait for a census, so a silent holder starves nobody else.
+ * call for, ends a complete census and begins the next. Once its commands are applied it sends the
+ * notices. Steps do not wait for a census, so a silent holder starves nobody else.
  */
 public final class Home {
   private static final long ASK_AGAIN_NANOS = 40_000_000;
@@ -160,12 +158,18 @@ public final class Home {
     for (Allotter.Gift gift : allotter.allot(account, reports, pools, holders.size(), newest)) {
       commands.add(new Command.Give(home, workspace, gift.holder(), gift.units()));
     }
+    commands.forEach(term::submit);
+    // Only the end of a cut makes a census wait for the log; denials and reads need no write here.
+    boolean settling = complete != null && complete.planVersion > account.settledVersion();
+    if (!settling) {
+      turnCensus(account, complete);
+    }
     stepping = true;
+    Runnable end = () -> endStep(reports, settling ? complete : null);
     if (commands.isEmpty()) {
-      endStep(reports, complete);
+      end.run();
     } else {
-      commands.forEach(term::submit);
-      term.afterLog(() -> endStep(reports, complete));
+      term.afterLog(end);
     }
   }
 
@@ -189,12 +193,8 @@ public final class Home {
     return credits;
   }
 
-  private void endStep(List<Letter.Report> served, @Nullable Count complete) {
-    stepping = false;
-    Account account = account();
-    if (account == null) {
-      return;
-    }
+  /** Ends a complete census, and begins the next if anyone needs one. */
+  private void turnCensus(Account account, @Nullable Count complete) {
     if (complete != null) {
       latest = complete.sum(account);
       latestTickets = complete.tickets;
@@ -202,22 +202,39 @@ public final class Home {
       beingCounted.removeIf(reader -> reader.tryAnswer(account, latest, timeMs));
       endCount();
     }
-    boolean questioning = count == null && needsCensus(account);
-    if (questioning) {
+    if (count == null && needsCensus(account)) {
       beginCount(account);
     }
+  }
+
+  private void endStep(List<Letter.Report> served, @Nullable Count settled) {
+    stepping = false;
+    Account account = account();
+    if (account == null) {
+      return;
+    }
+    if (settled != null) {
+      turnCensus(account, settled);
+    }
     for (Letter.Report report : served) {
-      List<Budget> budgets = report.standings().stream().map(Letter.Standing::budget).toList();
-      boolean asked = questioning && requireNonNull(count).budgets.containsAll(budgets);
-      boolean expectsNotice = report.census() == Letter.NO_CENSUS || !report.claims().isEmpty();
-      boolean willBeAsked = count != null && allotter.isUnpaid(report.bounds().first());
-      if (!asked && (isOwedNotice(account, report) || (expectsNotice && !willBeAsked))) {
+      if (needsNotice(account, report)) {
+        List<Budget> budgets = report.standings().stream().map(Letter.Standing::budget).toList();
         notify(account, report.bounds().first(), Letter.NO_CENSUS, budgets, Set.of());
       }
     }
     if (stepWanted) {
       term.node().soon(this::step);
     }
+  }
+
+  /** While censuses follow each other, their questions carry the totals. */
+  private boolean needsNotice(Account account, Letter.Report report) {
+    boolean unprompted = report.census() == Letter.NO_CENSUS;
+    if (count != null && allotter.hasUnpaidClaims()) {
+      return unprompted
+          && (isOwedNotice(account, report) || !allotter.isUnpaid(report.bounds().first()));
+    }
+    return unprompted || !report.claims().isEmpty() || isOwedNotice(account, report);
   }
 
   private static boolean isOwedNotice(Account account, Letter.Report report) {
