@@ -20,7 +20,10 @@ def check(history: History) -> Report:
         decided = keys.judge(attempts, timeline, report)
         for key in decided:
             holds.judge(key, report)
-        ledgers = Ledgers(changes.judge(attempts, report), decided, timeline)
+        limits = changes.judge(attempts, report)
+        if not keys.all_closed(attempts):
+            continue  # That is reported, and sums over some of the keys would only mislead.
+        ledgers = Ledgers(limits, decided, timeline)
         budgets.judge(ledgers, decided, attempts, report)
         reads.judge(ledgers, decided, attempts, report)
     return report

@@ -69,6 +69,15 @@ def _finishes(attempt: Attempt) -> bool:
     return bool(attempt.request.get("finish_only"))
 
 
+def _is_closing(attempt: Attempt) -> bool:
+    return attempt.closing and attempt.op == "lookup" and attempt.answered
+
+
+def all_closed(attempts: list[Attempt]) -> bool:
+    closed = {a.request["key"] for a in attempts if _is_closing(a)}
+    return all(a.request["key"] in closed for a in attempts if a.op in OPENING)
+
+
 def judge(attempts: list[Attempt], timeline: Timeline, report: Report) -> list[Key]:
     """Returns the keys of one workspace that have a record."""
     by_key: dict[str, list[Attempt]] = defaultdict(list)
@@ -77,7 +86,7 @@ def judge(attempts: list[Attempt], timeline: Timeline, report: Report) -> list[K
             by_key[attempt.request["key"]].append(attempt)
     keys = []
     for own in by_key.values():
-        lookups = [a for a in own if a.closing and a.op == "lookup" and a.answered]
+        lookups = [a for a in own if _is_closing(a)]
         if not lookups:
             report.breach("recovery", "no closing lookup was answered", own)
             continue

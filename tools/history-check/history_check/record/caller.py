@@ -19,6 +19,7 @@ _ROUTES = {
     "usage": ("GET", "/v1/workspaces/{workspace}/usage"),
     "admin/status": ("GET", "/v1/admin/status"),
     "admin/ranges": ("GET", "/v1/admin/ranges"),
+    "metrics": ("GET", "/metrics"),
     "ready": ("GET", "/health/ready"),
 }
 PATIENCE_SECONDS = 120

@@ -46,6 +46,10 @@ class Faults:
     def kill(self) -> str:
         return self._restart([self._any()], self._linger)
 
+    def long_outage(self) -> str:
+        """Long enough for the node to be given up for dead, and to return during its repair."""
+        return self._restart([self._any()], lambda: time.sleep(self._random.uniform(25, 33)))
+
     def kill_two(self) -> str:
         return self._restart(self._random.sample(self._nodes, 2), self._linger)
 
@@ -151,6 +155,7 @@ FAULTS: dict[str, Callable[[Faults], str]] = {
     "stalled_split": Faults.stalled_split,
     "move": Faults.move,
     "kill": Faults.kill,
+    "long_outage": Faults.long_outage,
     "kill_two": Faults.kill_two,
     "kill_all": Faults.kill_all,
     "restart": Faults.restart,

@@ -67,7 +67,7 @@ class _Session:
         puts = [definition(w, limit, self._anchor) for w in WORKSPACES for limit in w.limits]
         for put in (*puts, CONTESTED | {"limit": 0, "period": "lifetime"}):
             self._caller.insist("put", put | {"key": f"first {put['name']}"})
-        with self._load():
+        with self._load(), contextlib.suppress(NotRecovered):
             self._strike_until(self._began + self._settings.seconds)
         # This ends every attempt that is still under way, and makes the closing reads cold.
         self._strike("kill_all")
@@ -131,6 +131,9 @@ class _Session:
             self._cluster.await_health(self._caller)
         except NotRecovered as problem:
             fault.problem = str(problem)
+            for node in self._caller.nodes:
+                for op in ("metrics", "admin/status", "admin/ranges"):
+                    self._caller.send(op, {}, node=node)  # For whoever looks into it.
             raise
         finally:
             fault.ended = time.time()
