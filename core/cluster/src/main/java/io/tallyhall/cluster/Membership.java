@@ -28,9 +28,14 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** All that runs on a node once it has been admitted to a cluster. */
 final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final long COMPLAINT_MILLIS = 30_000;
+  private static final int COMPLAINED_REPLICAS = 10;
   private static final long TICK_MILLIS = 250;
   private static final long PULSE_MILLIS = 1_000;
   private static final long STARTING_TICK_MILLIS = 50;
@@ -103,6 +108,7 @@ final class Membership {
     node.environment().timers().every(PULSE_MILLIS, this::pulse);
     long until = node.nowMillis() + STARTING_MILLIS;
     node.after(0, () -> hurryStart(until));
+    node.after(COMPLAINT_MILLIS, this::complain);
   }
 
   void changed(ReplicaView view) {
@@ -156,6 +162,30 @@ final class Membership {
     checkStarted();
     if (!started && node.nowMillis() < untilMillis) {
       node.after(STARTING_TICK_MILLIS, () -> hurryStart(untilMillis));
+    }
+  }
+
+  private void complain() {
+    if (!started) {
+      Bulletin bulletin = reporter.bulletin();
+      LOG.warn(
+          "Not ready yet. Time agreed: {}. Standing: {}. Inherited replicas to rebuild: {}. Waiting here: {}",
+          node.clock().isKnown(),
+          reporter.standing(),
+          bulletin == null ? 0 : bulletin.inherited(),
+          node.replicas().all().stream()
+              .filter(view -> view.waitsFor() != ReplicaView.Wait.NOTHING)
+              .limit(COMPLAINED_REPLICAS)
+              .map(
+                  view ->
+                      "range "
+                          + view.group()
+                          + " for "
+                          + view.waitsFor()
+                          + " "
+                          + view.unheard().stream().map(node::nameOf).toList())
+              .toList());
+      node.after(COMPLAINT_MILLIS, this::complain);
     }
   }
 
@@ -224,15 +254,7 @@ final class Membership {
             && founded
             && publisher.isIdle()
             && node.settings().isUpToDate();
-    started =
-        (listed || file.content().settled())
-            && node.clock().isKnown()
-            && host.isCaughtUp()
-            && node.replicas().all().stream()
-                .allMatch(
-                    view ->
-                        view.waitsFor() == ReplicaView.Wait.NOTHING
-                            || !view.voters().contains(node.self()));
+    started = (listed || file.content().settled()) && node.clock().isKnown() && host.isCaughtUp();
     if (started) {
       save();
     }
