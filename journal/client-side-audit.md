@@ -64,3 +64,11 @@ bounded. The lesson is in every report: the generator's lag stands beside the wa
 The first 30 minutes of `tallyhall chaos` (commit 03a1229, five nodes) dealt 220 events: 19 wipes, 18 restored disks, 19 kills of all
 nodes, and 18 or 19 of each other kind. The audit of 2,517,871 keys, 454,727 of them denied, was clean, and nothing was undecided.
 The longest wait was 71 s, when restarted JVMs took 36 s and more to start on starved cores.
+
+## The generator at a split
+
+Reporting the lag by second showed that the generator alone missed the 10 ms target: 12 to 20 ms at p99 in the split's second, against
+0.6 in calm ones. Forty callers share a thread, and each was redirected, learned 32 routes and opened connections in code that had never
+run. Connecting every caller to every node beforehand would have hidden work that the servers really face. Instead throwaway callers with a
+wrong route run that code first, which brought the lag to 2 to 7 ms in three runs. Having the JIT compile untaken branches
+(`-XX:PerMethodTrapLimit=0`) made no difference beyond the noise.

@@ -20,7 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 class BenchTest {
   private static final String QUICK_START = "--jvm-option=-XX:TieredStopAtLevel=1";
 
-  private static final int SET_UP_S = 15;
+  private static final String NO_WARM_UP = "--node-option=--warm-up-seconds=0";
+  private static final int SET_UP_S = 20;
 
   @TempDir Path folder;
 
@@ -33,6 +34,7 @@ class BenchTest {
             "../../workloads/every-feature.json",
             "--nodes=4",
             QUICK_START,
+            NO_WARM_UP,
             "--html=" + page);
     assertThat(report.get("events")).hasSize(16);
     assertThat(report.get("groups"))
@@ -76,7 +78,8 @@ class BenchTest {
 
   @Test
   void promisesHoldUnderRandomFaults() throws IOException {
-    JsonNode report = passes("chaos", "--seconds=30", "--scale=0.2", "--nodes=3", QUICK_START);
+    JsonNode report =
+        passes("chaos", "--seconds=30", "--scale=0.2", "--nodes=3", QUICK_START, NO_WARM_UP);
     assertThat(report.get("events")).isNotEmpty();
   }
 

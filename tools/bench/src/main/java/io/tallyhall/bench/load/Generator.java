@@ -6,11 +6,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.tallyhall.api.Answer;
-import io.tallyhall.api.Request;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.Plan;
-import io.tallyhall.bench.plan.Tenant;
 import io.tallyhall.bench.stats.GroupStats;
 import io.tallyhall.client.LoopClient;
 import java.time.Duration;
@@ -29,7 +26,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** All the lanes of one process, as seen from outside them. */
 public final class Generator implements AutoCloseable {
@@ -122,12 +118,7 @@ public final class Generator implements AutoCloseable {
 
   /** Has every caller learn routes and open connections, as one that was already running would. */
   public void connect() {
-    onLanes(
-            lane ->
-                lane.groups.values().stream()
-                    .flatMap(load -> load.callers.stream().flatMap(it -> greet(it, load.plan)))
-                    .toList())
-        .forEach(greetings -> greetings.forEach(Generator::await));
+    onLanes(lane -> new CallerWarmUp(lane).run()).forEach(Generator::await);
   }
 
   /** Starts arrivals at that instant. */
@@ -215,22 +206,6 @@ public final class Generator implements AutoCloseable {
       lanes.forEach(Lane::nudge);
       LockSupport.parkNanos(PACE_NANOS);
     }
-  }
-
-  private static Stream<CompletableFuture<Answer>> greet(LoopClient caller, GroupPlan group) {
-    return IntStream.range(0, 32)
-        .mapToObj(
-            i -> {
-              Tenant tenant = group.tenants.get(i % group.tenants.size());
-              CompletableFuture<Answer> answer = new CompletableFuture<>();
-              caller
-                  .resender()
-                  .send(
-                      Request.Decide.lookup(tenant.workspace(), "hello " + i),
-                      10_000,
-                      answer::complete);
-              return answer;
-            });
   }
 
   private static <T> T await(CompletableFuture<T> future) {

@@ -146,7 +146,7 @@ public final class Lane {
     nudged.set(false);
   }
 
-  private LoopClient newClient() {
+  LoopClient newClient() {
     return new LoopClient(loop, NioSocketChannel.class, settings.client());
   }
 }
