@@ -21,7 +21,6 @@ final class DiskLoss {
   private final List<Machine> unlucky = new ArrayList<>();
   private final List<List<MemoryDisk>> backups = new ArrayList<>();
   private final Set<String> restored = new TreeSet<>();
-  private boolean happened;
 
   DiskLoss(World world, Cluster cluster) {
     this.world = world;
@@ -38,10 +37,6 @@ final class DiskLoss {
   /** The machine aimed at if it is one of the minority, and otherwise one that is. */
   Machine victim(Machine aimedAt) {
     return unlucky.contains(aimedAt) ? aimedAt : dice.pick(unlucky);
-  }
-
-  boolean hasHappened() {
-    return happened;
   }
 
   /** Whether an operator could truthfully say that this disk is not an old copy. */
@@ -68,7 +63,6 @@ final class DiskLoss {
 
   /** Rot in the log's last write looks like a torn tail, which makes the disk an old copy. */
   void rot(Machine victim) {
-    happened = true;
     restored.add(victim.name());
     victim.rotDisk();
   }
@@ -76,13 +70,11 @@ final class DiskLoss {
   /** Only while enough machines remain for every range to be made whole again. */
   void lose(Machine victim) {
     if (cluster.machinesInService().size() > cluster.replicas()) {
-      happened = true;
-      victim.retire();
+        victim.retire();
     }
   }
 
   private void replaceDisk(Machine victim, MemoryDisk replacement) {
-    happened = true;
     world.trace(() -> victim.name() + " gets another disk");
     victim.kill();
     victim.replaceDisk(replacement);

@@ -1,5 +1,7 @@
 package io.tallyhall.simulation.faults;
 
+import io.tallyhall.platform.Peers;
+import java.util.Collections;
 import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
@@ -80,17 +82,28 @@ public final class Nemesis {
   }
 
   /**
-   * After a lost disk a range may wait for an operator, who vouches only where that is true. A lost
-   * node and a wrong clock together can also leave no majority for any time of day.
+   * Does what an operator must after a loss, and nothing otherwise: vouches, where that is true,
+   * for nodes in one of the two documented waits. A lost identity and a wrong clock together can
+   * also leave no majority for any time of day.
    */
   public void help() {
     operator.undoDrains();
-    if (diskLoss.hasHappened()) {
-      world.reached("an operator had to help");
+    Set<Long> gone = cluster.goneIdentities();
+    if (!gone.isEmpty()) {
       wrongClock.setClockJump(0);
-      cluster.machinesInService().stream()
-          .filter(diskLoss::canVouchFor)
-          .forEach(operator::vouchFor);
+    }
+    boolean lost = !gone.isEmpty() || !cluster.machines().stream().allMatch(diskLoss::canVouchFor);
+    for (Machine machine : cluster.machinesInService()) {
+      if (!lost || !diskLoss.canVouchFor(machine)) {
+        continue;
+      }
+      if (machine.replicas().stream().anyMatch(r -> !Collections.disjoint(r.unheard(), gone))) {
+        world.reached("vouched beside a lost node");
+        operator.vouchFor(machine);
+      } else if (machine.replicas().stream().anyMatch(r -> r.bounds() == null && r.leader() == Peers.NOBODY)) {
+        world.reached("vouched for an empty replica");
+        operator.vouchFor(machine);
+      }
     }
   }
 

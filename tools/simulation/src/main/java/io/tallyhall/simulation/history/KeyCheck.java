@@ -184,11 +184,12 @@ final class KeyCheck {
 
   /** When the hold would have run out had no commit come. */
   private long unsettledExpiry() {
-    List<Exchange> before =
+    List<Exchange> others =
         key.attempts.stream()
             .filter(a -> op(a) != Op.COMMIT || a.start() < key.commitAskedAt)
             .toList();
-    return new KeyStory(before).latestExpiry();
+    KeyStory without = new KeyStory(others);
+    return without.decidedAtMs == null ? Exchange.NEVER : without.latestExpiry();
   }
 
   private void holdIsShownAsItWas(Exchange attempt) {

@@ -1,5 +1,6 @@
 package io.tallyhall.simulation.history;
 
+import io.tallyhall.api.Answer;
 import static io.tallyhall.simulation.history.Exchange.CLOCK_ERROR;
 import static io.tallyhall.simulation.history.Exchange.MILLI;
 import static io.tallyhall.simulation.history.Exchange.NEVER;
@@ -97,21 +98,17 @@ final class KeyStory {
     return nanos(expiryMs);
   }
 
-  /**
-   * An extension in doubt may have moved the expiry, and a waiting commit holds it off. A hold that
-   * spent its whole life in a stalled log cannot be swept before it exists.
-   */
+  /** When the hold stops counting, at the latest, if nothing settles it. */
   long latestExpiry() {
-    if (decisionSeenAt == NEVER) {
-      return NEVER;
-    }
-    long expiry = Math.max(promisedExpiry(NEVER), decisionSeenAt);
+    long expiry = promisedExpiry(NEVER);
+    boolean revealed = attempts.stream().anyMatch(KeyStory::showsLastExpiry);
     for (Exchange attempt : attempts) {
-      if (op(attempt) == Op.EXTEND || op(attempt) == Op.COMMIT) {
-        if (attempt.status() == Status.UNKNOWN) {
-          return NEVER;
-        }
-        expiry = op(attempt) == Op.COMMIT ? Math.max(expiry, attempt.end()) : expiry;
+      if (op(attempt) == Op.COMMIT
+          || (attempt.answer() instanceof Answer.Allowed first && !first.replayed())) {
+        // A waiting commit holds expiry off, and a hold in a stalled log cannot be swept yet.
+        expiry = Math.max(expiry, attempt.end());
+      } else if (op(attempt) == Op.EXTEND && attempt.status() == Status.UNKNOWN && !revealed) {
+        expiry = Math.max(expiry, attempt.end() + request(attempt).ttlMs() * MILLI + CLOCK_ERROR);
       }
     }
     return expiry + EXPIRY_DELAY;
@@ -157,6 +154,10 @@ final class KeyStory {
   private static boolean showsEnding(Exchange attempt) {
     HoldState hold = Sighting.of(attempt.answer()).hold();
     return hold != null && hold != HoldState.OPEN;
+  }
+
+  private static boolean showsLastExpiry(Exchange attempt) {
+    return showsEnding(attempt) && Sighting.of(attempt.answer()).expiresAtMs() != null;
   }
 
   private long firstEnd(Predicate<Exchange> kind) {

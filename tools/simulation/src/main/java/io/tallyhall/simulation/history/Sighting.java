@@ -46,7 +46,7 @@ record Sighting(
             decision,
             atMs,
             hold.state(),
-            hold.state() == HoldState.OPEN ? hold.expiresAtMs() : null,
+            hold.expiresAtMs(),
             hold.state() == HoldState.COMMITTED ? committed : null);
   }
 }

@@ -1,5 +1,8 @@
 package io.tallyhall.simulation.load;
 
+import io.tallyhall.api.Status;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** The production router and resender, speaking the production codec over simulated wires. */
 public final class Caller implements Transport, Scheduler {
   private static final int MAX_CALLS = 100_000;
+  private static final Answer DIED = new Answer.Retry(Status.UNKNOWN, "the process died", 0, null);
 
   private final World world;
   private final Cluster cluster;
@@ -38,7 +42,7 @@ public final class Caller implements Transport, Scheduler {
   private final Router router;
   private final Resender resender;
   private final Map<String, Connection> connections = new HashMap<>();
-  private final Map<Exchange, NodeProcess> unanswered = new LinkedHashMap<>();
+  private int unanswered;
 
   public Caller(World world, Cluster cluster, History history) {
     this.world = world;
@@ -63,7 +67,7 @@ public final class Caller implements Transport, Scheduler {
   }
 
   boolean nothingIsUnanswered() {
-    return unanswered.values().stream().noneMatch(NodeProcess::isAlive);
+    return unanswered == 0;
   }
 
   @Override
@@ -104,6 +108,7 @@ public final class Caller implements Transport, Scheduler {
   private final class Connection implements Frames.RequestHandler {
     private final String address;
     private final Machine machine;
+    private final Set<Exchange> underWay = new LinkedHashSet<>();
     private @Nullable NodeProcess process;
     private boolean ended;
 
@@ -116,6 +121,7 @@ public final class Caller implements Transport, Scheduler {
       if (process == null && !ended && machine.process() != null) {
         process = machine.process();
         requireNonNull(process).onExit(this::end);
+        requireNonNull(process).onDeath(() -> List.copyOf(underWay).forEach(a -> finish(a, DIED)));
       }
       if (process != null && process.isAlive()) {
         Frames.readRequests(body, 0, body.length, this);
@@ -131,15 +137,15 @@ public final class Caller implements Transport, Scheduler {
           node -> {
             Exchange attempt = new Exchange(request, world.stamp());
             history.addAttempt(attempt);
-            unanswered.put(attempt, server);
+            underWay.add(attempt);
+            unanswered++;
             world.trace(() -> machine.name() + " gets " + request);
             node.attempt(
                 request,
                 request.position(),
                 server.nanos() + budgetMs * MILLI,
                 answer -> {
-                  attempt.finish(answer, world.stamp());
-                  unanswered.remove(attempt);
+                  finish(attempt, answer);
                   world.trace(() -> machine.name() + " answers " + attempt);
                   if (answer instanceof Answer.Retry retry && retry.retryAfterMs() > 0) {
                     world.reached("refusal " + retry.message().split(", nothing|;", 2)[0]);
@@ -152,6 +158,12 @@ public final class Caller implements Transport, Scheduler {
     @Override
     public void invalid(long id, Answer answer) {
       throw new Violation("codec", "a valid request was decoded as " + answer);
+    }
+
+    private void finish(Exchange attempt, Answer answer) {
+      attempt.finish(answer, world.stamp());
+      underWay.remove(attempt);
+      unanswered--;
     }
 
     private void reply(long id, Answer answer) {

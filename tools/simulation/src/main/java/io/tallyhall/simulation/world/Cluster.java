@@ -1,5 +1,7 @@
 package io.tallyhall.simulation.world;
 
+import java.util.TreeSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.node.NodeSettings;
@@ -90,6 +92,13 @@ public final class Cluster {
 
   public Wires wires() {
     return wires;
+  }
+
+  /** Those that a wipe, an older disk or the loss of their machine has ended. */
+  public Set<Long> goneIdentities() {
+    Set<Long> gone = new TreeSet<>();
+    machines.forEach(machine -> gone.addAll(machine.formerIdentities()));
+    return gone;
   }
 
   public boolean isReady() {

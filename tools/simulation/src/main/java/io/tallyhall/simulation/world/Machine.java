@@ -1,5 +1,8 @@
 package io.tallyhall.simulation.world;
 
+import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 
@@ -26,6 +29,7 @@ public final class Machine {
   private final NodeSettings settings;
   private final long usualClockErrorMs;
   private final Map<Long, ReplicaView> replicas = new TreeMap<>();
+  private final Set<Long> identities = new LinkedHashSet<>();
   private MemoryDisk disk;
   private @Nullable NodeProcess process;
   private boolean powered = true;
@@ -154,6 +158,16 @@ public final class Machine {
 
   public void reached(Moment moment) {
     cluster.reached(moment, this);
+  }
+
+  void opened(long id) {
+    identities.remove(id);
+    identities.add(id);
+  }
+
+  List<Long> formerIdentities() {
+    List<Long> all = List.copyOf(identities);
+    return retired || all.isEmpty() ? all : all.subList(0, all.size() - 1);
   }
 
   long clockErrorMs() {

@@ -30,6 +30,7 @@ public final class NodeProcess implements Workers, Clock {
   private final long[] laneClearAt = new long[Lane.values().length];
   private final Queue<Runnable> whilePaused = new ArrayDeque<>();
   private final List<Runnable> onExit = new ArrayList<>();
+  private final List<Runnable> onDeath = new ArrayList<>();
   private @Nullable Node node;
   private boolean alive = true;
   private boolean paused;
@@ -52,6 +53,7 @@ public final class NodeProcess implements Workers, Clock {
                   this, new Timers(this), dice.random().split(), network, machine.disk(), this);
           try {
             node = Node.open(machine.settings(), environment, tuning);
+            machine.opened(node.id());
             turnSoon();
           } catch (IOException e) {
             machine.refusedToStart(e);
@@ -75,6 +77,11 @@ public final class NodeProcess implements Workers, Clock {
   /** Runs if the process ends on a machine that stays up to close its connections. */
   public void onExit(Runnable action) {
     onExit.add(action);
+  }
+
+  /** Runs when the process ends in any way. */
+  public void onDeath(Runnable action) {
+    onDeath.add(action);
   }
 
   @Override
@@ -138,6 +145,7 @@ public final class NodeProcess implements Workers, Clock {
 
   void end(boolean closingConnections) {
     alive = false;
+    onDeath.forEach(Runnable::run);
     if (closingConnections) {
       onExit.forEach(Runnable::run);
     }
