@@ -54,6 +54,10 @@ placement bugs in [bugs-found.md](bugs-found.md).
 - The judge was wrong twice, and the product right. A PUT of the same size is not a new cut. And a hold
   whose whole life passed while its entry sat in a stalled log gets its second of grace from its
   acknowledgement, since nothing can expire a hold that does not exist yet.
+- A second model, reviewing the checks, found two that were too kind. A hold with an attempt in doubt
+  never expired, and the operator vouched in any seed that had touched a disk. Tightening the second
+  failed 18 seeds of 1,500, all in a wait that nobody had written down: one replica empty because it
+  missed a split, and another lost.
 - Several "stuck" runs were the harness's own: a backup that kept its full disk, a drain never undone,
   an open hold of 0 that rightly kept a period from being final.
 

@@ -70,7 +70,7 @@ final class DiskLoss {
   /** Only while enough machines remain for every range to be made whole again. */
   void lose(Machine victim) {
     if (cluster.machinesInService().size() > cluster.replicas()) {
-        victim.retire();
+      victim.retire();
     }
   }
 

@@ -1,11 +1,10 @@
 package io.tallyhall.simulation.faults;
 
-import io.tallyhall.platform.Peers;
-import java.util.Collections;
 import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 
+import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.world.Cluster;
 import io.tallyhall.simulation.world.Dice;
@@ -15,6 +14,7 @@ import io.tallyhall.simulation.world.NodeProcess;
 import io.tallyhall.simulation.world.Wires;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -100,7 +100,8 @@ public final class Nemesis {
       if (machine.replicas().stream().anyMatch(r -> !Collections.disjoint(r.unheard(), gone))) {
         world.reached("vouched beside a lost node");
         operator.vouchFor(machine);
-      } else if (machine.replicas().stream().anyMatch(r -> r.bounds() == null && r.leader() == Peers.NOBODY)) {
+      } else if (machine.replicas().stream()
+          .anyMatch(r -> r.bounds() == null && r.leader() == Peers.NOBODY)) {
         world.reached("vouched for an empty replica");
         operator.vouchFor(machine);
       }

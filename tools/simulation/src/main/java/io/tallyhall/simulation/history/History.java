@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Everything that was asked and answered in a run. Attempts are recorded where they reach a node,
  * so that answers which the network then lost are judged too; calls are what callers saw.
  *
- * <p>Before {@link #check}, every attempt must have ended, if only as {@code unknown}, and every key
- * and change must have been followed to its outcome.
+ * <p>Before {@link #check}, every attempt must have ended, if only as {@code unknown}, and every
+ * key and change must have been followed to its outcome.
  */
 public final class History {
   private final Map<String, List<Exchange>> attemptsByWorkspace = new TreeMap<>();

@@ -1,6 +1,5 @@
 package io.tallyhall.simulation.history;
 
-import io.tallyhall.api.Answer;
 import static io.tallyhall.simulation.history.Exchange.CLOCK_ERROR;
 import static io.tallyhall.simulation.history.Exchange.MILLI;
 import static io.tallyhall.simulation.history.Exchange.NEVER;
@@ -8,6 +7,7 @@ import static io.tallyhall.simulation.history.Exchange.nanos;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;

@@ -1,14 +1,12 @@
 package io.tallyhall.simulation.load;
 
-import io.tallyhall.api.Status;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.routing.Router;
@@ -24,9 +22,10 @@ import io.tallyhall.simulation.world.World;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package io.tallyhall.simulation.world;
 
-import java.util.TreeSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.node.NodeSettings;
@@ -14,6 +12,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 

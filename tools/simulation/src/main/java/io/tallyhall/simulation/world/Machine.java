@@ -1,8 +1,5 @@
 package io.tallyhall.simulation.world;
 
-import java.util.List;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 
@@ -16,7 +13,10 @@ import io.tallyhall.storage.DamagedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
