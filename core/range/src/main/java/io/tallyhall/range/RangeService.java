@@ -67,6 +67,7 @@ public final class RangeService {
   private long maxOpenHolds = DEFAULT_MAX_OPEN_HOLDS;
   private long holdsPerRange = maxOpenHolds;
   private int claimants;
+  private int starts;
   private int startsPerRange = STARTS_PER_TURN;
   private long turn;
   private long nanos;
@@ -144,6 +145,7 @@ public final class RangeService {
     turn++;
     startsPerRange = Math.max(MIN_STARTS_PER_RANGE, STARTS_PER_TURN / Math.max(1, claimants));
     claimants = 0;
+    starts = 0;
     flushRequested = false;
     clocksRead = false;
     if (!nextTurnTasks.isEmpty()) {
@@ -292,9 +294,13 @@ public final class RangeService {
     }
 
     @Override
-    public int claimStarts() {
-      claimants++;
-      return startsPerRange;
+    public boolean claimStart(int startedInTurn) {
+      claimants += startedInTurn == 0 ? 1 : 0;
+      // A hot range may use what its quiet neighbours leave, and they are still sure of their
+      // shares.
+      boolean granted = starts < STARTS_PER_TURN || startedInTurn < startsPerRange;
+      starts += granted ? 1 : 0;
+      return granted;
     }
 
     @Override

@@ -26,7 +26,7 @@ public final class Intake {
   private long warmth;
 
   private long turn = -1;
-  private int startsLeft;
+  private int startedInTurn;
   private boolean drainDue;
 
   public Intake(Term term, Consumer<Call> start) {
@@ -117,8 +117,8 @@ public final class Intake {
   private boolean takeSlot() {
     if (turn != term.node().turn()) {
       turn = term.node().turn();
-      startsLeft = term.node().claimStarts();
+      startedInTurn = 0;
     }
-    return term.hasRoom() && startsLeft-- > 0;
+    return term.hasRoom() && term.node().claimStart(startedInTurn++);
   }
 }

@@ -32,8 +32,8 @@ public interface Surroundings {
   /** Runs the task in the node's next turn, after it has looked at its peers' messages. */
   void nextTurn(Runnable task);
 
-  /** How many calls one range may start in this turn. Each range asks once a turn. */
-  int claimStarts();
+  /** Whether a range that has started that many calls in this turn may start one more. */
+  boolean claimStart(int startedInTurn);
 
   /** Counts the node's turns. */
   long turn();
