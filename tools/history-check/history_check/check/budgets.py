@@ -55,8 +55,8 @@ def _judge_denied(
     limits = [limit for limit in ledgers.capping(*amounts) if named in (None, limit.name)]
     full = [ledgers.at(limit, seconds(denial.answer["decided_at"])) for limit in limits]
     spare = [_room(ledger, span) - amounts[ledger.limit.meter] for ledger in full]
-    tight = any(-amounts[f.limit.meter] < s for f, s in zip(full, spare, strict=True))
-    report.count("P8", "where a smaller amount surely fitted" if tight else None)
+    tight = any(-amounts[f.limit.meter] <= s for f, s in zip(full, spare, strict=True))
+    report.count("P8", "with bounds within the limit" if tight else None)
     fits = all(room >= 0 for room in spare)
     report.expect("P8", not fits, f"it fitted, with {spare} to spare", denial)
     if named and full:

@@ -163,7 +163,7 @@ def _judge_resend(key: Key, attempt: Attempt, timeline: Timeline, report: Report
         report.count("P4", attempt.status)
     if attempt.sent > key.known_at:
         reshaped = timeline.between(RESHAPES, key.known_at, attempt.sent)
-        report.count("P3", "across a split or move" if reshaped else None)
+        report.count("P3", "after some split or move" if reshaped else None)
     stamp = attempt.answer.get("decided_at", key.record["decided_at"])
     if attempt.status != key.decision or stamp != key.record["decided_at"]:
         key.breach(report, "P4" if _finishes(attempt) else "P3", "the decision changed", attempt)

@@ -20,7 +20,8 @@ class Steward:
     ) -> None:
         self._caller = caller
         self._limit = limit
-        self._stride = workspace.largest_amount * 25
+        self._largest_amount = workspace.largest_amount
+        self._stride = workspace.largest_amount * 15
         self._path = {"workspace": workspace.name, "name": limit.name}
         self._definition = definition(workspace, limit, anchor)
         self._random = random.Random(f"{seed}/{workspace.name}/{limit.name}")
@@ -30,18 +31,20 @@ class Steward:
     def step(self) -> None:
         time.sleep(self._random.uniform(0.1, 0.8))
         change = self._random.choice(self._limit.changes)
+        usage = self._caller.insist("usage", {"workspace": self._path["workspace"]}).answer
+        (row,) = (row for row in usage["usage"] if row["name"] == self._limit.name)
+        if change in ("grant", "raise") and row["remaining"] > self._largest_amount:
+            return  # However slow the callers are, they get to the end of the budget.
         if change == "grant":
             self._change("grant", self._path | {"amount": self._random.randint(1, self._stride)})
         else:
-            self._resize(change)
+            self._resize(change, row)
         if self._earlier and self._random.random() < 0.3:
             # As a copy that was held up in the network would: it must change nothing.
             self._caller.send(*self._random.choice(self._earlier[-10:]))
 
-    def _resize(self, change: str) -> None:
-        usage = self._caller.insist("usage", {"workspace": self._path["workspace"]}).answer
+    def _resize(self, change: str, row: Json) -> None:
         limit = self._caller.insist("get", self._path).answer
-        (row,) = (row for row in usage["usage"] if row["name"] == self._limit.name)
         granted = max(0, row["limit"] - limit["limit"])
         step = self._random.randint(1, self._stride) * (-1 if change == "cut" else 2)
         size = max(0, row["used"] + row["held"] - granted + step)
