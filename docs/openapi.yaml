@@ -691,6 +691,9 @@ components:
       properties:
         node: { type: string }
         all: { type: boolean }
+        alone:
+          type: boolean
+          description: With `node`. Where it is one of a range's two voters, the other's disk is lost for good.
     NewToken:
       type: object
       additionalProperties: false

@@ -111,3 +111,9 @@ The group's own random test heals every fault before it demands progress, and sh
 
 It also lost a two-voter range to one damaged disk, since an empty replica never voted. An empty voter
 now asks when a candidate asks it, and votes once every member has answered and no other voter is empty.
+
+A pair that lost one disk for good stayed down, though its survivor had every committed entry. Keeping
+the dead third voter longer only moves the window, so the survivor can now drop the other on an
+operator's word. That word is a flag of its own: a plain `vouch` is safe on both sides of a partition,
+and this is not. The survivor first asks every member for 800 ms, and gives up if the other answers or
+a learner shows a promotion. The models do not cover this step.

@@ -63,6 +63,10 @@ final class Durability {
     host.send(node, message);
   }
 
+  void sendToOthers(long self, List<Long> nodes, Message message) {
+    nodes.stream().filter(node -> node != self).forEach(node -> sendNow(node, message));
+  }
+
   void sendAfterVote(long node, Message message) {
     sendAfter(voteTicket, node, message);
   }

@@ -254,11 +254,7 @@ final class Election {
   }
 
   private void sendToVoters(Message message) {
-    for (long node : log.membership().voters()) {
-      if (node != self.node()) {
-        durability.sendNow(node, message);
-      }
-    }
+    durability.sendToOthers(self.node(), log.membership().voters(), message);
   }
 
   private boolean backsAnother() {

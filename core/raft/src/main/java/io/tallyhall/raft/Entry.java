@@ -14,6 +14,13 @@ public record Entry(long term, long index, int kind, byte[] command) {
   /** Kinds from here to 255 mean whatever the host likes. */
   public static final int FIRST_HOST_KIND = 2;
 
+  static Entry of(Membership membership) {
+    var command = new ByteWriter();
+    membership.write(command);
+    return new Entry(
+        membership.since().term(), membership.since().index(), MEMBERSHIP, command.toArray());
+  }
+
   public LogId id() {
     return new LogId(term, index);
   }

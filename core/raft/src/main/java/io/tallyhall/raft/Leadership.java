@@ -2,7 +2,6 @@ package io.tallyhall.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.raft.Membership.Change;
 import io.tallyhall.raft.Message.Accepted;
 import io.tallyhall.raft.Message.Rejected;
@@ -77,9 +76,7 @@ final class Leadership {
     if (!applies || !hasQuorum(next, Ticks.LIVE)) {
       return false;
     }
-    var command = new ByteWriter();
-    next.write(command);
-    propose(Entry.MEMBERSHIP, command.toArray());
+    durability.append(Entry.of(next));
     trackMembers();
     return true;
   }

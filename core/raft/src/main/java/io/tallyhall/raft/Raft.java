@@ -110,6 +110,13 @@ public interface Raft {
   /** An operator states that this replica's disk is not an old copy, which ends its recovery. */
   void vouch();
 
+  /**
+   * An operator states that, if this replica is one of two voters and has no leader, the other is
+   * lost for good. Within a second it becomes the only voter, unless it hears otherwise. Call
+   * {@link #vouch} first.
+   */
+  void goOnAlone();
+
   /** Null unless the replica is recovering. */
   @Nullable RecoveryWait recoveryWait();
 

@@ -26,6 +26,7 @@ final class RaftReplica implements Raft {
   private final Durability durability;
   private final Recovery recovery;
   private final Election election;
+  private final Survival survival;
   private @Nullable Leadership leadership;
   private @Nullable Following following;
   private @Nullable Membership reportedRemoval;
@@ -46,6 +47,7 @@ final class RaftReplica implements Raft {
         new Durability(host, log, vote.term() < loggedTerm ? new Vote(loggedTerm, node) : vote);
     recovery = new Recovery(self, log, durability, start.mode() == Mode.RECOVERING);
     election = new Election(self, log, durability, recovery, random);
+    survival = new Survival(self, log, durability);
     switch (start.mode()) {
       case LEADING -> lead();
       case FOLLOWING -> election.heardFrom(vote.votedFor());
@@ -55,6 +57,7 @@ final class RaftReplica implements Raft {
 
   @Override
   public void receive(long from, Message message) {
+    survival.hear(from, message);
     switch (message) {
       case Append append -> receiveAppend(from, append);
       case Accepted reply -> {
@@ -93,10 +96,15 @@ final class RaftReplica implements Raft {
       }
       return;
     }
+    if (survival.tick()) {
+      stepDown();
+      survival.dropTheOther();
+    }
     election.tick();
     questionsDue |= heartbeat && (recovery.isAsking() || leader() == NOBODY);
     if (number % Ticks.ELECTION == 0 && leader() == NOBODY && !log.isEmpty()) {
-      askWhetherRemoved();
+      // A replica that missed its removal hears from no leader again.
+      durability.sendToOthers(self.node(), log.membership().nodes(), Question.IDLE);
     }
     settle();
   }
@@ -250,6 +258,13 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public void goOnAlone() {
+    if (leader() == NOBODY && recovery.isDone()) {
+      survival.begin();
+    }
+  }
+
+  @Override
   public @Nullable RecoveryWait recoveryWait() {
     return recovery.waitingFor();
   }
@@ -361,15 +376,6 @@ final class RaftReplica implements Raft {
     durability.sendAfterAllWrites(
         node,
         new Report(term(), question, run, log.last(), log.settledMembership(), log.membership()));
-  }
-
-  /** A replica that missed its removal hears from no leader again. */
-  private void askWhetherRemoved() {
-    for (long node : log.membership().nodes()) {
-      if (node != self.node()) {
-        durability.sendNow(node, Question.IDLE);
-      }
-    }
   }
 
   private boolean excludes(Membership settled) {

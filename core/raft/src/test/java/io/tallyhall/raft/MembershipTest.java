@@ -81,6 +81,66 @@ class MembershipTest {
   }
 
   @Test
+  void theSurvivorOfTwoVotersGoesOnAloneWithEverythingCommitted() {
+    var pair = new TestGroup(2);
+    pair.commit(1, "a");
+    pair.node(1).crash();
+    pair.run(2_000);
+    assertThat(pair.leader()).isEmpty();
+
+    pair.node(2).act(Raft::goOnAlone);
+
+    assertThat(pair.awaitLeader().applied).containsExactly("a");
+    pair.node(1).restart();
+    pair.await(() -> !pair.node(1).hasReplica());
+  }
+
+  @Test
+  void nobodyGoesOnAloneIfTheOtherVoterAnswers() {
+    var pair = new TestGroup(2);
+    pair.isolate(1);
+    pair.run(2_000);
+
+    pair.node(2).act(Raft::goOnAlone);
+    pair.heal();
+    pair.run(2_000);
+
+    assertThat(pair.raft(2).membership().voters()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void nobodyGoesOnAloneIfTheOtherVoterHadPromotedALearner() {
+    var pair = new TestGroup(2);
+    pair.change(1, ADD_LEARNER, 3);
+    pair.await(() -> pair.raft(1).isCaughtUp(3));
+    pair.isolate(2);
+    pair.change(1, PROMOTE, 3);
+    pair.commit(1, "not on 2");
+    pair.node(1).crash();
+    pair.node(3).restartFrom(pair.node(3).disk);
+    pair.run(2_000);
+    pair.heal();
+
+    pair.node(2).act(Raft::goOnAlone);
+    pair.run(2_000);
+    assertThat(pair.leader()).isEmpty();
+
+    pair.node(3).act(Raft::vouch);
+    assertThat(pair.awaitLeader().applied).containsExactly("not on 2");
+  }
+
+  @Test
+  void oneOfThreeVotersNeverGoesOnAlone() {
+    group.isolate(3);
+    group.run(2_000);
+
+    group.node(3).act(Raft::goOnAlone);
+    group.run(2_000);
+
+    assertThat(group.raft(3).membership().voters()).hasSize(3);
+  }
+
+  @Test
   void aGroupGrowsFromOneVoter() {
     var grown = new TestGroup(1);
     for (long node = 2; node <= 3; node++) {

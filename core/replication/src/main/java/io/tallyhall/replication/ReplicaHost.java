@@ -209,6 +209,11 @@ public final class ReplicaHost {
     return true;
   }
 
+  /** After {@link #vouch}: each leaderless group of two voters has lost the other for good. */
+  public void goOnAlone() {
+    replicas.all().forEach(replica -> replica.drive().goOnAlone());
+  }
+
   /**
    * Drops a leaderless local replica if a descriptor that does not list this node has a higher
    * generation. Replicas also find this out from their peers; this serves when those have all left.

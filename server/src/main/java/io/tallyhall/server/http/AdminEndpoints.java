@@ -78,10 +78,16 @@ final class AdminEndpoints {
 
   /** Vouching for every node must be said, so that a forgotten field cannot do it. */
   private static AdminRequest vouch(JsonFields body) {
-    if (body.only("node", "all").flag("all") == body.has("node")) {
+    if (body.only("node", "all", "alone").flag("all") == body.has("node")) {
       throw new InvalidRequestException("give either node, or all as true");
     }
-    return new AdminRequest.Vouch(body.optionalText("node"));
+    String node = body.optionalText("node");
+    if (!body.flag("alone")) {
+      return new AdminRequest.Vouch(node);
+    } else if (node == null) {
+      throw new InvalidRequestException("alone needs a node, and cannot go with all");
+    }
+    return new AdminRequest.VouchAlone(node);
   }
 
   private static long stallMs(JsonFields body) {

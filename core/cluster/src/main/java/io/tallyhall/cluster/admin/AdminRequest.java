@@ -70,6 +70,9 @@ public sealed interface AdminRequest {
   /** States that a restarted node's disk is not an old copy; a null {@code node} means all. */
   record Vouch(@Nullable String node) implements AdminRequest {}
 
+  /** As {@link Vouch}, and that where the node is one of two voters, the other is lost for good. */
+  record VouchAlone(String node) implements AdminRequest {}
+
   /** Starts moving everything off a node, or with {@code undo} lets it take replicas again. */
   record Drain(String node, boolean undo) implements AdminRequest {
     public Drain {

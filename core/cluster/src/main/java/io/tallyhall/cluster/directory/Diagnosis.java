@@ -82,6 +82,14 @@ public final class Diagnosis {
 
   private AdminReply.Wait explain(Descriptor group, List<StuckOn> stuck) {
     List<Long> down = group.voters().stream().filter(voter -> !up.contains(voter)).toList();
+    if (group.voters().size() == 2 && down.size() == 1) {
+      long survivor = group.voters().stream().filter(up::contains).findAny().orElseThrow();
+      return waitOf(
+          group,
+          down,
+          "its other replica: start %1$s or, if that disk is lost for good, vouch for %2$s alone",
+          names.apply(survivor));
+    }
     if (2 * down.size() >= group.voters().size()) {
       return waitOf(group, down, "a majority of its replicas: start %s", "");
     }

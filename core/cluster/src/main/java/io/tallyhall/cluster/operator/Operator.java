@@ -88,6 +88,12 @@ public final class Operator {
                           all.nodes().stream().map(ListedNode::info).toList(), all.leader())));
       case AdminRequest.ReadStatus _ -> inventory.health(reply::accept);
       case AdminRequest.Vouch vouch -> vouch(vouch.node(), reply);
+      case AdminRequest.VouchAlone(String name) ->
+          named(
+              name,
+              reply,
+              member ->
+                  vouching.vouchAlone(member, reached -> reply.accept(vouched(name, reached))));
       case AdminRequest.Drain drain ->
           named(drain.node(), reply, member -> drain(member, !drain.undo(), reply));
       case AdminRequest.Remove remove ->
@@ -196,14 +202,7 @@ public final class Operator {
           reply,
           member ->
               vouching.vouch(
-                  List.of(member),
-                  missed ->
-                      reply.accept(
-                          missed.isEmpty()
-                              ? new Done("vouched for " + name)
-                              : new Failed(
-                                  Status.UNKNOWN,
-                                  name + " does not answer, or its disk is damaged"))));
+                  List.of(member), missed -> reply.accept(vouched(name, missed.isEmpty()))));
       return;
     }
     inventory.nodes(
@@ -219,6 +218,12 @@ public final class Operator {
                                     missed.isEmpty()
                                         ? ""
                                         : "; silent or damaged: " + String.join(", ", missed))))));
+  }
+
+  private static AdminReply vouched(String name, boolean reached) {
+    return reached
+        ? new Done("vouched for " + name)
+        : new Failed(Status.UNKNOWN, name + " does not answer, or its disk is damaged");
   }
 
   private void drain(Member member, boolean draining, Consumer<AdminReply> reply) {

@@ -19,8 +19,10 @@ import org.slf4j.LoggerFactory;
 final class Vouching {
   private record Run(long nonce) {}
 
+  private record Word(Run run, boolean alone) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(Vouching.class);
-  private static final Method<Run, Run> VOUCH = new Method<>("vouch", Run.class, Run.class);
+  private static final Method<Word, Run> VOUCH = new Method<>("vouch", Word.class, Run.class);
   private static final Run UNKNOWN_RUN = new Run(0);
   private static final long TIMEOUT_MILLIS = 1_000;
   private static final int AT_ONCE = 32;
@@ -33,16 +35,27 @@ final class Vouching {
     node.calls()
         .serve(
             VOUCH,
-            named -> {
-              if (!named.equals(run)) {
+            word -> {
+              if (!word.run().equals(run)) {
                 return run;
               }
               boolean accepted = host.vouch();
+              if (accepted && word.alone()) {
+                LOG.warn(
+                    "An operator states that this node is the last voter of any pair without a leader");
+                host.goOnAlone();
+              }
               LOG.info(
                   "An operator vouched for this node's disk{}",
                   accepted ? "" : ", but it is damaged");
               return accepted ? run : UNKNOWN_RUN;
             });
+  }
+
+  /** Also tells the member that it is alone wherever it was one of two. */
+  void vouchAlone(Member member, Consumer<Boolean> reached) {
+    node.book().learn(List.of(member));
+    ask(member, UNKNOWN_RUN, true, reached);
   }
 
   /** Gives the names of the members that did not answer, or know their disks to be damaged. */
@@ -62,6 +75,7 @@ final class Vouching {
       ask(
           member,
           UNKNOWN_RUN,
+          false,
           reached -> {
             if (!reached) {
               missed.add(member.name());
@@ -73,16 +87,16 @@ final class Vouching {
     }
   }
 
-  private void ask(Member member, Run named, Consumer<Boolean> reached) {
+  private void ask(Member member, Run named, boolean alone, Consumer<Boolean> reached) {
     node.calls()
         .call(
             member.id(),
             VOUCH,
-            named,
+            new Word(named, alone),
             TIMEOUT_MILLIS,
             run -> {
               if (run != null && named.equals(UNKNOWN_RUN)) {
-                ask(member, run, reached);
+                ask(member, run, alone, reached);
               } else {
                 reached.accept(run != null && named.equals(run));
               }

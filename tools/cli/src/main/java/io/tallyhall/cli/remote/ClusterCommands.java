@@ -249,12 +249,19 @@ public final class ClusterCommands {
     @Option(names = "--all", description = "Vouch for every node that is up.")
     boolean all;
 
+    @Option(
+        names = "--alone",
+        description =
+            "Also: where NODE is one of a range's two voters, the other's disk is lost for good.")
+    boolean alone;
+
     @Override
     JsonNode ask(Api api) throws IOException {
       if (all == (node != null)) {
         throw new IllegalArgumentException("give either a NODE or --all");
       }
-      return change(api, "vouch", all ? Api.body().put("all", true) : Api.body().put("node", node));
+      var body = all ? Api.body().put("all", true) : Api.body().put("node", node);
+      return change(api, "vouch", body.put("alone", alone));
     }
   }
 }
