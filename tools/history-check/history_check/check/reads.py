@@ -113,11 +113,12 @@ def _judge_limit(read: Read) -> None:
         # A lifetime's grants never lapse, so what a cut aims at includes them.
         aims = [size.asked for size in sizes]
     elif "at" not in read.attempt.request:
-        aims = [change.request.get("limit", -1) for change in ledger.limit.during(span)]
+        aims = [c.request["limit"] for c in ledger.limit.during(span) if c.op == "put"]
     else:
         return
-    shown = row.get("next_limit", row["limit"])
-    read.report.expect(promise, shown in aims, f"next_limit is none of {aims}", read.attempt)
+    shown = row["next_limit" if "next_limit" in row else "limit"]
+    # While a cut is under way, it passes through the sizes between the old and the new.
+    read.within(promise, "next_limit", shown, min(aims, default=0), max(aims, default=0))
 
 
 def _judge_final(read: Read) -> None:
