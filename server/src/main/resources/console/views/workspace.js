@@ -7,7 +7,7 @@ const MOST_ALLOTMENTS = 256;
 /** @type {(parameters: URLSearchParams) => import("../widgets.js").View} */
 export const workspaceView = (parameters) => {
   const workspace = parameters.get("workspace");
-  const details = element("div", {});
+  const details = element("div", {}, note("Loading…"));
   return {
     root: element("section", {}, addressForm("workspace", parameters, ["workspace"]), details),
     refresh: async () =>
