@@ -21,7 +21,7 @@ prints that count.
 - **A late PUT undid later ones**, in the first run. Over HTTP a change had no identity. It now takes
   one from `Idempotency-Key`, which the command line and the HTTP clients send.
 - **A node stayed unready for 90 s**, once, after returning to five nodes just as its repair began.
-  The cause is not known. Eight more long outages did not repeat it, and an unready node now logs what
+  The cause is not known. Nine more long outages did not repeat it, and an unready node now logs what
   it waits for.
 - **The checker was wrong twice**, both times about `next_limit`. For a lifetime it includes the
   grants, which never lapse. While a cut is not yet acknowledged it can show a size between the old
