@@ -46,6 +46,11 @@ A fixed soft limit cannot serve both an idle node in 200 MB and one with a milli
 refuses to start if the limit is above a small machine's maximum heap. `HeapTarget` sets it once a
 second to one and a half times what survived, plus two seconds of the recent peak of allocation.
 
+Growing has a price. In the record store's soak the decision thread stalled for 11 to 27 ms with no
+long safepoint, and a fixed, pre-touched heap ended that. The default still grows, for the sake of
+small and idle nodes; the manual tells operators to fix the size, and the target never goes below
+`-Xms`.
+
 ## Transports
 
 Single charges over HTTP on 256 connections: `tools/http-load/run 256 1 4 URL...`.

@@ -30,6 +30,8 @@ public final class HeapTarget {
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getType() == MemoryType.HEAP)
           .toList();
+  private final long initialBytes =
+      ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getInit();
   private long allocatedBytes = threads.getTotalThreadAllocatedBytes();
   private double peakBytesPerSecond;
 
@@ -50,8 +52,8 @@ public final class HeapTarget {
         pools.stream().mapToLong(pool -> pool.getCollectionUsage().getUsed()).sum();
     long headroomBytes =
         Math.max(MIN_HEADROOM_BYTES, (long) (HEADROOM_SECONDS * peakBytesPerSecond));
-    long target =
-        Math.min(survivingBytes * 3 / 2 + headroomBytes, Runtime.getRuntime().maxMemory() * 9 / 10);
+    long wantedBytes = Math.max(initialBytes, survivingBytes * 3 / 2 + headroomBytes);
+    long target = Math.min(wantedBytes, Runtime.getRuntime().maxMemory() * 9 / 10);
     options.setVMOption("SoftMaxHeapSize", Long.toString(target));
   }
 }
