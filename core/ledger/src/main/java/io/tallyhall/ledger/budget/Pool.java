@@ -25,6 +25,11 @@ public record Pool(long size, long cap, long owed, long cutVersion, Map<String, 
     return new Pool(size, size, 0, 0, Map.of());
   }
 
+  /** The cap if the holders return all that a cut wants. */
+  public long capOncePaid() {
+    return cap - owed;
+  }
+
   /** The cap that a limit of this size would have, with this period's grants. */
   public long capFor(long newSize) {
     return grants.values().stream()

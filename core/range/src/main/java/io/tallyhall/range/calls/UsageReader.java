@@ -52,7 +52,7 @@ final class UsageReader extends Reader {
       long nextLimit =
           period.isEndless()
               ? Math.min(total.cap(), pool.pool().capFor(limit.size()))
-              : account.peek(limit.id(), period.endMs()).pool().cap();
+              : account.peek(limit.id(), period.endMs()).pool().capOncePaid();
       boolean closed = census.earliestMs() >= period.endMs() && total.sum().openHolds() == 0;
       usage.add(
           new LimitUsage(
