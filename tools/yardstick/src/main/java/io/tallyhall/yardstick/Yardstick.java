@@ -52,7 +52,7 @@ public final class Yardstick implements Callable<Integer> {
   private int probes = 6;
 
   @Option(names = "--connections", split = ",", description = "Each peer gets the best of these.")
-  private List<Integer> connections = List.of(2, 4, 8, 16);
+  private List<Integer> connections = List.of(2, 6, 16, 32);
 
   @Option(names = "--first-rate", description = "Where Tallyhall's search begins.")
   private long firstRate = 400_000;
