@@ -13,7 +13,8 @@ import java.util.List;
 /** One audited run of {@code tallyhall bench} on a fresh three-node cluster. */
 final class TallyhallDriver {
   private static final double RATE_AT_SCALE_1 = 1e6;
-  private static final int WARMUP_S = 10;
+  private static final int WARMUP_S = 4;
+  private static final int REHEARSAL_S = 6;
 
   private TallyhallDriver() {}
 
@@ -30,6 +31,7 @@ final class TallyhallDriver {
                 "bench",
                 root.resolve("workloads/peer-" + load + ".json").toString(),
                 "--scale=" + rate / RATE_AT_SCALE_1,
+                "--rehearse=" + REHEARSAL_S,
                 "--warmup=" + WARMUP_S,
                 "--duration=" + (WARMUP_S + seconds),
                 "--report=" + report));

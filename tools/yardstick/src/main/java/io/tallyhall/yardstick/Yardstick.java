@@ -111,7 +111,7 @@ public final class Yardstick implements Callable<Integer> {
       peak = Math.max(peak, runPeer(system, load, count, 0).decisionsPerS());
     }
     RateSearch.highest(
-        peak / 4, probes, rate -> runPeer(system, load, Collections.min(connections), rate).held());
+        peak / 8, probes, rate -> runPeer(system, load, Collections.min(connections), rate).held());
   }
 
   private Trial runPeer(Contender system, Load load, int count, long rate) throws Exception {

@@ -34,6 +34,9 @@ public final class Generator implements AutoCloseable {
   /** A selector sleeps in whole milliseconds, so a thread of its own paces the lanes. */
   private static final long PACE_NANOS = 150_000;
 
+  /** A request costs a lane some 3 us, so a busier caller is made into several. */
+  private static final int MOST_PER_S_PER_CALLER = 150_000;
+
   private static final double MOST_UNEVEN = 1.4;
   private static final int ERRANDS_UNDER_WAY = 16_384;
 
@@ -57,8 +60,9 @@ public final class Generator implements AutoCloseable {
     for (int g = 0; g < laneCounts.length; g++) {
       GroupPlan group = plan.groups.get(g);
       for (int i = 0; i < laneCounts[g]; i++) {
-        int own = (callers(group) + i) / laneCounts[g];
-        lanes.get(nextLane++ % lanes.size()).add(group, own, (double) own / callers(group));
+        int callers = Math.max(callers(group), laneCounts[g]);
+        int own = (callers + i) / laneCounts[g];
+        lanes.get(nextLane++ % lanes.size()).add(group, own, (double) own / callers);
       }
     }
   }
@@ -88,7 +92,9 @@ public final class Generator implements AutoCloseable {
 
   /** A hedge needs another caller on the same lane, since a key's story has one thread. */
   private int mostLanes(GroupPlan group) {
-    return callers(group) / (group.group.client().hedge() == null ? 1 : 2);
+    int byCallers = callers(group) / (group.group.client().hedge() == null ? 1 : 2);
+    double peak = group.group.rate().peak() * plan.scale / plan.part.of();
+    return Math.max(byCallers, (int) Math.ceil(peak / MOST_PER_S_PER_CALLER));
   }
 
   private int callers(GroupPlan group) {

@@ -56,8 +56,8 @@ final class Progress {
             second,
             name,
             Report.count(glimpse.decisions()),
-            millis(calls.waits.percentileMs(50)),
-            millis(calls.waits.percentileMs(99)),
+            millis(calls, 50),
+            millis(calls, 99),
             Report.count(glimpse.waiting()),
             Report.count(glimpse.refusals()),
             Report.count(calls.denied),
@@ -87,7 +87,8 @@ final class Progress {
     }
   }
 
-  private static String millis(double millis) {
-    return millis == Waits.UNDECIDED_MS ? "..." : Report.millis(millis);
+  private static String millis(Calls calls, double percent) {
+    double millis = calls.waits.percentileMs(percent);
+    return calls.offered == 0 || millis == Waits.UNDECIDED_MS ? "..." : Report.millis(millis);
   }
 }
