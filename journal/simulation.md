@@ -63,11 +63,13 @@ placement bugs in [bugs-found.md](bugs-found.md).
 
 ## What is left out of the faults, and why
 
-Data is lost only on a minority of machines chosen once per seed. In those seeds no other outage lasts
-long enough for a node to be given up for dead. Without that rule about one seed in a thousand lost a
-range for good: a dead voter must be removed before its replacement can vote, and a second, permanent
-loss in that window leaves one voter of two. That is the loss of a majority, and
-[the promises](../docs/promises.md) say so.
+Data is lost only on a minority of machines chosen once per seed. In seeds that wipe or lose machines,
+no other outage lasts long enough for a node to be given up for dead. Without that rule about one seed
+in a thousand lost a range for good: a dead voter must be removed before its replacement can vote, and
+a permanent loss in that window leaves one voter of two. `vouch --alone` was added for this. In a trial
+of 4,000 seeds with the rule lifted for three replicas and an operator who used that command, no answer
+was wrong and one range stayed down: its removal had been logged and not committed.
+[The promises](../docs/promises.md) name that case.
 
 A job on a worker thread runs in one piece, though the process can die at any disk call inside it. Data
 races are therefore out of reach.

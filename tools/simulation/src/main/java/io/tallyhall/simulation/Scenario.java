@@ -15,8 +15,11 @@ import java.util.Set;
  * @param rounds each is load with faults, healing and an audit; hours pass between them
  */
 record Scenario(int nodes, int replicas, long latencyNanos, int rounds, List<Fault> faults) {
-  boolean losesDisks() {
-    return faults.stream().anyMatch(Fault::losesData);
+  /** Whether its faults can take a minority's votes for good, so that no other node may go too. */
+  boolean usesUpTheMinority() {
+    return faults.contains(Fault.EMPTY_DISK)
+        || faults.contains(Fault.MACHINE_LOST)
+        || (replicas > 3 && faults.stream().anyMatch(Fault::losesData));
   }
 
   static Scenario draw(Dice dice, Set<Fault> allowed) {

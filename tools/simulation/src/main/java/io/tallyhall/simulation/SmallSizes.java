@@ -42,7 +42,9 @@ final class SmallSizes implements Cluster.Tuner {
             dice.pickInt(1, 1, 2),
             dice.chance(0.2) ? 20 : PlacementSettings.DEFAULTS.minSplitRate(),
             dice.chance(0.2) ? 4 << 10 : PlacementSettings.DEFAULTS.maxRangeBytes(),
-            scenario.losesDisks() ? LONGER_THAN_ANY_OUTAGE_MS : dice.scaleBetween(1_000, 12_000),
+            scenario.usesUpTheMinority()
+                ? LONGER_THAN_ANY_OUTAGE_MS
+                : dice.scaleBetween(1_000, 12_000),
             dice.chance(0.7));
   }
 
