@@ -48,6 +48,7 @@ All were found by the simulation's demand for progress.
 | Two moves passed the leadership back and forth: 749 terms in 80 s | Simulation, 1 in 6,000 |
 | A move kept offering leadership to a replica that waited for a dead voter, and so kept that voter from being removed | Simulation, 1 in 10,000 |
 | A node that had missed the directory's move, and shared no range, could reach nobody | Simulation, 1 in 6,000 |
+| A replica dropped in a node's first turn stayed in the cluster layer's list, and kept the node unready | The history check, once; the cause by reading |
 | No repair finished, since a new replica waited to hear from the dead one | Placement's own seeded tests |
 | A recovering replica waited for a log that its owner had lost | Random faults on one Raft group |
 | At 1,000 nodes, relays to the directory fell out of use, and one node talked to 780 others | Simulation at that size |

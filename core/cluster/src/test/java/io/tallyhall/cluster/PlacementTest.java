@@ -170,6 +170,27 @@ class PlacementTest {
   }
 
   @Test
+  void aNodeToldOfItsReplacementBeforeItsFirstTurnForgetsThoseReplicasAndGetsReady() {
+    TestCluster cluster = TestCluster.ready(5);
+    cluster.run(2_000);
+    TestNode late = cluster.node("n5");
+    late.kill();
+    late.start();
+    late.holdTurns();
+    cluster.await(
+        "its replicas are rebuilt",
+        60_000,
+        () -> cluster.groups().stream().noneMatch(group -> group.nodes().contains(late.id())));
+    cluster.run(2_000);
+    late.resumeTurns();
+
+    cluster.await("it is ready", 90_000, late::isReady);
+    cluster.run(30_000);
+    assertThat(late.cluster.wiring().replicas().all())
+        .containsExactlyInAnyOrderElementsOf(late.host.views());
+  }
+
+  @Test
   void replicasSpreadOverZonesAsTheyAppear() {
     TestCluster cluster = TestCluster.ready(3).plan(4);
     List.of("n4", "n5").forEach(name -> cluster.node(name).zone = "second");

@@ -45,6 +45,7 @@ final class TestNode implements Clock {
   private final TestCluster world;
 
   private int run;
+  private boolean turnsHeld;
   private long wakeNanos;
 
   TestNode(TestCluster world, String name, Founding founding) {
@@ -115,6 +116,17 @@ final class TestNode implements Clock {
     input(() -> {});
   }
 
+  /** It takes in frames but has no turn, like a starved process whose sockets are open. */
+  void holdTurns() {
+    turnsHeld = true;
+  }
+
+  void resumeTurns() {
+    turnsHeld = false;
+    wakeNanos = Long.MAX_VALUE;
+    input(() -> {});
+  }
+
   void kill() {
     run++;
     cluster = null;
@@ -145,7 +157,7 @@ final class TestNode implements Clock {
   }
 
   private void turn(long dueNanos) {
-    if (isUp() && dueNanos == wakeNanos) {
+    if (isUp() && !turnsHeld && dueNanos == wakeNanos) {
       wakeNanos = Long.MAX_VALUE;
       long before = world.cpuClock.getAsLong();
       long next = cluster.turn(host, () -> {}) - bootNanos;

@@ -153,7 +153,7 @@ final class Replicas implements LocalReplica.Owner {
     byGroup.remove(replica.group());
     tombstones.put(replica.group(), removedBy);
     host.journal().write(new Dropped(replica.group(), removedBy));
-    views.dropped(replica.group());
+    views.dropped(replica);
   }
 
   @Override

@@ -47,10 +47,11 @@ final class Views {
     }
   }
 
-  void dropped(long group) {
-    ReplicaView last = reported.remove(group);
-    if (listener != null && last != null) {
-      listener.dropped(last);
+  /** Also for a replica never reported: the listener may know it from {@link ReplicaHost#views}. */
+  void dropped(LocalReplica replica) {
+    ReplicaView last = reported.remove(replica.group());
+    if (listener != null) {
+      listener.dropped(last == null ? of(replica) : last);
     }
   }
 
