@@ -21,11 +21,14 @@ prints that count.
 - **A late PUT undid later ones**, in the first run. Over HTTP a change had no identity. It now takes
   one from `Idempotency-Key`, which the command line and the HTTP clients send.
 - **A node stayed unready for 90 s**, once, after returning to five nodes just as its repair began.
-  The cause is not known. Nine more long outages did not repeat it, and an unready node now logs what
-  it waits for.
-- **The checker was wrong twice**, both times about `next_limit`. For a lifetime it includes the
-  grants, which never lapse. While a cut is not yet acknowledged it can show a size between the old
-  and the new.
+  Nine more long outages did not repeat it. The clue was that it took moves while unready, which
+  ruled out Raft and the clock. A replica that heard of its removal before the node's first turn was
+  dropped without telling the cluster layer, which waited for it for ever. A test that holds back the
+  first turn shows the same symptom, and every drop is now reported.
+- **`next_limit` passed through sizes that nobody had set** while a cut collected the next period's
+  budget. The check was first loosened to allow that, which was wrong: the read was fixed, and the
+  check again takes only the old size or the new.
+- **The checker was wrong once.** A lifetime's `next_limit` includes the grants, which never lapse.
 
 With three of the planted bugs in one build, a short run reported 233 wrong denials, 72 broken
 finish-only answers and 120 lost keys.

@@ -57,6 +57,11 @@ def seen_open_after_its_commit(script: Script) -> None:
     )
 
 
+def read_during_the_cut(next_limit: int) -> Doctor:
+    shown = answer("ok", usage=usage(110, 55, next_limit=next_limit))
+    return lambda script: script.add("during cut", 18, "usage", shown)
+
+
 LOSE_A = amend("lookup a", status="not_found")
 SHORT = {"amounts": tokens(22), "shortfall": tokens(3)}
 DOCTORED: list[tuple[str, str, Doctor]] = [
@@ -125,6 +130,7 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
     ("changes", "a version goes back", amend("get", version=4)),
     ("cuts", "a cut ignored", amend("after cut", usage=usage(56, 55, next_limit=20))),
     ("cuts", "a cut not shown", amend("after cut", usage=usage(55, 55))),
+    ("cuts", "a cut shown half done", read_during_the_cut(60)),
     ("grants", "added twice", amend("after grant", usage=usage(120, 55, next_limit=100))),
     ("grants", "two first answers", grant_repeats),
     ("if_version", "two winners", rival_wins_too),
@@ -166,6 +172,12 @@ class CheckTest(unittest.TestCase):
         script = Script()
         both(amend("refused", status="lost"), charged("c", 5))(script)
         assert not check(script.history()).broken
+
+    def test_a_read_during_a_cut_may_show_either_size(self) -> None:
+        for size in (100, 20):
+            script = Script()
+            read_during_the_cut(size)(script)
+            assert not check(script.history()).broken
 
     def test_a_history_in_which_nothing_was_at_stake_fails(self) -> None:
         assert not check(history.History()).passed

@@ -117,8 +117,7 @@ def _judge_limit(read: Read) -> None:
     else:
         return
     shown = row["next_limit" if "next_limit" in row else "limit"]
-    # While a cut is under way, it passes through the sizes between the old and the new.
-    read.within(promise, "next_limit", shown, min(aims, default=0), max(aims, default=0))
+    read.report.expect(promise, shown in aims, f"next_limit is none of {aims}", read.attempt)
 
 
 def _judge_final(read: Read) -> None:
