@@ -12,6 +12,7 @@ import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.Call;
 import io.tallyhall.range.leader.Intake;
 import io.tallyhall.range.leader.LoadMeter;
+import io.tallyhall.range.leader.Rate;
 import io.tallyhall.range.leader.Term;
 import io.tallyhall.replication.LedRange;
 import java.util.List;
@@ -25,6 +26,7 @@ final class RangeLeader implements LedRange {
   private final Escrow escrow;
   private final KeyCalls keyCalls;
   private final HomeCalls homeCalls;
+  private final Rate started;
   private LoadMeter load;
   private long stalledUntilNanos = Long.MIN_VALUE;
 
@@ -34,6 +36,7 @@ final class RangeLeader implements LedRange {
     escrow = new Escrow(term);
     keyCalls = new KeyCalls(term, escrow);
     homeCalls = new HomeCalls(term, escrow);
+    started = new Rate(term.node().nanos());
     load = new LoadMeter(term.node().nanos());
   }
 
@@ -59,6 +62,7 @@ final class RangeLeader implements LedRange {
       term.refuseAsBusy(call, Term.NO_TIME);
       return;
     }
+    started.count();
     keyCalls.sweep();
     Ledger ledger = term.ledger();
     switch (call.request()) {
@@ -86,9 +90,9 @@ final class RangeLeader implements LedRange {
   /** True while something here waits on a timer. */
   boolean tick() {
     load.tick(term.node().nanos());
-    if (term.node().nanos() >= stalledUntilNanos) {
-      term.returnTimes().setSpareRate(load.requestsPerSecond());
-    }
+    started.tick(term.node().nanos());
+    // Not the rate of arrivals: refused callers would then call each other back ever sooner.
+    term.returnTimes().setSpareRate(started.recentPeak());
     keyCalls.sweep();
     boolean escrowActive = escrow.tick();
     boolean callsWait = intake.tick();

@@ -21,6 +21,9 @@ final class Backlog {
   /** In a queue this far behind, the newest call is the likeliest to be answered in time. */
   private static final long STANDING_NANOS = 10_000_000;
 
+  /** What a refusal needs to reach an impatient caller in time, or its hint is lost. */
+  private static final long ANSWER_NANOS = 8_000_000;
+
   private record Waiting(Call call, long sinceNanos, long giveUpAtNanos) {}
 
   private record Lane(long workspace, ArrayDeque<Waiting> settlements, ArrayDeque<Waiting> others) {
@@ -56,7 +59,7 @@ final class Backlog {
     }
     long patience = Math.min(call.deadlineNanos(), nowNanos + Term.MAX_WAIT_NANOS) - nowNanos;
     (isSettlement(call) ? lane.settlements() : lane.others())
-        .add(new Waiting(call, nowNanos, nowNanos + patience * 2 / 3));
+        .add(new Waiting(call, nowNanos, nowNanos + patience * 2 / 3 - ANSWER_NANOS));
     size++;
   }
 

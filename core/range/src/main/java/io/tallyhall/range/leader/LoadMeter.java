@@ -15,21 +15,19 @@ import java.util.stream.IntStream;
 public final class LoadMeter {
   private static final int SAMPLES = 256;
   private static final int SAMPLE_EVERY = 13;
-  private static final double SMOOTHING_NANOS = 5e8;
 
   private record Sample(String workspace, Position home) {}
 
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+  private final Rate rate;
   private long requests;
-  private long requestsAtLastTick;
-  private long lastTickNanos;
-  private double rate;
 
   public LoadMeter(long nowNanos) {
-    lastTickNanos = nowNanos;
+    rate = new Rate(nowNanos);
   }
 
   public void count(Call call) {
+    rate.count();
     if (requests++ % SAMPLE_EVERY == 0 && call.request() instanceof Request.OnWorkspace request) {
       if (samples.size() == SAMPLES) {
         samples.remove();
@@ -39,16 +37,11 @@ public final class LoadMeter {
   }
 
   public void tick(long nowNanos) {
-    double elapsed = (double) (nowNanos - lastTickNanos);
-    rate =
-        (rate * SMOOTHING_NANOS + (requests - requestsAtLastTick) * 1e9)
-            / (SMOOTHING_NANOS + elapsed);
-    requestsAtLastTick = requests;
-    lastTickNanos = nowNanos;
+    rate.tick(nowNanos);
   }
 
   public double requestsPerSecond() {
-    return rate;
+    return rate.perSecond();
   }
 
   public List<LedRange.HotWorkspace> hotWorkspaces() {
@@ -62,7 +55,7 @@ public final class LoadMeter {
                 new LedRange.HotWorkspace(
                     hot.getKey().workspace(),
                     hot.getKey().home(),
-                    rate * hot.getValue() / samples.size()))
+                    rate.perSecond() * hot.getValue() / samples.size()))
         .toList();
   }
 
