@@ -59,6 +59,10 @@ A review of the host against the Raft core found another. A replica dropped on t
 left a tombstone without its voters, so it would answer an old disk's question like a blank replica
 and hide the newer membership. The tombstone now keeps them.
 
+The disk drill on real processes found a third. Log segments are reused, so on a full disk the log
+still had room while the record store had none, and the node went on leading ranges for which it could
+only answer `busy`. Leadership is now handed over when either lacks room.
+
 ## A returning follower is sent what it missed
 
 The log in memory covers 48 MB, a few seconds of a busy node. Beyond that a follower needs a
