@@ -235,13 +235,21 @@ public final class ReplicaHost {
    */
   public boolean isCaughtUp() {
     return replicas.all().stream()
-        .filter(replica -> replica.raft().membership().isVoter(host.self()))
+        .filter(
+            replica -> replica.raft().membership().isVoter(host.self()) || isRebuilding(replica))
         .allMatch(upkeep::hasSettled);
   }
 
   /** Closes the log, once the workers have stopped. */
   public void close() throws IOException {
     log.close();
+  }
+
+  /** After damage, an empty replica may be a voter that does not know it yet. */
+  private boolean isRebuilding(LocalReplica replica) {
+    return replicas.lostState()
+        && replica.state() == null
+        && replica.raft().leader() != Raft.NOBODY;
   }
 
   private boolean ifServing(long group, Predicate<LocalReplica> action) {

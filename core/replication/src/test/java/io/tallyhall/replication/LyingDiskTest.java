@@ -76,6 +76,20 @@ class LyingDiskTest {
   }
 
   @Test
+  void aNodeThatLostItsCheckpointIsNotCaughtUpUntilItsSnapshotsHaveCome() {
+    cluster.add(0, 500);
+    damage(b, "checkpoint");
+    cluster.loses = packet -> packet.topic() == Peers.Topic.SNAPSHOT;
+    b.start();
+    cluster.run(1_000);
+    assertThat(b.host().isCaughtUp()).isFalse();
+
+    cluster.heal();
+    cluster.await("the rebuild", () -> b.host().isCaughtUp());
+    assertThat(b.view(RANGE).bounds()).isEqualTo(Bounds.ALL);
+  }
+
+  @Test
   void aDamagedSnapshotFileIsFetchedAgain() {
     cluster.add(0, 20);
     TestNode d = cluster.node(4);
