@@ -4,6 +4,6 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "keybench",
-    description = "Measure the key record store alone.",
+    description = "Measures the key record store alone.",
     subcommands = {DayCommand.class, SoakCommand.class, FillCommand.class})
 public final class KeybenchCommand {}
