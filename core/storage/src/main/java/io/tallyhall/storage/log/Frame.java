@@ -1,7 +1,8 @@
 package io.tallyhall.storage.log;
 
+import static io.tallyhall.storage.Checksums.checksum;
+
 import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,11 +56,5 @@ record Frame(long first, int count, int bodyBytes) {
 
   private static long marker(long segment) {
     return (long) VERSION << 56 | segment;
-  }
-
-  private static int checksum(byte[] bytes, int offset, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, offset, length);
-    return (int) crc.getValue();
   }
 }

@@ -1,12 +1,13 @@
 package io.tallyhall.storage.records;
 
+import static io.tallyhall.storage.Checksums.checksum;
+
 import io.tallyhall.api.bytes.MalformedException;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /**
  * The encoding of a block: records in order of position, then a checksum.
@@ -37,12 +38,6 @@ final class Blocks {
   private static final int MAX_OVERHEAD_BYTES = 1 + 3 * Long.BYTES + TIME_BYTES + Short.BYTES;
 
   private Blocks() {}
-
-  private static int checksum(byte[] bytes, int offset, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, offset, length);
-    return (int) crc.getValue();
-  }
 
   /** Encodes blocks one after another into a buffer. */
   static final class Writer {
