@@ -140,7 +140,6 @@ public final class Node {
         (int) views.stream().filter(view -> view.leader() == Peers.NOBODY).count(),
         (int) views.stream().filter(Node::isRecovering).count(),
         wiring.replicas().companions().size(),
-        load.led(),
         wiring.clock().isKnown(),
         wiring.clock().errorMillis(),
         records.stats());

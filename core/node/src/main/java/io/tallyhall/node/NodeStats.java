@@ -15,7 +15,6 @@ public record NodeStats(
     int leaderless,
     int recovering,
     int peers,
-    double requestsPerSecond,
     boolean clockKnown,
     long clockErrorMs,
     RecordStore.Stats records) {}

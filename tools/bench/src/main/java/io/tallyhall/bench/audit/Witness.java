@@ -95,11 +95,6 @@ public final class Witness {
     return open.reversed();
   }
 
-  /** Violations that single keys have shown so far. */
-  public Findings findingsSoFar() {
-    return findings;
-  }
-
   void close(KeyStory story) {
     if (story.older != null) {
       story.older.newer = story.newer;

@@ -25,10 +25,6 @@ final class Key {
     this.commitAmounts = commitAmounts;
   }
 
-  Request.Decide admission() {
-    return admission;
-  }
-
   void admit() {
     send(admission);
   }

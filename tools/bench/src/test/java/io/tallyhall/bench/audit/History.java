@@ -23,10 +23,10 @@ import java.util.Objects;
  * <p>Put a limit before charging its meter, and keep its {@link LimitSpec}. A limit cannot be
  * deleted. Do not reuse a key after its retention.
  */
-public final class History {
+final class History {
   /** Takes an attempt's answer. */
   @FunctionalInterface
-  public interface Attempt {
+  interface Attempt {
     void answered(Answer answer, long now);
   }
 
@@ -36,12 +36,12 @@ public final class History {
   private final Map<List<String>, KeyStory> keys = new HashMap<>();
   private final Map<List<Object>, Account.Change> changes = new HashMap<>();
 
-  public History(AuditSettings settings) {
+  History(AuditSettings settings) {
     audit = new Audit(settings);
     witness = audit.witness();
   }
 
-  public Attempt sent(Request request, long sentAt) {
+  Attempt sent(Request request, long sentAt) {
     return switch (request) {
       case Decide check when check.op() == Op.CHECK ->
           (answer, now) -> witness.checked(account(check), check.amounts(), answer, sentAt, now);
@@ -68,17 +68,12 @@ public final class History {
   }
 
   /** Finish-only resends, look-ups and releases that settle the keys still in doubt or held. */
-  public List<Decide> questions() {
+  List<Decide> questions() {
     return witness.openKeys().stream().map(KeyStory::question).filter(Objects::nonNull).toList();
   }
 
-  /** Violations that single keys have shown so far; the sums are judged by {@link #finish}. */
-  public List<Violation> violationsSoFar() {
-    return witness.findings.examples;
-  }
-
   /** Call once, at the end. */
-  public Findings finish() {
+  Findings finish() {
     return audit.finish(0).findings();
   }
 
