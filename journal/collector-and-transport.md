@@ -51,6 +51,21 @@ long safepoint, and a fixed, pre-touched heap ended that. The default still grow
 small and idle nodes; the manual tells operators to fix the size, and the target never goes below
 `-Xms`.
 
+## An idle node misses its aim
+
+The aim was 1% of a core and 200 MB. These are three-node clusters between 65 and 105 s after their
+start, on 22 cores of a machine that was otherwise busy.
+
+| Options | Share of a core | Memory |
+|---|---|---|
+| Defaults | 4.6% | 290 to 310 MB |
+| `-XX:-ZProactive` | 3.2% | 310 to 360 MB |
+| The serial collector and only the C1 compiler | 1.9% | 95 to 98 MB |
+
+Heartbeats on the decision and peer threads take about 2% in every row, and the compiler, still at
+work, 1% in the first two. Keeping the heap target low during the rehearsal saved only some 50 MB, and
+the rehearsal then ran out of time, so that was dropped. The defaults favour short pauses under load.
+
 ## Transports
 
 Single charges over HTTP on 256 connections: `tools/http-load/run 256 1 4 URL...`.

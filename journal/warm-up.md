@@ -35,5 +35,7 @@ was otherwise busy. One run each, so the figures are rough.
 | p99 in the first two seconds | 63 and 42 ms | 28 and 6.5 ms |
 | `moving` answers to the hot workspace | 251 | 65 |
 
-It costs 2.5 s of start-up, is cut off after `--warm-up-seconds`, and left an idle node no larger. It
-does not reach sockets, real files or HTTP, and is too short for the JVM to compile everything fully.
+It costs 2.5 s of start-up, and is cut off after `--warm-up-seconds`. It does not reach sockets, real
+files or HTTP, and is too short for the JVM to compile everything fully. It also costs memory: two
+minutes after starting on 22 cores an idle node had about 300 MB, against 180 to 210 MB measured
+without it on a more crowded machine.
