@@ -64,6 +64,8 @@ bounded. The lesson is in every report: the generator's lag stands beside the wa
 The first 30 minutes of `tallyhall chaos` (commit 03a1229, five nodes) dealt 220 events: 19 wipes, 18 restored disks, 19 kills of all
 nodes, and 18 or 19 of each other kind. The audit of 2,517,871 keys, 454,727 of them denied, was clean, and nothing was undecided.
 The longest wait was 71 s, when restarted JVMs took 36 s and more to start on starved cores.
+A second run on later code (6315f16, 168 events, as starved) was clean too, with a worst second of 52 s. Neither says how fast
+recovery is on an idle machine.
 
 ## The generator at a split
 
