@@ -2,15 +2,12 @@ package io.tallyhall.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tallyhall.api.LimitSpec;
 import io.tallyhall.cli.billing.LimitFile;
 import io.tallyhall.cli.billing.LimitRow;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
@@ -34,16 +31,8 @@ public final class LimitsCommand {
   }
 
   private static JsonNode put(Api api, LimitRow row, @Nullable Long ifVersion) throws IOException {
-    LimitSpec spec = row.spec();
-    ObjectNode body =
-        Api.body()
-            .put("limit", row.limit())
-            .put("period", spec.period().name().toLowerCase(Locale.ROOT))
-            .put("meter", spec.meter())
-            .put("time_zone", spec.timeZone());
-    if (spec.anchorMs() != null) {
-      body.put("anchor", Instant.ofEpochMilli(spec.anchorMs()).toString());
-    }
+    ObjectNode body = Api.JSON.valueToTree(row.toFields());
+    body.remove(List.of("workspace", "name"));
     if (ifVersion != null) {
       body.put("if_version", ifVersion);
     }
