@@ -1,5 +1,6 @@
 package io.tallyhall.cli;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -7,6 +8,7 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -92,13 +94,27 @@ class OperationsTest {
     try (TestCluster cluster = TestCluster.start(dir, 1, "--", "--max-connections=2")) {
       var address = URI.create(cluster.url(0));
       String request = "GET /health/live HTTP/1.1\r\nConnection: close\r\n\r\n";
-      try (var _ = new Socket(address.getHost(), address.getPort());
-          var _ = new Socket(address.getHost(), address.getPort())) {
-        TestCluster.await(
-            "a third is refused", () -> raw(cluster, request).contains("too many connections"));
+      try (var _ = admitted(address);
+          var _ = admitted(address)) {
+        assertThat(raw(cluster, request)).contains("503", "too many connections");
       }
       TestCluster.await("there is room again", () -> raw(cluster, request).contains("200 OK"));
     }
+  }
+
+  /** A connection that holds a place. An earlier one that is still closing can take the last. */
+  private static Socket admitted(URI address) throws IOException, InterruptedException {
+    byte[] success = "HTTP/1.1 200".getBytes(US_ASCII);
+    for (int attempt = 0; attempt < 600; attempt++) {
+      Socket socket = new Socket(address.getHost(), address.getPort());
+      socket.getOutputStream().write("GET /health/live HTTP/1.1\r\n\r\n".getBytes(US_ASCII));
+      if (Arrays.equals(socket.getInputStream().readNBytes(success.length), success)) {
+        return socket;
+      }
+      socket.close();
+      Thread.sleep(100);
+    }
+    throw new AssertionError("no connection was admitted");
   }
 
   private static String raw(TestCluster cluster, String request) {
