@@ -86,6 +86,10 @@ final class Election {
     waitTicks(Ticks.BALLOT, Ticks.JITTER);
   }
 
+  void standAside() {
+    waitTicks(3 * Ticks.ELECTION, Ticks.JITTER);
+  }
+
   /** Not called on a leader. */
   void tick() {
     if (backingTicksLeft > 0 && --backingTicksLeft == 0) {

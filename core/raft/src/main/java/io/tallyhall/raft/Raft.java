@@ -78,6 +78,11 @@ public interface Raft {
   boolean transferTo(long node);
 
   /**
+   * A leader steps down, and lets the others stand first. Unlike a transfer, it needs no commit.
+   */
+  void resign();
+
+  /**
    * On a leader: {@code node} answers, counts towards quorums, and is at most a heartbeat behind.
    */
   boolean isCaughtUp(long node);

@@ -204,6 +204,14 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public void resign() {
+    if (leadership != null) {
+      stepDown();
+      election.standAside();
+    }
+  }
+
+  @Override
   public boolean isCaughtUp(long node) {
     return leadership != null && leadership.isCaughtUp(node);
   }

@@ -67,6 +67,15 @@ class ElectionTest {
   }
 
   @Test
+  void aLeaderThatResignsLetsAnotherWin() {
+    var group = new TestGroup(3);
+
+    group.node(1).act(Raft::resign);
+
+    assertThat(group.awaitLeader().id).isNotEqualTo(1);
+  }
+
+  @Test
   void disksSlowerThanAnElectionStillElect() {
     TestGroup group = withCrashedLeader(3, 1);
     group.nodes.forEach(node -> node.syncMillis = 700);

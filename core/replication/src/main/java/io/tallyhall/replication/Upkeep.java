@@ -54,6 +54,10 @@ final class Upkeep {
         handOver(replica);
       }
       replica.markRecords();
+      if (repair.isNeededBy(replica) && !replica.isServing()) {
+        // It may need followers that wait for a snapshot, which it cannot give them.
+        replica.drive().resign();
+      }
       dropIfStray(replica);
     }
     repair.askLeaders();
