@@ -243,7 +243,8 @@ final class Membership {
    */
   private void checkStarted() {
     Bulletin bulletin = reporter.bulletin();
-    founded |= bulletin != null && bulletin.ranges() >= admission.foundingRanges();
+    founded |=
+        bulletin != null && bulletin.whole() && bulletin.ranges() >= admission.foundingRanges();
     if (started) {
       return;
     }

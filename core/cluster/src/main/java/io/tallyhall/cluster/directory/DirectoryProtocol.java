@@ -69,6 +69,8 @@ public final class DirectoryProtocol {
    *
    * @param inherited replicas that still name the identity that this node replaced
    * @param page the directory's own descriptor, and those of the stuck replicas
+   * @param whole the directory has known an owner for every position; splits can raise {@code
+   *     ranges} before that
    * @param relay the node to send calls through, or null
    */
   public record Bulletin(
@@ -77,6 +79,7 @@ public final class DirectoryProtocol {
       Neighbourhood.Overview overview,
       RangePage page,
       int ranges,
+      boolean whole,
       @Nullable Member relay,
       long settingsVersion,
       long reportIntervalMillis) {}

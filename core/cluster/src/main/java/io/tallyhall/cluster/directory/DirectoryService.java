@@ -31,6 +31,7 @@ public final class DirectoryService {
   private final Attendance attendance;
   private final int replicasWanted;
   private long leader = Peers.NOBODY;
+  private boolean wasWhole;
 
   public DirectoryService(
       Environment environment,
@@ -126,12 +127,14 @@ public final class DirectoryService {
     settings.adopt(state.settings());
     List<Long> groups = new ArrayList<>(List.of(ReplicaHost.DIRECTORY));
     report.stuck().forEach(stuck -> groups.add(stuck.group()));
+    wasWhole = wasWhole || state.ranges().isWhole();
     return new Bulletin(
         standing(state, report.member()),
         listed == null ? 0 : state.replicasOn(listed.predecessor()),
         attendance.overview(report.silent().stream().filter(state::isGone).toList()),
         listings(state).page(groups),
         state.ranges().size(),
+        wasWhole,
         attendance.relayFor(node),
         state.settings().version(),
         attendance.reportIntervalMillis());

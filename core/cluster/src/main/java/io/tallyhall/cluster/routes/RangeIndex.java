@@ -53,6 +53,15 @@ public final class RangeIndex {
     return range != null && range.bounds().contains(position) ? range : null;
   }
 
+  /** Whether every position has an owner. */
+  public boolean isWhole() {
+    Descriptor range = owner(Position.MIN);
+    while (range != null && !range.bounds().last().equals(Position.MAX)) {
+      range = owner(range.bounds().last().next());
+    }
+    return range != null;
+  }
+
   /** Up to {@code max} ranges that overlap the bounds. */
   public List<Descriptor> within(Bounds bounds, int max) {
     Descriptor owner = owner(bounds.first());
