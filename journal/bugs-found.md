@@ -16,7 +16,8 @@ contract. Bugs in the tests themselves are in [simulation.md](simulation.md).
 | A parent whose split was committed but not applied took budget meant for its child | P5 | Reading |
 | A late report displaced a census answer, so a cut stopped too high | P5 | Reading |
 | A late copy of a refused DELETE deleted a limit made since | P2 | Reading |
-| Over HTTP, a late copy of a resent PUT or DELETE undid a later change | P2 | Reading |
+| Over HTTP, a late copy of a resent PUT or DELETE undid a later change | P2 | The history check over HTTP, in its first run |
+| `next_limit` passed through sizes that nobody had set while a cut was under way | | The same |
 | Entries acknowledged after a damaged log was opened vanished in the next crash | P2 | Reading |
 | A dropped replica's tombstone hid the newer membership from an old disk | P9 | Reading |
 | A snapshot could skip a split whose only other copy was on a dead node | P2 | Designing snapshots |
@@ -49,9 +50,15 @@ All were found by the simulation's demand for progress.
 | A move kept offering leadership to a replica that waited for a dead voter, and so kept that voter from being removed | Simulation, 1 in 10,000 |
 | A node that had missed the directory's move, and shared no range, could reach nobody | Simulation, 1 in 6,000 |
 | A replica dropped in a node's first turn stayed in the cluster layer's list, and kept the node unready | The history check, once; the cause by reading |
+| Of five replicas, a leader with damaged records could neither ship the snapshots that its majority needed nor hand over | Simulation, 1 in 4,500, once the operator helped less |
+| A split during the founding made it look complete, so late founders joined as newcomers and their ranges never started | Simulation, once |
 | No repair finished, since a new replica waited to hear from the dead one | Placement's own seeded tests |
 | A recovering replica waited for a log that its owner had lost | Random faults on one Raft group |
 | At 1,000 nodes, relays to the directory fell out of use, and one node talked to 780 others | Simulation at that size |
+| A node whose record store was full, but not its log, kept leading and could only answer `busy` | The disk drill on real processes |
+| A record file with a wrong magic number stopped the node instead of counting as damage | Fuzzing, 4 million inputs |
+| A thousand pipelined HTTP requests got no answer | A test on real processes |
+| The damage from a lost manifest never expired | Reading |
 | A deposed leader crashed on a notice that named a newer limit | Reading |
 | Each retry on a full disk made a new log segment | Reading |
 | A client took a slow but healthy node for gone | Reading |
