@@ -54,6 +54,9 @@ placement bugs in [bugs-found.md](bugs-found.md).
 - The judge was wrong twice, and the product right. A PUT of the same size is not a new cut. And a hold
   whose whole life passed while its entry sat in a stalled log gets its second of grace from its
   acknowledgement, since nothing can expire a hold that does not exist yet.
+- One seed in about 100,000 reported an exceeded limit. Two grants had been refused while their limit
+  was deleted, and late copies went through after it was put again. `not_found` is not final, so that is
+  allowed; the workload had failed to follow those grants to their outcome, and now does.
 - A second model, reviewing the checks, found two that were too kind. A hold with an attempt in doubt
   never expired, and the operator vouched in any seed that had touched a disk. Tightening the second
   failed 18 seeds of 1,500, all in a wait that nobody had written down: one replica empty because it

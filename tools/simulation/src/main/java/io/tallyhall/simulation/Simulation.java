@@ -29,7 +29,7 @@ final class Simulation {
   private static final long HOUR = 3_600 * SECOND;
 
   /** A healed cluster gets this long for a step before an operator looks, and four times in all. */
-  private static final long PATIENCE = 20 * SECOND;
+  private static final long PATIENCE = 15 * SECOND;
 
   private static final int MAX_WAITS = 4;
 

@@ -76,9 +76,10 @@ public final class Workload {
     running = false;
   }
 
-  /** Follows every key since the last call to its outcome. */
+  /** Follows every key and grant since the last call to its outcome. */
   public void settleKeys() {
     keys.subList(settledKeys, keys.size()).forEach(Key::settle);
+    workspaces.forEach(Workspace::settleGrants);
     settledKeys = keys.size();
   }
 

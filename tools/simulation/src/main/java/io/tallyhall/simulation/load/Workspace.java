@@ -111,6 +111,11 @@ final class Workspace {
     }
   }
 
+  /** A grant refused for a deleted limit may have a late copy that went through. */
+  void settleGrants() {
+    grants.forEach(grant -> callers.insist(grant, _ -> {}));
+  }
+
   /** Grant keys last only as long as their period's usage, so old ones must not be sent again. */
   void forgetGrants() {
     grants.clear();
