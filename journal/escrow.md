@@ -65,3 +65,28 @@ against 8) and for one request of 99% of the remainder (8.4 ms against 34).
   the plan's version.
 - Only successful changes were remembered, so a late copy of a refused DELETE could delete a limit made
   since. These three were found by a model reading the code against the contract.
+
+## Against equal shares, and against one counter
+
+`last-drop.json` on 8 nodes and one 32-core EPYC VM, three runs each, cut to 26 s (22 s for one counter). Equal shares is
+`experiments/equal-shares.patch`; one counter is `workloads/variants/last-drop-unsplit.json`. No run had a violation or a wrong denial.
+
+| | By demand | Equal shares | One counter |
+|---|--:|--:|--:|
+| Median wait, ms | 25, 63, 31 | 173, 27, 28 | 5.4, 4.1, 4.7 |
+| Worst second's p99, ms | 4,686, 9,830, 6,881 | 14,418, 6,390, 6,685 | 226, 257, 136 |
+| `busy` answers, thousands | 942, 2,663, 1,736 | 2,529, 1,282, 1,758 | 26, 84, 22 |
+| Undecided | 0 | 317, 0, 0 | 0 |
+| CPU for a decision, µs | 156 to 166 | 162 to 167 | 130 to 135 |
+
+**At this rate escrow does not pay at the last drop.** One thread can still decide 80,000 a second, and it denies with one write where 32
+holders need two censuses. Escrow pays where one node is not enough: on four-core VMs the unsplit range was over capacity at this rate,
+while a split limit reached a million a second. Demand and equal shares cannot be told apart here, as should have been expected: keys
+are hashed, so equal ranges have equal demand. Demand stays for ranges of unequal width, and because it leaves a pool to draw on.
+
+The model's 15 ms assumed that every write takes 2 ms. A census takes as long as the slowest of 32, so it runs at the tail of the write
+latency and not its median. On three nodes, with the machine less full, the p99 after the first second of scarcity was 26 to 70 ms. Starting the next census
+without waiting for home's write removed a write from each round, and made no difference that the noise let us see.
+
+Not tried: sending a scarce workspace's requests to one range, and counting what a holder has itself admitted since its answer, which
+would let more requests be denied after one census.
