@@ -84,6 +84,7 @@ class RemoteCommandsTest {
     assertThat(run("export --name seats --require-final"))
         .extracting(Run::code, Run::out)
         .containsExactly(1, "");
+    assertThat(run("export --name seets")).extracting(Run::code, Run::out).containsExactly(1, "");
   }
 
   @Test

@@ -60,6 +60,9 @@ public final class ExportCommand extends RemoteCommand {
         }
       }
     }
+    if (name != null && rows.isEmpty()) {
+      throw new IOException("--name: no workspace has usage under a limit named " + name);
+    }
     long open = rows.valueStream().filter(row -> !row.path("final").asBoolean()).count();
     String summary =
         "rows: " + Table.grouped(rows.size()) + "; not final yet: " + Table.grouped(open);
