@@ -83,8 +83,8 @@ public final class Nemesis {
 
   /**
    * Does what an operator must after a loss, and nothing otherwise: vouches, where that is true,
-   * for nodes in one of the two documented waits. A lost identity and a wrong clock together can
-   * also leave no majority for any time of day.
+   * for nodes in one of the documented waits. A lost identity and a wrong clock together can also
+   * leave no majority for any time of day.
    */
   public void help() {
     operator.undoDrains();
@@ -97,7 +97,12 @@ public final class Nemesis {
       if (!lost || !diskLoss.canVouchFor(machine)) {
         continue;
       }
-      if (machine.replicas().stream().anyMatch(r -> !Collections.disjoint(r.unheard(), gone))) {
+      if (machine.replicas().stream()
+          .anyMatch(r -> r.voters().size() == 2 && !Collections.disjoint(r.voters(), gone))) {
+        world.reached("vouched for the survivor of two");
+        operator.vouchAlone(machine);
+      } else if (machine.replicas().stream()
+          .anyMatch(r -> !Collections.disjoint(r.unheard(), gone))) {
         world.reached("vouched beside a lost node");
         operator.vouchFor(machine);
       } else if (machine.replicas().stream()

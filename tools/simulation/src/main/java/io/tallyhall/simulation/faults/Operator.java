@@ -89,6 +89,10 @@ final class Operator {
     ask(machine, new AdminRequest.Vouch(machine.name()), _ -> {});
   }
 
+  void vouchAlone(Machine machine) {
+    ask(machine, new AdminRequest.VouchAlone(machine.name()), _ -> {});
+  }
+
   private void retireOnceDrained(Machine machine) {
     if (machine.isRetired()) {
       ask(new AdminRequest.Remove(machine.name()));
