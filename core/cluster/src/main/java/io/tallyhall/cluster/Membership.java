@@ -36,6 +36,12 @@ final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final long COMPLAINT_MILLIS = 30_000;
   private static final int COMPLAINED_REPLICAS = 10;
+
+  /**
+   * From this size, founders that all called the directory at once would swamp it with handshakes.
+   */
+  private static final int RELAYED_FOUNDING_RANGES = 256;
+
   private static final long TICK_MILLIS = 250;
   private static final long PULSE_MILLIS = 1_000;
   private static final long STARTING_TICK_MILLIS = 50;
@@ -97,6 +103,9 @@ final class Membership {
   void start() {
     node.links().enter(admission.cluster());
     node.routes().learn(admission.contacts());
+    if (!file.content().settled() && admission.foundingRanges() > RELAYED_FOUNDING_RANGES) {
+      node.directory().startWithRelay(admission.contacts().members().getFirst());
+    }
     for (Descriptor group : admission.founded()) {
       host.found(group.group(), group.bounds(), group.voters(), file.isNewIdentity());
     }

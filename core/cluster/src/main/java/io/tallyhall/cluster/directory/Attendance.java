@@ -1,5 +1,7 @@
 package io.tallyhall.cluster.directory;
 
+import static io.tallyhall.cluster.directory.DirectoryProtocol.NODES_PER_RELAY;
+
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryState.Listed;
 import io.tallyhall.cluster.load.Neighbourhood;
@@ -27,7 +29,6 @@ final class Attendance {
   /** Nodes report less often as the cluster grows, so that the directory's work does not. */
   private static final int REPORTS_PER_SECOND = 400;
 
-  private static final int NODES_PER_RELAY = 64;
   private static final int SAMPLE = 12;
   private static final long SURVEY_MILLIS = 500;
   private static final long REMINDER_MILLIS = 1_000;

@@ -110,6 +110,15 @@ public final class Diagnosis {
             restarted);
       }
     }
+    for (StuckOn each : stuck) {
+      if (each.stuck().waitsFor() == ReplicaView.Wait.SNAPSHOT && !down.isEmpty()) {
+        return waitOf(
+            group,
+            down,
+            "a copy of its data on %2$s, which needs a leader: start %1$s, or vouch for %2$s",
+            names.apply(each.node()));
+      }
+    }
     List<Long> waiting = stuck.stream().map(StuckOn::node).toList();
     return waitOf(group, waiting, "an election or a copy of its data, on %s", "");
   }

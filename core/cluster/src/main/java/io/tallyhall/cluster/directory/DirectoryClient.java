@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class DirectoryClient {
   private static final int MAX_HOPS = 2;
   private static final long RETRY_MILLIS = 100;
+  private static final long FOUNDING_MILLIS = 30_000;
   private static final long TIMEOUT_MILLIS = 900;
   private static final long HOP_MILLIS = 200;
   private static final Method<RangePage, Method.Nothing> REMIND =
@@ -46,6 +47,7 @@ public final class DirectoryClient {
   private final LocalReplicas replicas;
   private final Environment environment;
   private long relay = Peers.NOBODY;
+  private long relayTrustedUntilMillis = Long.MIN_VALUE;
 
   public DirectoryClient(
       Calls calls,
@@ -74,7 +76,10 @@ public final class DirectoryClient {
 
   /** The node through which this one hears from the directory. */
   public long firstHop() {
-    return book.isReachable(relay) && !hasReplica() ? relay : nextHop();
+    boolean trusted = Millis.now(environment.clock()) < relayTrustedUntilMillis;
+    return relay != Peers.NOBODY && (trusted || book.isReachable(relay)) && !hasReplica()
+        ? relay
+        : nextHop();
   }
 
   /** Tries again until a replica answers or the patience runs out. */
@@ -92,6 +97,12 @@ public final class DirectoryClient {
             environment.timers().after(RETRY_MILLIS, () -> insist(method, question, left, done));
           }
         });
+  }
+
+  /** A founder's relay may be admitted after it, so its silence is at first not held against it. */
+  public void startWithRelay(Member member) {
+    useRelay(member);
+    relayTrustedUntilMillis = Millis.now(environment.clock()) + FOUNDING_MILLIS;
   }
 
   public void useRelay(@Nullable Member member) {

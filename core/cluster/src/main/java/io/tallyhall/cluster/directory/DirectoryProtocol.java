@@ -17,6 +17,9 @@ public final class DirectoryProtocol {
   /** The most ranges or nodes in one reply, which bounds the time that it takes. */
   public static final int PAGE = 128;
 
+  /** In a larger cluster, each this many nodes call the directory through one of them. */
+  public static final int NODES_PER_RELAY = 64;
+
   public static final Method<Report, Bulletin> REPORT =
       new Method<>("directory.report", Report.class, Bulletin.class);
   public static final Method<Proposal, Outcome> CHANGE =

@@ -8,7 +8,8 @@ import java.util.List;
  * What lets a node into a cluster.
  *
  * @param founded the groups that it helps to found; empty for a node that joins later
- * @param contacts the directory's descriptor, and the members that the node must be able to reach
+ * @param contacts the directory's descriptor, and the members that the node must be able to reach;
+ *     a founder reports through the first of them until it is given a relay
  * @param foundingRanges how many ranges the directory lists once the founding is complete
  */
 public record Admission(

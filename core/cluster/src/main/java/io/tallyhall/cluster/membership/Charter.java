@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.routes.RangePage;
@@ -24,6 +25,7 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +71,11 @@ record Charter(
     founded.removeIf(group -> !group.voters().contains(node));
     Set<Long> named = new HashSet<>(directory.voters());
     founded.forEach(group -> named.addAll(group.voters()));
-    List<Member> members = ring.stream().filter(member -> named.contains(member.id())).toList();
+    Member relay = ring.get(at - at % DirectoryProtocol.NODES_PER_RELAY);
+    List<Member> members =
+        Stream.concat(Stream.of(relay), ring.stream().filter(member -> named.contains(member.id())))
+            .distinct()
+            .toList();
     return new Admission(
         cluster, replicas, founded, new RangePage(List.of(directory), members), ranges());
   }

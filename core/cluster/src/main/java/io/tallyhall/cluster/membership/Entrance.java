@@ -34,7 +34,7 @@ public final class Entrance {
   private static final Method<Application, Reception> APPLY =
       new Method<>("apply", Application.class, Reception.class);
   private static final long FIRST_PAUSE_MILLIS = 50;
-  private static final long LONGEST_PAUSE_MILLIS = 2_000;
+  private static final long LONGEST_PAUSE_MILLIS = 3_500;
   private static final long TIMEOUT_MILLIS = 5_000;
   private static final long COMPLAINT_MILLIS = 10_000;
 
