@@ -46,6 +46,7 @@ public final class RouteFinder {
   private final LocalReplicas replicas;
   private final DirectoryClient directory;
   private final Queue<Want> waiting = new ArrayDeque<>();
+  private long freshMillis = FRESH_MILLIS;
   private int fetching;
   private boolean directoryAnswers = true;
   private long nextBackgroundMillis = Long.MIN_VALUE;
@@ -89,7 +90,7 @@ public final class RouteFinder {
                 .accept(new Answer.Routes(ranges.stream().map(routes::route).toList()));
           }
         };
-    refresh(position, FRESH_MILLIS, answerOnce);
+    refresh(position, freshMillis, answerOnce);
     if (!unanswered.isEmpty()) {
       environment.timers().after(CLIENT_PATIENCE_MILLIS, answerOnce);
     }
@@ -104,6 +105,11 @@ public final class RouteFinder {
       waiting.add(new Want(position, now, done));
       fetchNext();
     }
+  }
+
+  /** A larger cluster keeps its hints for longer, as it reports less often. */
+  public void keepHintsFor(long millis) {
+    freshMillis = Math.max(FRESH_MILLIS, millis);
   }
 
   /** Fetches the next page of all ranges, so that routes are at hand if the directory fails. */
@@ -122,9 +128,9 @@ public final class RouteFinder {
   /** Starts a refresh that nobody waits for, if the route is old and none has just been started. */
   void freshen(Position position) {
     long now = now();
-    if (now >= nextBackgroundMillis && !routes.isConfirmedSince(position, now - FRESH_MILLIS)) {
+    if (now >= nextBackgroundMillis && !routes.isConfirmedSince(position, now - freshMillis)) {
       nextBackgroundMillis = now + BACKGROUND_GAP_MILLIS;
-      refresh(position, FRESH_MILLIS, () -> {});
+      refresh(position, freshMillis, () -> {});
     }
   }
 
@@ -142,11 +148,13 @@ public final class RouteFinder {
   }
 
   private void fetch(Want want) {
-    Bounds onward = new Bounds(want.position(), Position.MAX);
+    // A whole page for every stale hint swamped the directory of a large cluster.
+    Descriptor known = routes.owner(want.position());
+    Bounds wanted = known == null ? new Bounds(want.position(), Position.MAX) : known.bounds();
     boolean waitForDirectory = directoryAnswers;
     directory.call(
         DirectoryProtocol.FIND_RANGES,
-        onward,
+        wanted,
         page -> {
           directoryAnswers = page != null;
           if (page != null) {
@@ -155,15 +163,15 @@ public final class RouteFinder {
           if (waitForDirectory && page != null && routes.owner(want.position()) != null) {
             finish(want);
           } else if (waitForDirectory) {
-            askNode(want, onward);
+            askNode(want, wanted);
           }
         });
     if (!waitForDirectory) {
-      askNode(want, onward);
+      askNode(want, wanted);
     }
   }
 
-  private void askNode(Want want, Bounds onward) {
+  private void askNode(Want want, Bounds wanted) {
     RandomGenerator random = environment.random();
     Descriptor relative = routes.nearest(want.position());
     List<Long> companions = replicas.companions().stream().filter(book::isReachable).toList();
@@ -174,7 +182,7 @@ public final class RouteFinder {
             ? node
             : companions.get(random.nextInt(companions.size())),
         ASK_NODE,
-        onward,
+        wanted,
         ASK_TIMEOUT_MILLIS,
         page -> {
           if (page != null) {

@@ -127,6 +127,7 @@ public final class Reporter {
     latest = bulletin;
     node.routes().learn(bulletin.page());
     node.directory().useRelay(bulletin.relay());
+    node.finder().keepHintsFor(bulletin.reportIntervalMillis());
     neighbourhood.hear(bulletin.overview());
     bulletin
         .overview()
