@@ -73,6 +73,11 @@ behind for about 35 s, leaving 13,562 requests undecided, with a clean audit. Th
 saturated and the log thread was mostly waiting, which suggests that the merges after loading the
 history slowed every sync on the one disk that all eight nodes share. That was not confirmed.
 
+`crash-at-peak.json --scale 0.2 --nodes 8` ran twice, but only on 22 cores shared with other work. Both
+audits were clean with nothing undecided. The p99 was above 50 ms in nearly every second, before the
+crash too, so these runs cannot show what the crash costs. In both, the 16 ranges stayed led by 4 or 5
+nodes for the 12 s after the split.
+
 Not tried: a machine for each node, which is what the design assumes; and serving a backlog oldest
 first for longer, since turning to the newest after 10 ms makes a short stall cost its oldest
 requests a refusal and a retry.
