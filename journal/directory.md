@@ -57,7 +57,8 @@ A simulated cluster of 1,000 nodes showed the busiest node exchanging frames wit
 idle seconds, and 357 under load. Reading for the cause found four faults: a node that joined since
 the last survey got no relay; a relay timed out at the same instant as its caller, who blamed it; a
 blamed relay was never tried again; and every bulletin named the lightest node, so all made it offers.
-After these the busiest of 3,000 had 69 contacts.
+After these the busiest of 3,000 had 69 contacts. Real machines and real clients then swamped it all
+the same; see [fleet.md](fleet.md).
 
 ## With the directory down
 
