@@ -37,8 +37,8 @@ Two faults of placement showed, and remain:
 
 - Quillbyte stayed on one range for over 6 s while load set in, and its first 11 s had undecided
   requests. An unannounced workspace that is more than its server can take is spread too slowly.
-- The ramp made 2,602 ranges where a step made 1,095 in simulation. Ranges never merge, so a node
-  had 29 companions where it could have had 12, and emptier frames. The likely cause is a mean that
+- The ramp made 2,602 ranges where a step made 1,095 in simulation. Ranges never merge, and with
+  as many a node of the first run had 29 companions where 12 would do, so its frames were emptier. The likely cause is a mean that
   lags throughout a slow rise, which the guard against sudden rises does not notice.
 
 Merging 80 parts' evidence about shared workspaces took 6 minutes on one core.
