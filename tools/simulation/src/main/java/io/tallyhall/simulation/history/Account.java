@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One period of one limit: the least and the most that its figures can have been at any time. */
 final class Account {
@@ -47,11 +48,12 @@ final class Account {
   /** A cut stops at what was used or held while it was made. */
   long mostLimit(long from, long to) {
     long size =
-        changes(from, to)
-            .mapToLong(c -> Math.max(c.size(), c.cuts() ? mostTaken(c.askedAt(), c.seenAt()) : 0))
-            .max()
-            .orElse(0);
+        changes(from, to).mapToLong(c -> Math.max(c.size(), floor(c.cut()))).max().orElse(0);
     return size + topUps.stream().filter(t -> t.askedAt < to).mapToLong(TopUp::amount).sum();
+  }
+
+  private long floor(LimitStory.@Nullable Cut cut) {
+    return cut == null ? 0 : mostTaken(cut.askedAt(), cut.seenAt());
   }
 
   /** A change made after the period's end need not touch it. */

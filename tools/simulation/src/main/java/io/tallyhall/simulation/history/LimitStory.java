@@ -17,9 +17,12 @@ final class LimitStory {
   /**
    * A put or delete that was made between two instants.
    *
-   * @param cuts whether the limit was ever larger before
+   * @param cut the put that set the size, if the limit was ever larger before it
    */
-  record Change(boolean exists, long size, boolean cuts, long askedAt, long seenAt) {}
+  record Change(boolean exists, long size, @Nullable Cut cut, long askedAt, long seenAt) {}
+
+  /** A cut that was made between two instants. A delete leaves it where it stopped. */
+  record Cut(long askedAt, long seenAt) {}
 
   final String name;
   final LimitSpec spec;
@@ -46,8 +49,10 @@ final class LimitStory {
         && changes.getLast().size() == size) {
       return; // It changed nothing, so an earlier cut still stands where it stopped.
     }
+    long askedAt = attempts.getFirst().start();
     boolean cuts = changes.stream().anyMatch(earlier -> earlier.size() > size);
-    changes.add(new Change(exists, size, cuts, attempts.getFirst().start(), done.end()));
+    Cut cut = !exists ? changes.getLast().cut() : cuts ? new Cut(askedAt, done.end()) : null;
+    changes.add(new Change(exists, size, cut, askedAt, done.end()));
   }
 
   /** Takes all the attempts of one grant key. */

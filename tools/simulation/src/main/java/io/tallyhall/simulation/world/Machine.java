@@ -199,9 +199,10 @@ public final class Machine {
     world.reached("replica dropped");
   }
 
-  /** A node may refuse a full disk, or one with both copies of its identity damaged. */
+  /** A node may refuse a full disk, or one with every copy of its identity damaged. */
   void refusedToStart(IOException cause) {
-    if (cause instanceof DamagedException && rots >= 2) {
+    long copies = disk.list().stream().filter(file -> file.matches("node-\\d")).count();
+    if (cause instanceof DamagedException && rots >= Math.max(1, copies)) {
       world.reached("emptied a disk that its node refused");
       disk = new MemoryDisk(dice.random().split());
       restartAfter(cause);
