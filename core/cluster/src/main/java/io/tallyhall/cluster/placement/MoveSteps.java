@@ -114,7 +114,9 @@ final class MoveSteps {
       } else {
         host.remove(group, view.learners().getFirst());
       }
-    } else if (!host.hasCaughtUp(group, move.to())) {
+    } else if (!host.hasCaughtUp(group, move.to())
+        || view.voters().stream().anyMatch(liveness::isDead)) {
+      // A learner that was vouched for could be promoted first, but then no voter could be spared.
       removeDeadVoter(move, view);
     } else if (hasStalled(move, claim)) {
       host.promote(group, move.to());
