@@ -76,3 +76,40 @@ was wrong and one range stayed down: its removal had been logged and not committ
 
 A job on a worker thread runs in one piece, though the process can die at any disk call inside it. Data
 races are therefore out of reach.
+
+## 100,000 seeds
+
+Seeds 1 to 100,000 at commit `e94b703` took 2.4 minutes on twenty 8-core AMD EPYC virtual machines, at
+0.18 s of CPU each. Four failed, none for a wrong answer.
+
+| Seeds | Cause |
+|---|---|
+| 15699, 28064 | The judge forgot where a cut had stopped once its limit was deleted. |
+| 81507 | A node rightly refused a disk whose only identity file had rotted; the harness expected two. |
+| 16818 | A learner that had been vouched for was promoted beside a dead voter, and was wiped 20 ms later. Two of four voters were gone, and the range stayed down. |
+
+The first three pass since the simulation was corrected.
+
+| Path | Times | Seeds that reached it |
+|---|--:|--:|
+| Faults and operator's actions | 2,558,014 | |
+| A replica applied a split | 1,319,319 | 88,755 |
+| A replica changed its members | 12,405,917 | 74,280 |
+| Budget was sent or received | 6,408,217 | 87,131 |
+| A fault was aimed at an election | 203,518 | 34,852 |
+| at a split | 39,031 | 20,310 |
+| at a membership change | 72,772 | 17,566 |
+| at a transfer | 99,117 | 25,242 |
+| A process died inside a disk call | 38,573 | 20,589 |
+| An old disk applied a split again | 22,817 | 10,871 |
+| A charge was `too_old` | 3,799,703 | 37,309 |
+| A commit fell short | 63,379 | 24,062 |
+| Record files were merged | 235,022 | 26,363 |
+| `busy` for lack of room for records | 2,239,179 | 8,757 |
+| `busy` for an unreadable record | 175,955 | 1,295 |
+| `busy` for overload | 41,905 | 386 |
+| The operator vouched beside a lost node | 83,024 | 27,166 |
+| for an empty replica | 3,362 | 3,078 |
+| for the survivor of two | 2 | 1 |
+
+The last line and overload are too rare for these runs to say much about them.
