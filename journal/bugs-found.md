@@ -37,6 +37,7 @@ All were found by the simulation's demand for progress.
 | After its own long pause, a node took all its peers for dead | |
 | Just after a restart the count of members was 0, so a live voter was removed as surplus | 1 in 3,000 |
 | A node was listed as `drained` while it still had a vote in a range that the directory had not heard of | 1 in 16,000 |
+| A learner that had been vouched for was promoted while the dead voter still counted | 1 in 100,000 |
 
 ## Stalls and crashes
 

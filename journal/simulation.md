@@ -88,7 +88,9 @@ Seeds 1 to 100,000 at commit `e94b703` took 2.4 minutes on twenty 8-core AMD EPY
 | 81507 | A node rightly refused a disk whose only identity file had rotted; the harness expected two. |
 | 16818 | A learner that had been vouched for was promoted beside a dead voter, and was wiped 20 ms later. Two of four voters were gone, and the range stayed down. |
 
-The first three pass since the simulation was corrected.
+With the simulation corrected and the dead voter removed first, the same seeds were run again at
+`977f17b`, and none failed. That is the same sample, not a fresh one: the first run's rate suggests that
+new seeds would still find a stall in every 100,000 or so. The counts below are from the first run.
 
 | Path | Times | Seeds that reached it |
 |---|--:|--:|
