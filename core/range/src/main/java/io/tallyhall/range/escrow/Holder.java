@@ -139,8 +139,9 @@ public final class Holder {
     if (account == null) {
       return false;
     }
-    if (now - reportedAtNanos
-        >= ASK_AGAIN_NANOS) { // Home is silent, but holds that ended here may have freed enough.
+    long sinceReport = now - reportedAtNanos;
+    if (sinceReport >= ASK_AGAIN_NANOS) {
+      // Home is silent, but holds that ended here may have freed enough.
       serveParked(account, new HashMap<>());
     }
     Map<Budget, Long> wants = demand.wants(account, term.nowMs());
@@ -148,7 +149,7 @@ public final class Holder {
         !account.isHome()
             && wants.entrySet().stream()
                 .anyMatch(want -> account.peek(want.getKey()).free() < want.getValue() / 2);
-    long sinceReport = now - reportedAtNanos;
+
     if ((!parked.isEmpty() && sinceReport >= ASK_AGAIN_NANOS)
         || (runningLow && sinceReport >= TOP_UP_NANOS)) {
       report(Letter.NO_CENSUS, List.of());

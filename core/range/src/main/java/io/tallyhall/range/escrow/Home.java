@@ -149,10 +149,12 @@ public final class Home {
     Map<Budget, Long> pools = new HashMap<>();
     List<Command> commands = creditReturns(account, reports, pools);
     Count complete = count != null && count.isComplete() ? count : null;
-    if (complete != null && complete.planVersion > account.settledVersion()) {
+    Count settling =
+        complete != null && complete.planVersion > account.settledVersion() ? complete : null;
+    if (settling != null) {
       // A late report may have displaced an answer, and a cut must see all that was returned.
-      commands.addAll(creditReturns(account, complete.tiling(), new HashMap<>()));
-      commands.add(new Command.Settle(home, workspace, complete.planVersion));
+      commands.addAll(creditReturns(account, settling.tiling(), new HashMap<>()));
+      commands.add(new Command.Settle(home, workspace, settling.planVersion));
     }
     Census newest = complete == null ? latest : complete.sum(account);
     for (Allotter.Gift gift : allotter.allot(account, reports, pools, holders.size(), newest)) {
@@ -160,12 +162,11 @@ public final class Home {
     }
     commands.forEach(term::submit);
     // Only the end of a cut makes a census wait for the log; denials and reads need no write here.
-    boolean settling = complete != null && complete.planVersion > account.settledVersion();
-    if (!settling) {
+    if (settling == null) {
       turnCensus(account, complete);
     }
     stepping = true;
-    Runnable end = () -> endStep(reports, settling ? complete : null);
+    Runnable end = () -> endStep(reports, settling);
     if (commands.isEmpty()) {
       end.run();
     } else {
