@@ -11,7 +11,7 @@ collapsed on the first full-scale `last-drop.json` on three nodes: under 5,000 d
 | Guess or finding | Evidence | Change | Result |
 |---|---|---|---|
 | The set-up's one huge charge inflated demand, so a plentiful budget stayed scarce | Reading the rule | Scarcity ends by what is claimed, not by demand | Real, but not the cause: it still collapsed |
-| Turns had grown to 10 to 50 ms | 1,756 log writes in 19 s, each under a millisecond | At most 512 calls start in a turn. The rest wait in a `Backlog`, newest first once it stands. | A cold start at full rate recovered in 2 s |
+| Turns had grown to 10 to 50 ms | 1,756 log writes in 19 s, each under a millisecond | A turn starts 512 calls, and beyond that only a range's own share. The rest wait in a `Backlog`, newest first once it stands. | A cold start at full rate recovered in 2 s |
 | Every notice visits every parked request | A quarter of the thread in `serveParked`, and requests shed as late just as their proof came | 3,072 parked on a node, not 20,000 at each holder | Stable on three nodes: p99 26 to 70 ms after a first second of 208, nothing undecided |
 | Return times were spaced by the rate of arrivals, retries included | 6.4 million `busy` answers in one run | Spaced by the peak rate that the range has served | 2.1 to 2.5 million; the Java client's further attempts fell from 3.1 to 0.9 |
 
