@@ -1,5 +1,6 @@
 package io.tallyhall.server;
 
+import io.tallyhall.server.runtime.Pace;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -92,10 +93,12 @@ public final class Server {
           "When the node certificate ends",
           credentials.expiry()::getEpochSecond);
     }
-    clientSockets = new Sockets("io", settings.ioThreads());
-    // Peers have their own thread, so that replication never waits behind clients.
-    peerSockets = new Sockets("peer", 1);
-    node = openNode();
+    Pace pace = new Pace(clock, settings.turnMicros());
+    DecisionThread thread = new DecisionThread(clock, pace);
+    clientSockets = Sockets.onThreads("io", settings.ioThreads(), pace::forIoThread);
+    // Not on the I/O threads, so that replication never waits behind clients.
+    peerSockets = clientSockets.servedBy(thread.sockets());
+    node = openNode(thread);
     http = new HttpApi(node, tokens, partition, metrics);
     if (settings.node().testing()) {
       http.addFaultControls(clock);
@@ -115,8 +118,7 @@ public final class Server {
     log.info("Stopped");
   }
 
-  private RunningNode openNode() throws IOException {
-    DecisionThread thread = new DecisionThread(clock, settings.turnMicros());
+  private RunningNode openNode(DecisionThread thread) throws IOException {
 
     Network network =
         new PeerNetwork(

@@ -131,6 +131,11 @@ public final class Node {
     return cluster.isReady();
   }
 
+  /** How many nodes this one shares a group with. */
+  public int peers() {
+    return wiring.replicas().companions().size();
+  }
+
   public NodeStats stats() {
     List<ReplicaView> views = wiring.replicas().all();
     Load load = cluster.load();
@@ -139,7 +144,7 @@ public final class Node {
         load.leaders(),
         (int) views.stream().filter(view -> view.leader() == Peers.NOBODY).count(),
         (int) views.stream().filter(Node::isRecovering).count(),
-        wiring.replicas().companions().size(),
+        peers(),
         wiring.clock().isKnown(),
         wiring.clock().errorMillis(),
         records.stats());

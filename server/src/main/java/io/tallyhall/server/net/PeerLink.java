@@ -87,16 +87,15 @@ final class PeerLink {
     private int idleChecks;
 
     void dial() {
-      Sockets.dial(loop, Address.parse(address), tls, made -> made.pipeline().addLast(this))
-          .addListener(
-              dialled -> {
-                Throwable cause = dialled.cause();
-                if (cause != null) {
-                  end(
-                      cause instanceof ConnectException
-                          && !(cause instanceof ConnectTimeoutException));
-                }
-              });
+      Sockets.dial(
+          loop,
+          Address.parse(address),
+          tls,
+          made -> made.pipeline().addLast(this),
+          cause ->
+              end(
+                  cause instanceof ConnectException
+                      && !(cause instanceof ConnectTimeoutException)));
     }
 
     @Override

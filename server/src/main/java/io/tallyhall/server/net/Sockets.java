@@ -1,5 +1,11 @@
 package io.tallyhall.server.net;
 
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.channel.SelectStrategyFactory;
+import java.net.UnknownHostException;
+import java.nio.channels.spi.SelectorProvider;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -29,13 +35,37 @@ public final class Sockets {
 
   private static final int CONNECT_TIMEOUT_MS = 1_000;
 
+  /** Name look-ups and handshakes take milliseconds, which no I/O thread can spare. */
+  private static final Executor SLOW_WORK =
+      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("connect").factory());
+
+  private final EventLoopGroup acceptors;
   private final EventLoopGroup loops;
   private final List<Channel> listeners = new ArrayList<>();
 
-  public Sockets(String name, int threads) {
-    loops =
+  private Sockets(EventLoopGroup acceptors, EventLoopGroup loops) {
+    this.acceptors = acceptors;
+    this.loops = loops;
+  }
+
+  /** {@code waiting} says how each thread waits for its sockets. */
+  public static Sockets onThreads(String name, int threads, SelectStrategyFactory waiting) {
+    EventLoopGroup loops =
         new MultiThreadIoEventLoopGroup(
-            threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+            threads,
+            new DefaultThreadFactory(name, true),
+            NioIoHandler.newFactory(SelectorProvider.provider(), waiting));
+    return new Sockets(loops, loops);
+  }
+
+  /** A loop for a thread that has other work too, and so runs it by hand. */
+  public static ManualIoEventLoop manualLoop() {
+    return new ManualIoEventLoop(null, NioIoHandler.newFactory());
+  }
+
+  /** Sockets that these threads only accept, so that ports can open before that loop runs. */
+  public Sockets servedBy(EventLoop loop) {
+    return new Sockets(acceptors, loop);
   }
 
   public List<EventLoop> loops() {
@@ -49,7 +79,7 @@ public final class Sockets {
       throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(loops)
+            .group(acceptors, loops)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(initializer(tls, accept))
@@ -79,14 +109,35 @@ public final class Sockets {
     channel.closeFuture().addListener(_ -> checks.cancel(false));
   }
 
-  static ChannelFuture dial(
-      EventLoop loop, Address address, @Nullable SslContext tls, Consumer<Channel> prepare) {
-    return new Bootstrap()
-        .group(loop)
-        .channel(CHANNEL_TYPE)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-        .handler(initializer(tls, prepare))
-        .connect(address.host(), address.port());
+  /** {@code failed} runs on the loop, if no connection is made. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  static void dial(
+      EventLoop loop,
+      Address address,
+      @Nullable SslContext tls,
+      Consumer<Channel> prepare,
+      Consumer<Throwable> failed) {
+    Bootstrap bootstrap =
+        new Bootstrap()
+            .group(loop)
+            .channel(CHANNEL_TYPE)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+            .handler(initializer(tls, prepare));
+    SLOW_WORK.execute(
+        () -> {
+          try {
+            bootstrap
+                .connect(address.resolve())
+                .addListener(
+                    dialled -> {
+                      if (!dialled.isSuccess()) {
+                        loop.execute(() -> failed.accept(dialled.cause()));
+                      }
+                    });
+          } catch (UnknownHostException e) {
+            loop.execute(() -> failed.accept(e));
+          }
+        });
   }
 
   /** Closes every socket, after what was already handed to these threads. */
@@ -99,7 +150,7 @@ public final class Sockets {
       @Override
       protected void initChannel(Channel channel) {
         if (tls != null) {
-          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+          channel.pipeline().addLast(tls.newHandler(channel.alloc(), SLOW_WORK));
         }
         prepare.accept(channel);
       }

@@ -1,5 +1,10 @@
 package io.tallyhall.server.runtime;
 
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.tallyhall.server.net.Sockets;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntSupplier;
 import io.tallyhall.platform.Clock;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -14,9 +19,9 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one thread that owns a node's logic. Each turn it runs what peers and workers sent, then a
- * bounded helping of clients' requests, then the logic's own turn, and then hands the results over.
- * It parks until there is input or the logic is due.
+ * The one thread that owns a node's logic, and its peers' sockets. Each turn it runs what peers and
+ * workers sent, then a bounded helping of clients' requests, then the logic's own turn, and then
+ * hands the results over. It sleeps until there is input or the logic is due.
  */
 public final class DecisionThread implements Executor {
 
@@ -28,40 +33,45 @@ public final class DecisionThread implements Executor {
 
   private static final int URGENT_TASKS_PER_TURN = 1_024;
 
-  /** Below this rate of requests, waiting would gather too few to be worth any delay. */
-  private static final long BUSY_REQUESTS_PER_SECOND = 5_000;
-
-  private static final long RATE_WINDOW_NANOS = 20_000_000;
+  private static final long LONGEST_SLEEP_NANOS = 1_000_000_000;
 
   private record Batch(int requests, Runnable action) {}
 
   private final Clock clock;
-  private final long turnNanos;
+  private final Pace pace;
+  private final ManualIoEventLoop sockets = Sockets.manualLoop();
   private final Queue<Runnable> urgent = new MpscUnboundedArrayQueue<>(1_024);
   private final Queue<Batch> batches = new MpscUnboundedArrayQueue<>(1_024);
   private final AtomicInteger waitingRequests = new AtomicInteger();
   private final AtomicLong waitingFrameBytes = new AtomicLong();
   private final AtomicLong busyNanos = new AtomicLong();
-  private final AtomicReference<@Nullable Thread> parked = new AtomicReference<>();
+  private final AtomicBoolean asleep = new AtomicBoolean();
   private final Queue<Runnable> handovers = new ArrayDeque<>();
 
-  private long windowStartNanos;
-  private long requestsInWindow;
-  private boolean paced;
 
-  /** A busy node starts a turn at most every {@code turnMicros}. */
-  public DecisionThread(Clock clock, int turnMicros) {
+  public DecisionThread(Clock clock, Pace pace) {
     this.clock = clock;
-    this.turnNanos = turnMicros * 1_000L;
+    this.pace = pace;
   }
 
-  /** {@code turn} returns the {@link Clock#nanos} at which it must next run. */
-  public void start(LongSupplier turn) {
-    Thread.ofPlatform()
-        .name("decision")
-        .daemon()
-        .uncaughtExceptionHandler(Halt::because)
-        .start(() -> loop(turn));
+  /** Serves sockets on this thread, once it is started. */
+  public EventLoop sockets() {
+    return sockets;
+  }
+
+  /**
+   * @param turn returns the {@link Clock#nanos} at which it must next run
+   * @param peers how many nodes a turn may have to write to
+   */
+  public void start(LongSupplier turn, IntSupplier peers) {
+    Thread thread =
+        Thread.ofPlatform()
+            .name("decision")
+            .daemon()
+            .uncaughtExceptionHandler(Halt::because)
+            .unstarted(() -> loop(turn, peers));
+    sockets.setOwningThread(thread);
+    thread.start();
   }
 
   /** Runs ahead of clients and is never refused, so callers bound how many they have waiting. */
@@ -104,37 +114,25 @@ public final class DecisionThread implements Executor {
     return busyNanos.get();
   }
 
-  private void loop(LongSupplier turn) {
+  Pace pace() {
+    return pace;
+  }
+
+  private void loop(LongSupplier turn, IntSupplier peers) {
     while (true) {
       long startNanos = clock.nanos();
       runUrgent();
       runRequests();
       long dueNanos = turn.getAsLong();
+      sockets.runNonBlockingTasks(0);
       while (!handovers.isEmpty()) {
         handovers.remove().run();
       }
       long endNanos = clock.nanos();
       busyNanos.lazySet(busyNanos.get() + endNanos - startNanos);
-      if (isPaced(endNanos) && endNanos - startNanos < turnNanos) {
-        // Unannounced, so that nobody pays for a wake-up, and the next turn's inputs share messages
-        // and a sync.
-        LockSupport.parkNanos(startNanos + turnNanos - endNanos);
-        endNanos = clock.nanos();
-      }
-      if (dueNanos > endNanos) {
-        park(dueNanos - endNanos);
-      }
+      pace.endTurn(startNanos, endNanos, peers.getAsInt());
+      readSockets(dueNanos - clock.nanos());
     }
-  }
-
-  private boolean isPaced(long nowNanos) {
-    long elapsed = nowNanos - windowStartNanos;
-    if (elapsed >= RATE_WINDOW_NANOS) {
-      paced = requestsInWindow * 1e9 / elapsed >= BUSY_REQUESTS_PER_SECOND;
-      windowStartNanos = nowNanos;
-      requestsInWindow = 0;
-    }
-    return paced;
   }
 
   private void runUrgent() {
@@ -152,21 +150,23 @@ public final class DecisionThread implements Executor {
       batch.action().run();
     }
     waitingRequests.addAndGet(-taken);
-    requestsInWindow += taken;
   }
 
   /** Announces the sleep before the last look at the queues, so no producer's wake-up is lost. */
-  private void park(long nanos) {
-    parked.set(Thread.currentThread());
-    if (urgent.isEmpty() && batches.isEmpty()) {
-      LockSupport.parkNanos(nanos);
+  private void readSockets(long waitNanos) {
+    asleep.set(true);
+    if (waitNanos > 0 && urgent.isEmpty() && batches.isEmpty()) {
+      sockets.run(Math.min(waitNanos, LONGEST_SLEEP_NANOS));
+      asleep.set(false);
+    } else {
+      asleep.set(false);
+      sockets.runNow();
     }
-    parked.set(null);
   }
 
   private void wake() {
-    if (parked.get() != null) {
-      LockSupport.unpark(parked.getAndSet(null));
+    if (asleep.get() && asleep.getAndSet(false)) {
+      sockets.wakeup();
     }
   }
 }

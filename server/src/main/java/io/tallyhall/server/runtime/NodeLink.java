@@ -137,12 +137,14 @@ public final class NodeLink implements LocalNode {
     }
 
     void start() {
+      node.thread().pace().requestStarted();
       node.logic()
           .attempt(request, position, arrivedNanos + TimeUnit.MILLISECONDS.toNanos(budgetMs), this);
     }
 
     @Override
     public void accept(Answer result) {
+      node.thread().pace().requestAnswered();
 
       if (answered.isEmpty()) {
         node.thread().afterTurn(sendAnswered);

@@ -28,7 +28,7 @@ public final class RunningNode {
   /** {@code settingsListener} runs on the decision thread. */
   public void start(Consumer<Map<String, String>> settingsListener) {
     thread.execute(() -> node.watchSettings(settingsListener::accept));
-    thread.start(node::turn);
+    thread.start(node::turn, node::peers);
   }
 
   public void receive(byte[] frame) {

@@ -1,5 +1,6 @@
 package io.tallyhall.cli;
 
+import io.tallyhall.server.runtime.Pace;
 import com.sun.management.OperatingSystemMXBean;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.server.Server;
@@ -145,8 +146,8 @@ final class NodeCommand implements Callable<Integer> {
       names = "--turn-micros",
       paramLabel = "N",
       description =
-          "How long a busy node gathers work; more saves CPU and adds delay (${DEFAULT-VALUE}).")
-  int turnMicros = 200;
+          "How long a busy node gathers work; more saves CPU and adds delay (80 a peer, from 200 to 1500).")
+  @Nullable Integer turnMicros;
 
   @Option(
       names = "--warm-up-seconds",
@@ -181,7 +182,7 @@ final class NodeCommand implements Callable<Integer> {
     Options.checkRange("--index-memory-mb", indexMemoryMb, 1, Integer.MAX_VALUE);
     Options.checkRange("--warm-up-seconds", warmUpSeconds, 0, 60);
     Options.checkRange("--io-threads", ioThreads, 1, 256);
-    Options.checkRange("--turn-micros", turnMicros, 0, 10_000);
+    Options.checkRange("--turn-micros", Objects.requireNonNullElse(turnMicros, 0), 0, 10_000);
     Options.checkRange("--max-connections", maxConnections, 1, 1_000_000);
     Options.checkRange("--retention-hours", retentionHours, 24, 24 * 3_650);
     seeds.forEach(Address::parse);
@@ -213,7 +214,7 @@ final class NodeCommand implements Callable<Integer> {
         Duration.ofSeconds(warmUpSeconds),
         (long) indexMemoryMb << 20,
         ioThreads,
-        turnMicros,
+        Objects.requireNonNullElse(turnMicros, Pace.AUTOMATIC),
         maxConnections);
   }
 
