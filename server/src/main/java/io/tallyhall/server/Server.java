@@ -93,9 +93,8 @@ public final class Server {
           "When the node certificate ends",
           credentials.expiry()::getEpochSecond);
     }
-    Pace pace = new Pace(clock, settings.turnMicros());
-    DecisionThread thread = new DecisionThread(clock, pace);
-    clientSockets = Sockets.onThreads("io", settings.ioThreads(), pace::forIoThread);
+    DecisionThread thread = new DecisionThread(clock, new Pace(settings.turnMicros()));
+    clientSockets = Sockets.onThreads("io", settings.ioThreads());
     // Not on the I/O threads, so that replication never waits behind clients.
     peerSockets = clientSockets.servedBy(thread.sockets());
     node = openNode(thread);

@@ -48,13 +48,10 @@ public final class Sockets {
     this.loops = loops;
   }
 
-  /** {@code waiting} says how each thread waits for its sockets. */
-  public static Sockets onThreads(String name, int threads, SelectStrategyFactory waiting) {
+  public static Sockets onThreads(String name, int threads) {
     EventLoopGroup loops =
         new MultiThreadIoEventLoopGroup(
-            threads,
-            new DefaultThreadFactory(name, true),
-            NioIoHandler.newFactory(SelectorProvider.provider(), waiting));
+            threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
     return new Sockets(loops, loops);
   }
 

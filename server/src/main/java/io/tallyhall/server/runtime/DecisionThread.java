@@ -130,7 +130,8 @@ public final class DecisionThread implements Executor {
       }
       long endNanos = clock.nanos();
       busyNanos.lazySet(busyNanos.get() + endNanos - startNanos);
-      pace.endTurn(startNanos, endNanos, peers.getAsInt());
+      // Unannounced, so that nobody pays for a wake-up.
+      LockSupport.parkNanos(pace.endTurn(startNanos, endNanos, peers.getAsInt()) - endNanos);
       readSockets(dueNanos - clock.nanos());
     }
   }

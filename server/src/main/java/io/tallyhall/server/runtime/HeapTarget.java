@@ -14,14 +14,28 @@ import java.util.concurrent.TimeUnit;
  * may have, so a busy node would take a quarter of the machine. A fixed size would be too much for
  * an idle node or too little for a busy one. The target is soft: the heap passes it rather than
  * stall.
+ *
+ * <p>A thread that grows the heap can wait tens of milliseconds for the kernel, so this one grows it
+ * ahead of the others, by enough for the load that a split may bring.
  */
 public final class HeapTarget {
+  private static final long ADJUST_EVERY_MS = 250;
   private static final long MIN_HEADROOM_BYTES = 48 << 20;
 
-  /** Room for this much of the recent peak of allocation, which sets how often it collects. */
-  private static final int HEADROOM_SECONDS = 2;
+  /** Room for this much allocation is needed, or the collector would never rest. */
+  private static final double NEEDED_SECONDS = 0.7;
 
-  private static final double PEAK_DECAY_PER_SECOND = 0.98;
+  private static final double AHEAD_SECONDS = 20;
+
+  /** Enough for all that one decision thread can do. */
+  private static final long BUSY_HEAP_BYTES = 1 << 30;
+
+  /** The collector passes its target while it runs, and must find the rest touched too. */
+  private static final double TARGET_SHARE = 0.8;
+
+  private static final double SMOOTHING = 0.3;
+  private static final double SHRINK = 0.997;
+  private static final int BALLAST_BYTES = 128 << 10;
 
   private final HotSpotDiagnosticMXBean options =
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
@@ -32,28 +46,64 @@ public final class HeapTarget {
           .toList();
   private final long initialBytes =
       ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getInit();
+  private final Runtime runtime = Runtime.getRuntime();
+  private volatile boolean serving;
   private long allocatedBytes = threads.getTotalThreadAllocatedBytes();
-  private double peakBytesPerSecond;
+  private long adjustedNanos = System.nanoTime();
+  private double servingBytesPerSecond;
+  private double keptBytes;
+
+  /** Never read: storing it keeps the compiler from removing the allocation. */
+  @SuppressWarnings("UnusedVariable")
+  private byte[] ballast = {};
 
   private HeapTarget() {}
 
   @SuppressWarnings("FutureReturnValueIgnored") // It runs for as long as the process does.
-  public static void start() {
+  public static HeapTarget start() {
+    HeapTarget target = new HeapTarget();
     Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("heap").daemon().factory())
-        .scheduleAtFixedRate(new HeapTarget()::adjust, 0, 1, TimeUnit.SECONDS);
+        .scheduleWithFixedDelay(target::adjust, ADJUST_EVERY_MS, ADJUST_EVERY_MS, TimeUnit.MILLISECONDS);
+    return target;
+  }
+
+  /** What starting up allocates says nothing about the load to come. */
+  public void startedServing() {
+    serving = true;
   }
 
   private void adjust() {
-    long allocated = threads.getTotalThreadAllocatedBytes();
-    peakBytesPerSecond =
-        Math.max(peakBytesPerSecond * PEAK_DECAY_PER_SECOND, (double) (allocated - allocatedBytes));
+    long allocated =
+        threads.getTotalThreadAllocatedBytes() - threads.getCurrentThreadAllocatedBytes();
+    long now = System.nanoTime();
+    double bytesPerSecond = (allocated - allocatedBytes) * 1e9 / (now - adjustedNanos);
+    adjustedNanos = now;
     allocatedBytes = allocated;
+    servingBytesPerSecond += serving ? SMOOTHING * (bytesPerSecond - servingBytesPerSecond) : 0;
     long survivingBytes =
         pools.stream().mapToLong(pool -> pool.getCollectionUsage().getUsed()).sum();
-    long headroomBytes =
-        Math.max(MIN_HEADROOM_BYTES, (long) (HEADROOM_SECONDS * peakBytesPerSecond));
-    long wantedBytes = Math.max(initialBytes, survivingBytes * 3 / 2 + headroomBytes);
-    long target = Math.min(wantedBytes, Runtime.getRuntime().maxMemory() * 9 / 10);
-    options.setVMOption("SoftMaxHeapSize", Long.toString(target));
+    double needed =
+        1.5 * survivingBytes + Math.max(MIN_HEADROOM_BYTES, NEEDED_SECONDS * bytesPerSecond);
+    double ahead = AHEAD_SECONDS * servingBytesPerSecond;
+    long wanted = (long) Math.min(needed + ahead, Math.min(BUSY_HEAP_BYTES, runtime.maxMemory() / 2));
+    if (ahead > 2 * MIN_HEADROOM_BYTES && runtime.totalMemory() < TARGET_SHARE * wanted) {
+      growTo(wanted);
+    }
+    keptBytes = Math.min(runtime.totalMemory(), Math.max(SHRINK * keptBytes, needed + ahead));
+    aimAt(Math.max(needed, TARGET_SHARE * Math.max(initialBytes, keptBytes)));
   }
+
+  /** Garbage is the only way to ask a running JVM for more heap. */
+  private void growTo(long bytes) {
+    aimAt(bytes / TARGET_SHARE);
+    for (long made = 0; made < bytes && runtime.totalMemory() < bytes; made += BALLAST_BYTES) {
+      ballast = new byte[BALLAST_BYTES];
+    }
+  }
+
+  private void aimAt(double bytes) {
+    long most = runtime.maxMemory() * 9 / 10;
+    options.setVMOption("SoftMaxHeapSize", Long.toString(Math.min((long) bytes, most)));
+  }
+
 }

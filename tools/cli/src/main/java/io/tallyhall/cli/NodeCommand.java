@@ -146,7 +146,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--turn-micros",
       paramLabel = "N",
       description =
-          "How long a busy node gathers work; more saves CPU and adds delay (80 a peer, from 200 to 1500).")
+          "How long a busy node gathers work; more saves CPU and adds delay (200 to 1500, by peers and load).")
   @Nullable Integer turnMicros;
 
   @Option(
@@ -171,8 +171,9 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ServerSettings settings = settings();
-    HeapTarget.start();
+    HeapTarget heap = HeapTarget.start();
     Server server = Server.start(settings);
+    heap.startedServing();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));
     Thread.currentThread().join();
     return 0;

@@ -71,6 +71,7 @@ public final class Run {
 
   /** Where limits are anchored to time zero and set-up overruns it, all starts again, later. */
   public Outcome perform(Sideshow sideshow) throws IOException, InterruptedException {
+    HeapRoom.prepare(peakRate(), workload.durationS());
     if (options.rehearsalS > 0) {
       rehearse();
     }
@@ -215,16 +216,18 @@ public final class Run {
     }
   }
 
+  private double peakRate() {
+    return workload.groups().stream().mapToDouble(it -> it.rate().peak()).sum()
+        * options.scale
+        / part.of();
+  }
+
   private int lanes() {
     if (options.threads > 0) {
       return options.threads;
     }
-    double peak =
-        workload.groups().stream().mapToDouble(it -> it.rate().peak()).sum()
-            * options.scale
-            / part.of();
     int wanted =
-        Math.max(workload.groups().size(), (int) Math.ceil(peak / REQUESTS_PER_S_PER_LANE));
+        Math.max(workload.groups().size(), (int) Math.ceil(peakRate() / REQUESTS_PER_S_PER_LANE));
     return Math.min(
         wanted, Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, Generator.MAX_LANES));
   }
