@@ -197,4 +197,9 @@ class BadInputTest {
   void vouchingForEveryNodeMustBeSaid() {
     http.post("/v1/admin/vouch", "{}").expectInvalid("node");
   }
+
+  @Test
+  void onlyANamedNodeCanGoOnAlone() {
+    http.post("/v1/admin/vouch", "{'all':true,'alone':true}").expectInvalid("alone");
+  }
 }

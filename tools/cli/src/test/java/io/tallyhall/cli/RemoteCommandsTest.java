@@ -3,10 +3,7 @@ package io.tallyhall.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -22,17 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 class RemoteCommandsTest {
   @TempDir static Path dir;
   private static TestCluster cluster;
-
-  private record Run(int code, String out, String err) {
-    String ok() {
-      assertThat(code).as(err).isZero();
-      return out;
-    }
-
-    JsonNode json() throws IOException {
-      return new JsonMapper().readTree(out);
-    }
-  }
 
   @BeforeAll
   static void start() throws Exception {
@@ -145,13 +131,6 @@ class RemoteCommandsTest {
   }
 
   private static Run run(String line) {
-    StringWriter out = new StringWriter();
-    StringWriter err = new StringWriter();
-    int code =
-        Main.commandLine()
-            .setOut(new PrintWriter(out, true))
-            .setErr(new PrintWriter(err, true))
-            .execute((line + " --url " + cluster.url(0)).split(" "));
-    return new Run(code, out.toString(), err.toString());
+    return Run.against(cluster.url(0), line);
   }
 }
