@@ -141,6 +141,33 @@ class DecidingTest {
   }
 
   @Test
+  void aReleaseIsReplayedOnlyIfAnEarlierOneGaveTheHoldBack() {
+    rig.reserve("denied", 101, 1_000);
+    rig.reserve("expired", 1, 1_000);
+    rig.ask(Decide.reserve(SHOP, "voided", tokens(1), 1_000).asFinishOnly());
+    rig.reserve("open", 1, 60_000);
+    rig.pass(2_000);
+
+    for (String key : List.of("denied", "expired", "voided", "open")) {
+      assertThat(rig.ask(Decide.release(SHOP, key)))
+          .as(key)
+          .isEqualTo(new Answer.Closed(Status.RELEASED, false));
+    }
+    assertThat(rig.ask(Decide.release(SHOP, "open")))
+        .isEqualTo(new Answer.Closed(Status.RELEASED, true));
+  }
+
+  @Test
+  void aRepeatedExpiredIsReplayed() {
+    rig.reserve("a", 1, 1_000);
+    rig.pass(2_000);
+    Decide commit = Decide.commit(SHOP, "a", Amounts.NONE);
+
+    assertThat(rig.ask(commit).status()).isEqualTo(Status.EXPIRED);
+    assertThat(rig.ask(commit)).isEqualTo(new Answer.Closed(Status.EXPIRED, true));
+  }
+
+  @Test
   void anUnknownKeyOlderThanTheRetentionIsNotTakenForNew() {
     Decide old =
         Decide.charge(SHOP, "a", tokens(10)).firstSentAt(Rig.START_MS - Rules.MAX_TTL_MS - 1);

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a call on a key is told, given what the key stands for. */
 final class Replies {
+  /** Never marked as replayed: the key's record shows no earlier release. */
+  private static final Answer NOTHING_TO_RELEASE = new Answer.Closed(Status.RELEASED, false);
+
   private Replies() {}
 
   /** {@code fresh} says that this very attempt brought the key to that state. */
@@ -71,14 +74,15 @@ final class Replies {
               ? committed(request, committed, plan, replayed)
               : new Answer.Conflict("the hold was committed", HoldState.COMMITTED);
       case KeyRecord.Unused unused when unused.state() == HoldState.EXPIRED ->
-          new Answer.Closed(release ? Status.RELEASED : Status.EXPIRED, replayed);
+          // The record does not say who has heard of the expiry, and a repeat must be marked.
+          release ? NOTHING_TO_RELEASE : new Answer.Closed(Status.EXPIRED, replayed);
       case KeyRecord.Unused _ ->
           release
               ? new Answer.Closed(Status.RELEASED, replayed)
               : new Answer.Conflict("the hold was released", HoldState.RELEASED);
       case KeyRecord.Denied _, KeyRecord.Voided _, KeyRecord.Charged _ ->
           release
-              ? new Answer.Closed(Status.RELEASED, replayed)
+              ? NOTHING_TO_RELEASE
               : new Answer.Conflict("no hold was granted under this key", null);
     };
   }
