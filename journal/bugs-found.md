@@ -17,6 +17,7 @@ contract. Bugs in the tests themselves are in [simulation.md](simulation.md).
 | A late report displaced a census answer, so a cut stopped too high | P5 | Reading |
 | A late copy of a refused DELETE deleted a limit made since | P2 | Reading |
 | Over HTTP, a late copy of a resent PUT or DELETE undid a later change | P2 | The history check over HTTP, in its first run |
+| A late copy of a PUT or DELETE undid later ones once 1,024 changes had followed it | P2 | Reading |
 | `next_limit` passed through sizes that nobody had set while a cut was under way | | The same |
 | Entries acknowledged after a damaged log was opened vanished in the next crash | P2 | Reading |
 | A dropped replica's tombstone hid the newer membership from an old disk | P9 | Reading |

@@ -34,6 +34,9 @@ For the same reason `vouch` with an empty body is refused, rather than meaning e
   decoder reports nothing until they are complete. The first byte now starts the 10-second clock.
 - A PUT resent over HTTP got a new change id each time, so a late copy could undo a later change. This
   came up while the independent history checker was written. `Idempotency-Key` now gives the id.
+- An account remembers 1,024 changes, and a copy that came after more undid them. A bound on an attempt's
+  age needs a time that `curl` does not send, and refusing changes while the list is full would block an
+  urgent cut. So a change also leaves a key record, which is kept on disk for the retention.
 
 ## Credentials
 

@@ -3,6 +3,7 @@ package io.tallyhall.ledger;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.plan.Cost;
 import io.tallyhall.ledger.plan.Plan;
 
@@ -26,6 +27,9 @@ public sealed interface KeyRecord extends KeyState {
   record Committed(long decidedAtMs, long expiresAtMs, Cost cost, Cost asked, Cost charged)
       implements KeyRecord {}
 
+  /** A PUT or DELETE, at {@link PastChange#positionOf} and so never under a decision's key. */
+  record LimitChange(long decidedAtMs, PastChange change, long planVersion) implements KeyRecord {}
+
   /** The first byte of a stored record. The order is part of the disk format. */
   enum Kind {
     CHARGED,
@@ -35,7 +39,8 @@ public sealed interface KeyRecord extends KeyState {
     RELEASED,
     EXPIRED,
     COMMITTED,
-    COMMITTED_SHORT
+    COMMITTED_SHORT,
+    LIMIT_CHANGE
   }
 
   /** The store keeps {@code endedAtMs} itself, so times are written relative to it. */
@@ -64,6 +69,10 @@ public sealed interface KeyRecord extends KeyState {
           committed.charged.write(out);
         }
       }
+      case LimitChange made -> {
+        made.change.write(out.u8(Kind.LIMIT_CHANGE.ordinal()));
+        out.varint(made.planVersion);
+      }
     }
   }
 
@@ -91,6 +100,7 @@ public sealed interface KeyRecord extends KeyState {
         yield new Committed(
             decidedAtMs, expiresAtMs, cost, asked, kind == Kind.COMMITTED ? asked : Cost.read(in));
       }
+      case LIMIT_CHANGE -> new LimitChange(endedAtMs, PastChange.read(in), in.varint());
     };
   }
 }

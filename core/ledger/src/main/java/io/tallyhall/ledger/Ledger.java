@@ -250,7 +250,7 @@ public final class Ledger {
     Account account = found == null ? accounts.blank(home, command.workspace(), bounds) : found;
     switch (command) {
       case Command.Change change -> {
-        return new LimitChanges(accounts, account, timeMs).apply(change.request());
+        return new LimitChanges(accounts, account, records, timeMs).apply(change.request());
       }
       case Command.Adopt adopt -> accounts.edit(account).adopt(adopt.plan());
       case Command.Settle settle -> accounts.edit(account).settle(settle.planVersion());

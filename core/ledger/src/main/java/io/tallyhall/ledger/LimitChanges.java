@@ -1,6 +1,7 @@
 package io.tallyhall.ledger;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
@@ -11,43 +12,52 @@ import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.ledger.plan.Plan;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Applies PUTs, DELETEs and grants at a workspace's home. A refused one changes nothing. */
 final class LimitChanges {
   private final Accounts accounts;
+  private final Ledger.RecordSink records;
   private final long nowMs;
   private Account account;
 
-  LimitChanges(Accounts accounts, Account account, long nowMs) {
+  LimitChanges(Accounts accounts, Account account, Ledger.RecordSink records, long nowMs) {
     this.accounts = accounts;
     this.account = account;
+    this.records = records;
     this.nowMs = nowMs;
   }
 
-  Outcome.Changed apply(Request request) {
-    Answer answer =
-        switch (request) {
-          case Request.PutLimit put -> once(put.changeId(), () -> put(put));
-          case Request.DeleteLimit delete -> once(delete.changeId(), () -> delete(delete));
-          case Request.Grant grant -> grant(grant);
-          default -> throw new AssertionError(request);
-        };
-    boolean refused = answer instanceof Answer.Refused || answer instanceof Answer.Conflict;
-    return new Outcome.Changed(answer, refused ? 0 : account.plan().version());
+  /** A change is remembered twice: its record lasts for the retention, its place here by count. */
+  Outcome.Changed apply(Request.OnWorkspace request) {
+    long changeId = PastChange.idOf(request);
+    Answer earlier = account.answerTo(changeId);
+    if (earlier != null) {
+      return outcomeOf(earlier);
+    }
+    Outcome.Changed changed = outcomeOf(make(request));
+    Position recordAt = PastChange.positionOf(request);
+    if (recordAt != null) {
+      PastChange past = new PastChange(changeId, changed.answer());
+      account = accounts.edit(account);
+      account.remember(past);
+      records.put(recordAt, nowMs, new KeyRecord.LimitChange(nowMs, past, changed.planVersion()));
+    }
+    return changed;
   }
 
-  private Answer once(long changeId, Supplier<Answer> change) {
-    Answer answer = account.answerTo(changeId);
-    if (answer == null) {
-      answer = change.get();
-      if (changeId != 0) {
-        account = accounts.edit(account);
-        account.remember(new PastChange(changeId, answer));
-      }
-    }
-    return answer;
+  private Answer make(Request request) {
+    return switch (request) {
+      case Request.PutLimit put -> put(put);
+      case Request.DeleteLimit delete -> delete(delete);
+      case Request.Grant grant -> grant(grant);
+      default -> throw new AssertionError(request);
+    };
+  }
+
+  private Outcome.Changed outcomeOf(Answer answer) {
+    boolean refused = answer instanceof Answer.Refused || answer instanceof Answer.Conflict;
+    return new Outcome.Changed(answer, refused ? 0 : account.plan().version());
   }
 
   private Answer put(Request.PutLimit put) {

@@ -2,16 +2,41 @@ package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A PUT or DELETE and its answer, kept so that a late copy cannot undo a later change. Refusals are
  * kept too, since what was refused then might succeed now.
  */
 public record PastChange(long id, Answer answer) {
-  void write(ByteWriter out) {
+  /**
+   * Where the change's record lies; null for a grant or a change without an id. Splits fall only on
+   * a {@code keyLow} of 0, so the record stays with the workspace's home.
+   */
+  public static @Nullable Position positionOf(Request.OnWorkspace request) {
+    long id = idOf(request);
+    if (id == 0) {
+      return null;
+    }
+    Position hash = Position.of(request.workspace(), Long.toString(id));
+    return new Position(hash.workspace(), 0, hash.keyLow());
+  }
+
+  /** 0 if it has none. */
+  public static long idOf(Request request) {
+    return switch (request) {
+      case Request.PutLimit put -> put.changeId();
+      case Request.DeleteLimit delete -> delete.changeId();
+      default -> 0;
+    };
+  }
+
+  public void write(ByteWriter out) {
     out.fixed64(id).varint(answer.status().ordinal());
     switch (answer) {
       case Answer.Limit limit ->
@@ -22,7 +47,7 @@ public record PastChange(long id, Answer answer) {
     }
   }
 
-  static PastChange read(ByteReader in) {
+  public static PastChange read(ByteReader in) {
     long id = in.fixed64();
     Status status = in.oneOf(Status.values());
     String text = in.string();

@@ -84,6 +84,7 @@ final class Replies {
           release
               ? NOTHING_TO_RELEASE
               : new Answer.Conflict("no hold was granted under this key", null);
+      case KeyRecord.LimitChange change -> throw new AssertionError(change);
     };
   }
 
@@ -136,6 +137,7 @@ final class Replies {
       case KeyRecord.Unused unused -> unused.cost();
       case KeyRecord.Denied denied -> denied.cost();
       case KeyRecord.Voided _ -> null;
+      case KeyRecord.LimitChange change -> throw new AssertionError(change);
     };
   }
 
@@ -146,6 +148,7 @@ final class Replies {
       case KeyRecord.Committed committed ->
           new Answer.HoldView(HoldState.COMMITTED, committed.expiresAtMs());
       case KeyRecord.Unused unused -> new Answer.HoldView(unused.state(), unused.expiresAtMs());
+      case KeyRecord.LimitChange change -> throw new AssertionError(change);
     };
   }
 

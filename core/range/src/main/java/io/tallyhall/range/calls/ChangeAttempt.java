@@ -1,0 +1,156 @@
+package io.tallyhall.range.calls;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.PastChange;
+import io.tallyhall.range.escrow.Census;
+import io.tallyhall.range.escrow.Escrow;
+import io.tallyhall.range.escrow.Reader;
+import io.tallyhall.range.leader.Call;
+import io.tallyhall.range.leader.CallStep;
+import io.tallyhall.range.leader.Term;
+import io.tallyhall.storage.KeyRecords;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt at a PUT, DELETE or grant: repeat its recorded answer, or log it. */
+final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
+  private final Escrow escrow;
+  private final Set<Position> inFlight;
+  private final Request.OnWorkspace request;
+  private final @Nullable Position recordAt;
+
+  /** A change is {@code inFlight} from look-up to apply, so two copies cannot both find it new. */
+  ChangeAttempt(
+      Term term, Escrow escrow, Set<Position> inFlight, Call call, Request.OnWorkspace request) {
+    super(term, call, true);
+    this.escrow = escrow;
+    this.inFlight = inFlight;
+    this.request = request;
+    this.recordAt = PastChange.positionOf(request);
+  }
+
+  void start() {
+    if (recordAt == null) {
+      propose();
+    } else if (inFlight.add(recordAt)) {
+      term.node().records().find(recordAt, this);
+    } else {
+      term.refuseAsBusy(call, "busy: a copy of this change is under way");
+    }
+  }
+
+  @Override
+  public void found(KeyRecords.Stored stored) {
+    if (stillOwned()) {
+      var record =
+          (KeyRecord.LimitChange)
+              KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload()));
+      applied(new Outcome.Changed(record.change().answer(), record.planVersion()));
+    }
+  }
+
+  @Override
+  public void absent() {
+    if (!stillOwned()) {
+      return;
+    }
+    if (term.node().records().hasRoom()) {
+      propose();
+    } else {
+      refuse("busy: no room for more key records");
+    }
+  }
+
+  @Override
+  public void unavailable() {
+    refuse("busy: the change's record cannot be read now");
+  }
+
+  @Override
+  public void applied(Outcome outcome) {
+    release();
+    Account account = term.ledger().accounts().find(call.position(), request.workspace());
+    if (!(outcome instanceof Outcome.Changed changed)) {
+      term.node().aimAgain(call);
+    } else if (account == null || account.settledVersion() >= changed.planVersion()) {
+      call.reply(changed.answer());
+    } else {
+      escrow.home(account).await(new Acknowledgement(term, call, changed));
+    }
+  }
+
+  @Override
+  public void abandoned(boolean proposed) {
+    release();
+    super.abandoned(proposed);
+  }
+
+  @Override
+  public void shed() {
+    release();
+    super.shed();
+  }
+
+  private void propose() {
+    term.submit(new Command.Change(call.position(), request), this);
+  }
+
+  /** A look-up is good for one range and one term. */
+  private boolean stillOwned() {
+    boolean owned = term.owns(call.position());
+    if (!owned) {
+      abandoned(false);
+    }
+    return owned;
+  }
+
+  private void refuse(String reason) {
+    release();
+    term.refuseAsBusy(call, reason);
+  }
+
+  private void release() {
+    if (recordAt != null) {
+      inFlight.remove(recordAt);
+    }
+  }
+
+  /** Holds back the answer to a change that is made, until every holder obeys it. */
+  private static final class Acknowledgement extends Reader {
+    private final Outcome.Changed changed;
+
+    Acknowledgement(Term term, Call call, Outcome.Changed changed) {
+      super(term, call);
+      this.changed = changed;
+    }
+
+    @Override
+    protected List<Budget> budgets(Account account, long timeMs) {
+      return List.of();
+    }
+
+    @Override
+    protected @Nullable Answer answer(Account account, Census census, long timeMs) {
+      return account.settledVersion() >= changed.planVersion() ? changed.answer() : null;
+    }
+
+    @Override
+    protected void giveUp() {
+      call.reply(CallStep.inDoubt("the change has not reached every range of the workspace yet"));
+    }
+
+    @Override
+    protected void evict() {
+      giveUp();
+    }
+  }
+}

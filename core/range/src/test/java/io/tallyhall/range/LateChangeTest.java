@@ -1,0 +1,93 @@
+package io.tallyhall.range;
+
+import static io.tallyhall.range.Rig.SHOP;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Copies of a limit change that arrive after more changes than an account remembers. */
+class LateChangeTest {
+  private static final long LAST_SIZE = 3_000;
+
+  private final Rig rig = Rig.withLimit(100, 1);
+
+  @Test
+  void aPutUndoesNothingAfterASplitAndAFailover() {
+    Answer first = rig.ask(put(7));
+    manyChanges().forEach(rig::ask);
+    rig.split(4);
+    rig.settle();
+    rig.ranges.getFirst().changeLeader(true);
+
+    assertThat(rig.ask(put(7))).isEqualTo(first);
+    assertThat(rig.usage().limit()).isEqualTo(LAST_SIZE);
+    rig.assertSound();
+  }
+
+  @Test
+  void aRefusedDeleteStaysRefused() {
+    Request delete = new Request.DeleteLimit(SHOP, "seats", null, 7);
+    rig.ask(delete);
+    rig.put("seats", 1);
+    manyChanges().forEach(rig::ask);
+
+    assertThat(rig.ask(delete).status()).isEqualTo(Status.NOT_FOUND);
+    assertThat(((Answer.Limits) rig.ask(new Request.ListLimits(SHOP))).limits()).hasSize(2);
+  }
+
+  @Test
+  void aCopyWhoseLookUpIsOvertakenIsMadeOnce() {
+    rig.slowDisk = true;
+    List<Answer> slow = rig.send(put(7));
+    rig.slowDisk = false;
+    Answer copy = rig.ask(put(7));
+    manyChanges().forEach(rig::ask);
+    rig.diskReads.forEach(Runnable::run);
+
+    assertThat(copy.status()).isEqualTo(Status.BUSY);
+    assertThat(rig.await(slow)).isInstanceOf(Answer.Limit.class).isEqualTo(rig.ask(put(7)));
+  }
+
+  @Test
+  void aLookUpFromAnEarlierTermIsNotTrusted() {
+    rig.slowDisk = true;
+    List<Answer> stale = rig.send(put(7));
+    rig.slowDisk = false;
+    rig.ranges.getFirst().changeLeader(true);
+    Answer first = rig.ask(put(7));
+    manyChanges().forEach(rig::ask);
+    rig.diskReads.forEach(Runnable::run);
+
+    assertThat(rig.await(stale)).isEqualTo(first);
+    assertThat(rig.usage().limit()).isEqualTo(LAST_SIZE);
+  }
+
+  @Test
+  void aCopyIsNotAcknowledgedUntilEveryHolderObeys() {
+    rig.split(2);
+    rig.settle();
+    rig.delivers = _ -> false;
+    assertThat(rig.ask(put(7)).status()).isEqualTo(Status.UNKNOWN);
+    assertThat(rig.ask(put(7)).status()).isEqualTo(Status.UNKNOWN);
+
+    rig.delivers = _ -> true;
+    assertThat(rig.ask(put(7)).status()).isEqualTo(Status.OK);
+  }
+
+  private static List<Request> manyChanges() {
+    return LongStream.rangeClosed(1_000, LAST_SIZE).mapToObj(LateChangeTest::put).toList();
+  }
+
+  /** The size is its change id too. */
+  private static Request put(long size) {
+    return new Request.PutLimit(
+        SHOP, "tokens", LimitSpec.of("tokens", PeriodKind.MONTH), size, null, size);
+  }
+}
