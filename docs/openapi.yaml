@@ -244,6 +244,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/workspace"
         - $ref: "#/components/parameters/at"
+        - $ref: "#/components/parameters/include_deleted"
       responses:
         "200":
           description: OK
@@ -487,6 +488,11 @@ components:
       in: query
       description: An instant in the period wanted.
       schema: { $ref: "#/components/schemas/Instant" }
+    include_deleted:
+      name: include_deleted
+      in: query
+      description: Also the deleted limits that have usage or open holds in the period.
+      schema: { type: boolean }
     if_version:
       name: if_version
       in: query
@@ -874,6 +880,7 @@ components:
         period_start: { $ref: "#/components/schemas/Instant" }
         period_end: { $ref: "#/components/schemas/End" }
         final: { type: boolean }
+        deleted: { type: boolean }
     UsageAnswer:
       type: object
       additionalProperties: false

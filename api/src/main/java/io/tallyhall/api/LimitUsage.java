@@ -16,7 +16,22 @@ public record LimitUsage(
     long nextLimit,
     long periodStartMs,
     long periodEndMs,
-    boolean closed) {
+    boolean closed,
+    boolean deleted) {
+  /** Of a live limit. */
+  public LimitUsage(
+      String name,
+      String meter,
+      long limit,
+      long used,
+      long held,
+      long nextLimit,
+      long periodStartMs,
+      long periodEndMs,
+      boolean closed) {
+    this(name, meter, limit, used, held, nextLimit, periodStartMs, periodEndMs, closed, false);
+  }
+
   public long remaining() {
     return limit - used - held;
   }

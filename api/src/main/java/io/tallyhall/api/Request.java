@@ -100,8 +100,17 @@ public sealed interface Request {
     }
   }
 
-  /** Answered by {@link Answer.Usage}, for the periods that hold {@code atMs}, or else now. */
-  record ReadUsage(String workspace, @Nullable Long atMs) implements OnWorkspace {
+  /**
+   * Answered by {@link Answer.Usage}, for the periods that hold {@code atMs}, or else now.
+   *
+   * @param includeDeleted adds the deleted limits that have usage or open holds in their period
+   */
+  record ReadUsage(String workspace, @Nullable Long atMs, boolean includeDeleted)
+      implements OnWorkspace {
+    public ReadUsage(String workspace, @Nullable Long atMs) {
+      this(workspace, atMs, false);
+    }
+
     public ReadUsage {
       Rules.checkWorkspace(workspace);
       Rules.checkInstant("at", atMs);

@@ -163,6 +163,7 @@ public final class AnswerCodec {
     out.string(usage.name()).string(usage.meter());
     out.varint(usage.limit()).varint(usage.used()).varint(usage.held()).varint(usage.nextLimit());
     out.varint(usage.periodStartMs()).varint(usage.periodEndMs()).bool(usage.closed());
+    out.bool(usage.deleted());
   }
 
   private static LimitUsage readUsage(ByteReader in) {
@@ -175,6 +176,7 @@ public final class AnswerCodec {
         in.varint(),
         in.varint(),
         in.varint(),
+        in.bool(),
         in.bool());
   }
 

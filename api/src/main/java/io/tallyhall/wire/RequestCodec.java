@@ -36,6 +36,7 @@ public final class RequestCodec {
     } else if (request instanceof Request.ReadUsage r) {
       out.u8(READ_USAGE).string(r.workspace());
       Fields.writeOptional(r.atMs(), out, Fields::writeNumber);
+      out.bool(r.includeDeleted());
     } else if (request instanceof Request.PutLimit r) {
       r.spec().write(out.u8(PUT_LIMIT).string(r.workspace()).string(r.name()));
       Fields.writeOptional(r.ifVersion(), out.varint(r.size()), Fields::writeNumber);
@@ -71,7 +72,7 @@ public final class RequestCodec {
           OPS[tag], text(in), text(in), Amounts.read(in), in.varint(), in.bool(), in.varint());
     }
     return switch (tag) {
-      case READ_USAGE -> new Request.ReadUsage(text(in), optionalNumber(in));
+      case READ_USAGE -> new Request.ReadUsage(text(in), optionalNumber(in), in.bool());
       case PUT_LIMIT ->
           new Request.PutLimit(
               text(in),

@@ -120,6 +120,9 @@ final class AnswerJson {
     instant("period_start", usage.periodStartMs());
     instant("period_end", usage.periodEndMs());
     json.writeBooleanField("final", usage.closed());
+    if (usage.deleted()) {
+      json.writeBooleanField("deleted", true);
+    }
   }
 
   private void limit(Answer.Limit limit) throws IOException {

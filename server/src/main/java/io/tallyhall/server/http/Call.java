@@ -39,6 +39,14 @@ record Call(
     return text == null ? null : TextForms.parseWhole(name, text);
   }
 
+  boolean flagQuery(String name) {
+    String text = query(name);
+    if (text != null && !text.equals("true") && !text.equals("false")) {
+      throw new InvalidRequestException(name + " must be true or false");
+    }
+    return "true".equals(text);
+  }
+
   JsonFields body() {
     return JsonFields.parse(content);
   }

@@ -31,7 +31,7 @@ final class WorkspaceEndpoints {
     relay.accept("DELETE " + LIMIT + "?if_version", WorkspaceEndpoints::deleteLimit);
     relay.accept("POST " + LIMIT + "/grants", WorkspaceEndpoints::grant);
     relay.accept("GET " + WORKSPACE + "/limits", call -> new Request.ListLimits(workspace(call)));
-    relay.accept("GET " + WORKSPACE + "/usage?at", WorkspaceEndpoints::usage);
+    relay.accept("GET " + WORKSPACE + "/usage?at&include_deleted", WorkspaceEndpoints::usage);
     routes.add("GET " + LIMIT, Routes.Guard.TOKEN, WorkspaceEndpoints::getLimit);
     routes.add(
         "GET /v1/workspaces?cursor&page_size", Routes.Guard.TOKEN, WorkspaceEndpoints::workspaces);
@@ -95,7 +95,9 @@ final class WorkspaceEndpoints {
     String at = call.query("at");
     // An offset's plus sign is often sent unescaped, and then arrives as a space.
     return new Request.ReadUsage(
-        workspace(call), at == null ? null : TextForms.parseInstant("at", at.replace(' ', '+')));
+        workspace(call),
+        at == null ? null : TextForms.parseInstant("at", at.replace(' ', '+')),
+        call.flagQuery("include_deleted"));
   }
 
   private static void getLimit(Call call) {

@@ -194,6 +194,11 @@ class BadInputTest {
   }
 
   @Test
+  void aFlagInAQueryIsTrueOrFalse() {
+    http.get("/v1/workspaces/w/usage?include_deleted=yes").expectInvalid("include_deleted");
+  }
+
+  @Test
   void vouchingForEveryNodeMustBeSaid() {
     http.post("/v1/admin/vouch", "{}").expectInvalid("node");
   }

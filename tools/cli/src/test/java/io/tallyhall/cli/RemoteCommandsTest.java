@@ -74,6 +74,31 @@ class RemoteCommandsTest {
   }
 
   @Test
+  void whatWasUsedUnderADeletedLimitIsExported() throws IOException {
+    run("limits set upgraded calls 50 --period lifetime").ok();
+    cluster
+        .http(1)
+        .decide("charge", "upgraded", "k", ",'amounts':{'calls':40}")
+        .expect(200, "allowed");
+    run("limits delete upgraded calls").ok();
+    run("limits set upgraded calls 900 --period month").ok();
+
+    assertThat(run("export --name calls").ok().lines().skip(1))
+        .satisfiesExactly(
+            deleted -> assertThat(deleted).endsWith(",50,40,0,10,\"false\",\"true\""),
+            live -> assertThat(live).endsWith(",900,0,0,900,\"false\",\"false\""));
+    assertThat(run("usage upgraded --json").json().path("usage")).hasSize(1);
+    assertThat(run("usage upgraded --include-deleted").ok()).contains("DELETED");
+
+    Run invoice =
+        run(
+            "export --name calls --require-final --at "
+                + LocalDate.now(ZoneOffset.UTC).minusMonths(2));
+    assertThat(invoice.ok().lines().skip(1)).singleElement().asString().contains(",900,");
+    assertThat(invoice.err()).contains("deleted lifetime limits left out: 1");
+  }
+
+  @Test
   void aFileWithABadRowChangesNothing() throws IOException {
     Run refused = run("limits import " + limitsFile("untouched;t;1;day\nother;t;many;day"));
     assertThat(refused.code()).isEqualTo(2);

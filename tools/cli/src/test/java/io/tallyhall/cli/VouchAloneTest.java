@@ -28,7 +28,8 @@ class VouchAloneTest {
       Http http = cluster.http(survivor);
 
       Run.against(url, "vouch " + name).ok();
-      byte[] lookup = "{\"workspace\":\"%s\",\"key\":\"before\"}".formatted(workspace).getBytes(UTF_8);
+      byte[] lookup =
+          "{\"workspace\":\"%s\",\"key\":\"before\"}".formatted(workspace).getBytes(UTF_8);
       TestCluster.await(
           "the range has stopped", () -> http.once("POST", "/v1/lookup", lookup).code() > 500);
 
@@ -48,7 +49,8 @@ class VouchAloneTest {
     int leader = nodesIn(cluster, range.path("leader")).getFirst();
     List<Integer> voters = nodesIn(cluster, range.path("replicas"));
     List<Integer> followers = voters.stream().filter(node -> node != leader).toList();
-    int spare = IntStream.range(0, NODES).filter(node -> !voters.contains(node)).min().orElseThrow();
+    int spare =
+        IntStream.range(0, NODES).filter(node -> !voters.contains(node)).min().orElseThrow();
 
     cluster.kill(followers.getFirst());
     String move =

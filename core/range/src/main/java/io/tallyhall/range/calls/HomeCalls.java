@@ -42,7 +42,7 @@ public final class HomeCalls {
   }
 
   public void usage(Call call, Request.ReadUsage request) {
-    UsageReader reader = new UsageReader(term, call, request.atMs());
+    UsageReader reader = new UsageReader(term, call, request);
     Account known = account(call, request);
     if (known != null && known.isShared()) {
       // The census is itself a linearizable read of home.

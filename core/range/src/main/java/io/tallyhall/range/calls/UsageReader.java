@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
@@ -16,22 +17,25 @@ import io.tallyhall.range.escrow.Reader;
 import io.tallyhall.range.leader.Call;
 import io.tallyhall.range.leader.Term;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a usage read from a census. */
 final class UsageReader extends Reader {
   private final @Nullable Long atMs;
+  private final boolean includeDeleted;
 
-  UsageReader(Term term, Call call, @Nullable Long atMs) {
+  UsageReader(Term term, Call call, Request.ReadUsage request) {
     super(term, call);
-    this.atMs = atMs;
+    this.atMs = request.atMs();
+    this.includeDeleted = request.includeDeleted();
   }
 
   /** Leaves out a limit for which the instant is not in a readable period. */
   @Override
   protected List<Budget> budgets(Account account, long timeMs) {
-    return account.plan().live().stream()
+    return limits(account).stream()
         .filter(limit -> atMs == null || isReadable(limit, atMs, timeMs))
         .map(limit -> account.budgetAt(limit.id(), atMs == null ? timeMs : atMs))
         .toList();
@@ -39,8 +43,16 @@ final class UsageReader extends Reader {
 
   @Override
   protected @Nullable Answer answer(Account account, Census census, long timeMs) {
+    List<Budget> budgets = budgets(account, timeMs);
+    if (budgets.isEmpty() && !limits(account).isEmpty()) {
+      return new Answer.Refused(
+          Status.INVALID,
+          "at must lie in the current period or one of the "
+              + (Periods.READABLE - 1)
+              + " before it");
+    }
     List<LimitUsage> usage = new ArrayList<>();
-    for (Budget budget : budgets(account, timeMs)) {
+    for (Budget budget : budgets) {
       Allotment pool = account.peek(budget);
       if (pool.pool().owed() > 0) {
         // Half-way through a cut, the cap is neither the old limit nor the new one.
@@ -48,11 +60,10 @@ final class UsageReader extends Reader {
       }
       Census.Total total = requireNonNull(census.total(budget));
       Limit limit = account.plan().limit(budget.limit());
+      if (!limit.live() && total.sum().used() == 0 && total.sum().openHolds() == 0) {
+        continue;
+      }
       Period period = pool.period();
-      long nextLimit =
-          period.isEndless()
-              ? Math.min(total.cap(), pool.pool().capFor(limit.size()))
-              : account.peek(limit.id(), period.endMs()).pool().capOncePaid();
       boolean closed = census.earliestMs() >= period.endMs() && total.sum().openHolds() == 0;
       usage.add(
           new LimitUsage(
@@ -61,19 +72,28 @@ final class UsageReader extends Reader {
               total.cap(),
               total.sum().used(),
               total.held(),
-              nextLimit,
+              nextLimit(account, limit, pool, total.cap()),
               period.startMs(),
               period.endMs(),
-              closed));
-    }
-    if (usage.isEmpty() && !account.plan().live().isEmpty()) {
-      return new Answer.Refused(
-          Status.INVALID,
-          "at must lie in the current period or one of the "
-              + (Periods.READABLE - 1)
-              + " before it");
+              closed,
+              !limit.live()));
     }
     return new Answer.Usage(usage);
+  }
+
+  private List<Limit> limits(Account account) {
+    return includeDeleted
+        ? account.plan().limits().stream().sorted(Comparator.comparing(Limit::name)).toList()
+        : account.plan().live();
+  }
+
+  private static long nextLimit(Account account, Limit limit, Allotment pool, long cap) {
+    if (!limit.live()) {
+      return cap;
+    }
+    return pool.period().isEndless()
+        ? Math.min(cap, pool.pool().capFor(limit.size()))
+        : account.peek(limit.id(), pool.period().endMs()).pool().capOncePaid();
   }
 
   private static boolean isReadable(Limit limit, long atMs, long nowMs) {

@@ -21,7 +21,8 @@ public final class UsageCsv {
           "used",
           "held",
           "remaining",
-          "final");
+          "final",
+          "deleted");
 
   /** An apostrophe is escaped too, so that dropping the first one always gives the text back. */
   private static final Pattern FORMULA_START =

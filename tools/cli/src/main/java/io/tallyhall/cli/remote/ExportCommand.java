@@ -31,6 +31,48 @@ public final class ExportCommand extends RemoteCommand {
   @Override
   JsonNode ask(Api api) throws IOException {
     List<String> workspaces = WorkspaceCommands.Workspaces.list(api);
+    Map<String, JsonNode> read = readAll(api, workspaces);
+    ObjectNode answer = Api.body();
+    ArrayNode rows = answer.putArray("usage");
+    int neverFinal = 0;
+    for (String workspace : workspaces) {
+      for (JsonNode usage : read.getOrDefault(workspace, Api.body())) {
+        if (name != null && !usage.path("name").asText().equals(name)) {
+          continue;
+        }
+        boolean deleted = usage.path("deleted").asBoolean();
+        if (requireFinal && deleted && usage.path("period_end").isNull()) {
+          // One ended trial would otherwise fail every export from then on.
+          neverFinal++;
+        } else {
+          ObjectNode row = rows.addObject().put("workspace", workspace);
+          row.setAll((ObjectNode) usage);
+          row.put("deleted", deleted);
+        }
+      }
+    }
+    if (name != null && rows.isEmpty() && neverFinal == 0) {
+      throw new IOException("--name: no workspace has usage under a limit named " + name);
+    }
+    long open = rows.valueStream().filter(row -> !row.path("final").asBoolean()).count();
+    String summary =
+        "rows: " + Table.grouped(rows.size()) + "; not final yet: " + Table.grouped(open);
+    if (read.size() < workspaces.size()) {
+      summary +=
+          "; workspaces with no period kept for --at: "
+              + Table.grouped(workspaces.size() - read.size());
+    }
+    if (neverFinal > 0) {
+      summary += "; deleted lifetime limits left out: " + Table.grouped(neverFinal);
+    }
+    if (requireFinal && open > 0) {
+      throw new IOException(summary + ". Give --at a period that has ended, or --name one limit");
+    }
+    err().println(summary);
+    return answer;
+  }
+
+  private Map<String, JsonNode> readAll(Api api, List<String> workspaces) throws IOException {
     Map<String, JsonNode> read = new ConcurrentHashMap<>();
     Bulk.forEach(
         workspaces,
@@ -38,7 +80,8 @@ public final class ExportCommand extends RemoteCommand {
         err(),
         workspace -> {
           try {
-            read.put(workspace, WorkspaceCommands.readUsage(api, workspace, at).path("usage"));
+            read.put(
+                workspace, WorkspaceCommands.readUsage(api, workspace, at, true).path("usage"));
           } catch (Api.Refusal refusal) {
             // Invalid here means that none of its limits reaches back that far, as with rate
             // limits.
@@ -51,31 +94,7 @@ public final class ExportCommand extends RemoteCommand {
       throw new IllegalArgumentException(
           "--at is in the future, or older than any limit's kept periods");
     }
-    ObjectNode answer = Api.body();
-    ArrayNode rows = answer.putArray("usage");
-    for (String workspace : workspaces) {
-      for (JsonNode usage : read.getOrDefault(workspace, Api.body())) {
-        if (name == null || usage.path("name").asText().equals(name)) {
-          rows.addObject().put("workspace", workspace).setAll((ObjectNode) usage);
-        }
-      }
-    }
-    if (name != null && rows.isEmpty()) {
-      throw new IOException("--name: no workspace has usage under a limit named " + name);
-    }
-    long open = rows.valueStream().filter(row -> !row.path("final").asBoolean()).count();
-    String summary =
-        "rows: " + Table.grouped(rows.size()) + "; not final yet: " + Table.grouped(open);
-    if (read.size() < workspaces.size()) {
-      summary +=
-          "; workspaces with no period kept for --at: "
-              + Table.grouped(workspaces.size() - read.size());
-    }
-    if (requireFinal && open > 0) {
-      throw new IOException(summary + ". Give --at a period that has ended, or --name one limit");
-    }
-    err().println(summary);
-    return answer;
+    return read;
   }
 
   @Override

@@ -16,8 +16,10 @@ import picocli.CommandLine.Parameters;
 public final class WorkspaceCommands {
   private WorkspaceCommands() {}
 
-  static JsonNode readUsage(Api api, String workspace, @Nullable Instant at) throws IOException {
-    return api.get(Api.workspacePath(workspace) + "/usage" + (at == null ? "" : "?at=" + at));
+  static JsonNode readUsage(Api api, String workspace, @Nullable Instant at, boolean includeDeleted)
+      throws IOException {
+    String query = "?include_deleted=" + includeDeleted + (at == null ? "" : "&at=" + at);
+    return api.get(Api.workspacePath(workspace) + "/usage" + query);
   }
 
   @Command(name = "grant", description = "Adds to a limit for the current period, exactly once.")
@@ -71,9 +73,12 @@ public final class WorkspaceCommands {
         description = Moment.HELP)
     @Nullable Instant at;
 
+    @Option(names = "--include-deleted", description = "Also deleted limits that have usage.")
+    boolean includeDeleted;
+
     @Override
     JsonNode ask(Api api) throws IOException {
-      return readUsage(api, workspace, at);
+      return readUsage(api, workspace, at, includeDeleted);
     }
 
     @Override
@@ -90,7 +95,8 @@ public final class WorkspaceCommands {
           "next_limit",
           "period_start",
           "period_end",
-          "final");
+          "final",
+          "deleted");
     }
   }
 
