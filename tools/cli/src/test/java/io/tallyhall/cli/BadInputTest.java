@@ -194,7 +194,17 @@ class BadInputTest {
   }
 
   @Test
+  void aFlagInAQueryIsTrueOrFalse() {
+    http.get("/v1/workspaces/w/usage?include_deleted=yes").expectInvalid("include_deleted");
+  }
+
+  @Test
   void vouchingForEveryNodeMustBeSaid() {
     http.post("/v1/admin/vouch", "{}").expectInvalid("node");
+  }
+
+  @Test
+  void onlyANamedNodeCanGoOnAlone() {
+    http.post("/v1/admin/vouch", "{'all':true,'alone':true}").expectInvalid("alone");
   }
 }

@@ -3,10 +3,7 @@ package io.tallyhall.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDate;
@@ -22,17 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 class RemoteCommandsTest {
   @TempDir static Path dir;
   private static TestCluster cluster;
-
-  private record Run(int code, String out, String err) {
-    String ok() {
-      assertThat(code).as(err).isZero();
-      return out;
-    }
-
-    JsonNode json() throws IOException {
-      return new JsonMapper().readTree(out);
-    }
-  }
 
   @BeforeAll
   static void start() throws Exception {
@@ -85,6 +71,31 @@ class RemoteCommandsTest {
         .extracting(Run::code, Run::out)
         .containsExactly(1, "");
     assertThat(run("export --name seets")).extracting(Run::code, Run::out).containsExactly(1, "");
+  }
+
+  @Test
+  void whatWasUsedUnderADeletedLimitIsExported() throws IOException {
+    run("limits set upgraded calls 50 --period lifetime").ok();
+    cluster
+        .http(1)
+        .decide("charge", "upgraded", "k", ",'amounts':{'calls':40}")
+        .expect(200, "allowed");
+    run("limits delete upgraded calls").ok();
+    run("limits set upgraded calls 900 --period month").ok();
+
+    assertThat(run("export --name calls").ok().lines().skip(1))
+        .satisfiesExactly(
+            deleted -> assertThat(deleted).endsWith(",50,40,0,10,\"false\",\"true\""),
+            live -> assertThat(live).endsWith(",900,0,0,900,\"false\",\"false\""));
+    assertThat(run("usage upgraded --json").json().path("usage")).hasSize(1);
+    assertThat(run("usage upgraded --include-deleted").ok()).contains("DELETED");
+
+    Run invoice =
+        run(
+            "export --name calls --require-final --at "
+                + LocalDate.now(ZoneOffset.UTC).minusMonths(2));
+    assertThat(invoice.ok().lines().skip(1)).singleElement().asString().contains(",900,");
+    assertThat(invoice.err()).contains("deleted lifetime limits left out: 1");
   }
 
   @Test
@@ -145,13 +156,6 @@ class RemoteCommandsTest {
   }
 
   private static Run run(String line) {
-    StringWriter out = new StringWriter();
-    StringWriter err = new StringWriter();
-    int code =
-        Main.commandLine()
-            .setOut(new PrintWriter(out, true))
-            .setErr(new PrintWriter(err, true))
-            .execute((line + " --url " + cluster.url(0)).split(" "));
-    return new Run(code, out.toString(), err.toString());
+    return Run.against(cluster.url(0), line);
   }
 }
