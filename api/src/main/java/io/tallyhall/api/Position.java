@@ -14,19 +14,16 @@ public record Position(long workspace, long keyHigh, long keyLow) implements Com
   public static final Position MIN = new Position(0, 0, 0);
   public static final Position MAX = new Position(-1, -1, -1);
 
-  private static final ThreadLocal<MessageDigest> SHA_256 =
-      ThreadLocal.withInitial(Position::sha256);
+  private static final ThreadLocal<PositionHasher> HASHER =
+      ThreadLocal.withInitial(PositionHasher::new);
 
   /** The workspace's first position, whose range is the home of its limits. */
   public static Position home(String workspace) {
-    return new Position(digest(new ByteWriter().string(workspace)).fixed64(), 0, 0);
+    return new Position(HASHER.get().hash(workspace), 0, 0);
   }
 
   public static Position of(String workspace, String key) {
-    ByteWriter fields = new ByteWriter().string(workspace);
-    long workspaceHash = digest(fields).fixed64();
-    ByteReader keyHash = digest(fields.string(key));
-    return new Position(workspaceHash, keyHash.fixed64(), keyHash.fixed64());
+    return HASHER.get().position(workspace, key);
   }
 
   public Position firstOfWorkspace() {
@@ -76,19 +73,5 @@ public record Position(long workspace, long keyHigh, long keyLow) implements Com
   public String toString() {
     HexFormat hex = HexFormat.of();
     return hex.toHexDigits(workspace) + hex.toHexDigits(keyHigh) + hex.toHexDigits(keyLow);
-  }
-
-  private static ByteReader digest(ByteWriter fields) {
-    MessageDigest sha = SHA_256.get();
-    sha.update(fields.array(), 0, fields.size());
-    return new ByteReader(sha.digest());
-  }
-
-  private static MessageDigest sha256() {
-    try {
-      return MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new AssertionError("every JDK has SHA-256", e);
-    }
   }
 }

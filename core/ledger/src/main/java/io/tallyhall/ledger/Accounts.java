@@ -13,11 +13,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A range's accounts. Names that share a hash are told apart by their rank of arrival. */
 public final class Accounts {
+  private static final int MAX_RECENT = 1 << 15;
+
   private final PagedMap<Account> bySlot;
   private Object token = new Object();
 
+  /** Accounts lately used, by some bits of hash: one step where the map takes five. */
+  private @Nullable Account[] recent = new Account[1];
+
+  /** Never read: storing it keeps the compiler from removing the loads that warm the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmth;
+
   Accounts() {
-    this(new PagedMap<>(_ -> Long.MAX_VALUE));
+    this(new PagedMap<>());
   }
 
   private Accounts(PagedMap<Account> bySlot) {
@@ -27,7 +36,7 @@ public final class Accounts {
   /** The account of the workspace that {@code position} lies in, for reading. */
   public @Nullable Account find(Position position, String name) {
     for (int rank = 0; ; rank++) {
-      Account account = bySlot.get(slot(position, rank));
+      Account account = at(position, rank);
       if (account == null || account.name().equals(name)) {
         return account;
       }
@@ -48,8 +57,20 @@ public final class Accounts {
     bySlot.scan(from.firstOfWorkspace(), visitor);
   }
 
+  /** No step here waits for the one before, so the cache misses of several accounts overlap. */
+  void warm(Position[] positions, int count, long timeMs) {
+    if (bySlot.isLarge()) {
+      long touched = 0;
+      for (int i = 0; i < count; i++) {
+        Account account = recent[recentIndex(positions[i])];
+        touched += account == null ? 0 : account.warm(timeMs);
+      }
+      warmth = touched;
+    }
+  }
+
   Account get(Position position, int rank) {
-    return requireNonNull(bySlot.get(slot(position, rank)));
+    return requireNonNull(at(position, rank));
   }
 
   Account edit(Account account) {
@@ -71,7 +92,8 @@ public final class Accounts {
   }
 
   void put(Account account) {
-    bySlot.put(account.slot(), account);
+    bySlot.put(account.slot(), account, Long.MAX_VALUE);
+    recent[recentIndex(account.slot())] = account;
   }
 
   Accounts freeze() {
@@ -82,6 +104,7 @@ public final class Accounts {
   /** Hands over what lies in {@code upper}, the top of {@code bounds}. */
   Accounts cut(Bounds bounds, Bounds upper, long nowMs) {
     Position first = upper.first();
+    recent = new Account[1];
     if (first.equals(first.firstOfWorkspace())) {
       return new Accounts(bySlot.cutAt(first));
     }
@@ -92,6 +115,23 @@ public final class Accounts {
       child.put(edit(account).divide(first, keyShare(first, upper.last()) / claims, nowMs));
     }
     return child;
+  }
+
+  private @Nullable Account at(Position position, int rank) {
+    Account account = recent[recentIndex(position)];
+    if (account != null && account.isAt(position.workspace(), rank)) {
+      return account;
+    }
+    if (recent.length < Math.min(MAX_RECENT, 4 * bySlot.size())) {
+      recent = new Account[2 * recent.length];
+    }
+    account = bySlot.get(slot(position, rank));
+    recent[recentIndex(position)] = account;
+    return account;
+  }
+
+  private int recentIndex(Position position) {
+    return (int) position.workspace() & (recent.length - 1);
   }
 
   /** The fraction of a workspace's keys that lie from {@code first} to {@code last}. */

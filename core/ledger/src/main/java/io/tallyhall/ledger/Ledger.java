@@ -9,7 +9,6 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.table.PagedMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -24,16 +23,16 @@ public final class Ledger {
 
   private final RecordSink records;
   private final Accounts accounts;
-  private final PagedMap<Hold> holds;
+  private final Holds holds;
   private Bounds bounds;
   private long timeMs;
 
   public Ledger(Bounds bounds, RecordSink records) {
-    this(bounds, records, new Accounts(), new PagedMap<>(Hold::expiresAtMs), 0);
+    this(bounds, records, new Accounts(), new Holds(), 0);
   }
 
   private Ledger(
-      Bounds bounds, RecordSink records, Accounts accounts, PagedMap<Hold> holds, long timeMs) {
+      Bounds bounds, RecordSink records, Accounts accounts, Holds holds, long timeMs) {
     this.bounds = bounds;
     this.records = records;
     this.accounts = accounts;
@@ -54,14 +53,19 @@ public final class Ledger {
     return accounts;
   }
 
-  /** Open holds, due by their expiry. For reading only, except while an image is restored. */
-  public PagedMap<Hold> holds() {
+  public Holds holds() {
     return holds;
   }
 
   /** A range's time never goes back, whatever a new leader's clock says. */
   public void advanceTo(long stampMs) {
     timeMs = Math.max(timeMs, stampMs);
+  }
+
+  /** Only a hint: keys at these positions are about to be looked up or decided. */
+  public void warm(Position[] positions, int count) {
+    accounts.warm(positions, count, timeMs);
+    holds.warm(positions, count);
   }
 
   public Outcome apply(Command command) {
@@ -228,7 +232,7 @@ public final class Ledger {
   }
 
   private Hold keep(Hold hold) {
-    holds.put(hold.position(), hold);
+    holds.put(hold);
     return hold;
   }
 

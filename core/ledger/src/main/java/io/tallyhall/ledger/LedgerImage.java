@@ -6,7 +6,6 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.table.PagedMap;
 import java.util.Iterator;
 import java.util.function.Consumer;
 
@@ -23,9 +22,9 @@ public final class LedgerImage {
 
   private final long timeMs;
   private final Accounts accounts;
-  private final PagedMap<Hold> holds;
+  private final Holds holds;
 
-  LedgerImage(long timeMs, Accounts accounts, PagedMap<Hold> holds) {
+  LedgerImage(long timeMs, Accounts accounts, Holds holds) {
     this.timeMs = timeMs;
     this.accounts = accounts;
     this.holds = holds;
@@ -64,10 +63,7 @@ public final class LedgerImage {
       for (ByteReader in = new ByteReader(pieces.next()); in.remaining() > 0; ) {
         switch (in.oneOf(Item.values())) {
           case ACCOUNT -> ledger.accounts().put(Account.read(in));
-          case HOLD -> {
-            Hold hold = Hold.read(in);
-            ledger.holds().put(hold.position(), hold);
-          }
+          case HOLD -> ledger.holds().put(Hold.read(in));
         }
       }
     }

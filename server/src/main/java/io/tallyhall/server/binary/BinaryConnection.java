@@ -1,5 +1,6 @@
 package io.tallyhall.server.binary;
 
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -11,7 +12,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.MalformedException;
-import io.tallyhall.client.LocalNode;
+import io.tallyhall.server.runtime.NodeLink;
 import io.tallyhall.server.net.Partition;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.security.Access;
@@ -31,6 +32,9 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   private static final Logger log = LoggerFactory.getLogger(BinaryConnection.class);
   private static final int CHECK_SECONDS = 5;
 
+  /** From one connection in one round of the I/O thread: answers leave only between rounds. */
+  private static final int MAX_READ_BYTES = 16 << 10;
+
   /** Clients close an unused connection sooner, and ping on one that owes them answers. */
   private static final int MAX_SECONDS_WITHOUT_FRAME = 60;
 
@@ -43,7 +47,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
               null));
 
   private final Channel channel;
-  private final LocalNode node;
+  private final NodeLink node;
   private final Tokens tokens;
   private final Partition partition;
   private final boolean admitted;
@@ -56,7 +60,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   private int silentSeconds;
 
   private BinaryConnection(
-      Channel channel, LocalNode node, Tokens tokens, Partition partition, boolean admitted) {
+      Channel channel, NodeLink node, Tokens tokens, Partition partition, boolean admitted) {
     this.channel = channel;
     this.node = node;
     this.tokens = tokens;
@@ -66,8 +70,12 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** A connection that is not {@code admitted} is answered {@code busy}, and soon closed. */
   public static void serve(
-      Channel channel, LocalNode node, Tokens tokens, Partition partition, boolean admitted) {
+      Channel channel, NodeLink node, Tokens tokens, Partition partition, boolean admitted) {
     var connection = new BinaryConnection(channel, node, tokens, partition, admitted);
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(256, 2_048, MAX_READ_BYTES).maxMessagesPerRead(1));
     int length = Frames.LENGTH_BYTES;
     channel
         .pipeline()
@@ -92,7 +100,8 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void request(long id, long budgetMs, Request request) {
-    Answer refusal = access.refuse(request);
+    Answer denial = access.refuse(request);
+    Answer refusal = denial == null ? node.refuseIfCrowded(request) : denial;
     if (refusal == null) {
       node.attempt(request, request.position(), budgetMs, answer -> answer(id, answer));
     } else {

@@ -28,20 +28,27 @@ public final class DecisionThread implements Executor {
   /** Beyond this many waiting bytes, peers' frames are dropped as a full network would. */
   private static final long MAX_WAITING_FRAME_BYTES = 64 << 20;
 
-  /** Generous, because the ranges start only some, and queue the rest more fairly than this can. */
-  private static final int REQUESTS_PER_TURN = 2_048;
+  /** As many as the ranges start in a turn, so that a hiccup is made up for in plain order. */
+  private static final int REQUESTS_PER_TURN = 512;
+
+  /** Once requests have waited this long, more are taken, since the ranges queue them fairly. */
+  private static final long OVERDUE_NANOS = 8_000_000;
+
+  private static final int OVERDUE_REQUESTS_PER_TURN = 2_048;
 
   private static final int URGENT_TASKS_PER_TURN = 1_024;
 
   private static final long LONGEST_SLEEP_NANOS = 1_000_000_000;
 
-  private record Batch(int requests, Runnable action) {}
+  /** Requests that {@code action} starts. Those of a {@code flood} wait behind all others. */
+  record Batch(int requests, long sinceNanos, boolean flood, Runnable action) {}
 
   private final Clock clock;
   private final Pace pace;
   private final ManualIoEventLoop sockets = Sockets.manualLoop();
   private final Queue<Runnable> urgent = new MpscUnboundedArrayQueue<>(1_024);
   private final Queue<Batch> batches = new MpscUnboundedArrayQueue<>(1_024);
+  private final Queue<Batch> floods = new MpscUnboundedArrayQueue<>(1_024);
   private final AtomicInteger waitingRequests = new AtomicInteger();
   private final AtomicLong waitingFrameBytes = new AtomicLong();
   private final AtomicLong busyNanos = new AtomicLong();
@@ -94,9 +101,9 @@ public final class DecisionThread implements Executor {
   }
 
   /** Never refused: each {@link NodeLink} bounds how many it has waiting. */
-  public void submitRequests(int count, Runnable action) {
-    waitingRequests.addAndGet(count);
-    batches.add(new Batch(count, action));
+  void submit(Batch batch) {
+    waitingRequests.addAndGet(batch.requests());
+    (batch.flood() ? floods : batches).add(batch);
     wake();
   }
 
@@ -122,7 +129,8 @@ public final class DecisionThread implements Executor {
     while (true) {
       long startNanos = clock.nanos();
       runUrgent();
-      runRequests();
+      int taken = runRequests(batches, startNanos, 0);
+      waitingRequests.addAndGet(-runRequests(floods, startNanos, taken));
       long dueNanos = turn.getAsLong();
       sockets.runNonBlockingTasks(0);
       while (!handovers.isEmpty()) {
@@ -143,20 +151,25 @@ public final class DecisionThread implements Executor {
     }
   }
 
-  private void runRequests() {
-    int taken = 0;
-    Batch batch;
-    while (taken < REQUESTS_PER_TURN && (batch = batches.poll()) != null) {
+  /** Returns how many the turn has taken. Each queue gives at least a batch, so neither starves. */
+  private static int runRequests(Queue<Batch> queue, long nowNanos, int takenBefore) {
+    int taken = takenBefore;
+    for (Batch batch; (batch = queue.peek()) != null; queue.remove()) {
+      boolean overdue = nowNanos - batch.sinceNanos() > OVERDUE_NANOS;
+      int most = overdue ? OVERDUE_REQUESTS_PER_TURN : REQUESTS_PER_TURN;
+      if (taken > takenBefore && taken + batch.requests() > most) {
+        break;
+      }
       taken += batch.requests();
       batch.action().run();
     }
-    waitingRequests.addAndGet(-taken);
+    return taken;
   }
 
   /** Announces the sleep before the last look at the queues, so no producer's wake-up is lost. */
   private void readSockets(long waitNanos) {
     asleep.set(true);
-    if (waitNanos > 0 && urgent.isEmpty() && batches.isEmpty()) {
+    if (waitNanos > 0 && urgent.isEmpty() && batches.isEmpty() && floods.isEmpty()) {
       sockets.run(Math.min(waitNanos, LONGEST_SLEEP_NANOS));
       asleep.set(false);
     } else {

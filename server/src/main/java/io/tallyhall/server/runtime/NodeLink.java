@@ -1,5 +1,6 @@
 package io.tallyhall.server.runtime;
 
+import org.jspecify.annotations.Nullable;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -36,19 +37,22 @@ public final class NodeLink implements LocalNode {
   private final Runnable sendAnswered = this::sendAnswered;
 
   // The I/O thread's.
-  private final Crowd crowd = new Crowd();
+  private final Crowd crowd;
   private final ReturnTimes returnTimes = new ReturnTimes();
-  private List<Attempt> asked = new ArrayList<>();
+  private final Outbox usual = new Outbox(false);
+  private final Outbox flood = new Outbox(true);
   private List<Attempt> refused = new ArrayList<>();
   private long askedNanos;
+  private boolean inRound;
 
   // The decision thread's.
   private List<Answered> answered = new ArrayList<>();
 
-  public NodeLink(RunningNode node, Executor ioThread, Clock clock, Observer observer) {
+  public NodeLink(RunningNode node, Executor ioThread, int ioThreads, Clock clock, Observer observer) {
     this.node = node;
     this.ioThread = ioThread;
     this.clock = clock;
+    this.crowd = new Crowd(ioThreads);
     this.observer = observer;
     returnTimes.setSpareRate(SPARE_RATE);
   }
@@ -56,34 +60,46 @@ public final class NodeLink implements LocalNode {
   /** Called, and answered later, on the I/O thread. */
   @Override
   public void attempt(Request request, Position position, long budgetMs, Consumer<Answer> answer) {
-    if (asked.isEmpty() && refused.isEmpty()) {
+    if (!inRound) {
+      inRound = true;
       askedNanos = clock.nanos();
+      crowd.adapt(node.thread().pace().isSaturated());
       ioThread.execute(endRound);
     }
     Attempt attempt = new Attempt(request, position, askedNanos, budgetMs, answer);
-    (crowd.enter(position) ? asked : refused).add(attempt);
-    if (asked.size() == MAX_BATCH) {
-      sendAsked();
+    if (crowd.admits(attempt.counter)) {
+      crowd.enter(attempt.counter);
+      (crowd.floods(attempt.counter) ? flood : usual).add(attempt);
+    } else {
+      refused.add(attempt);
     }
   }
 
+  /** On the I/O thread: the answer to a request that there is no room for, at the least cost. */
+  public @Nullable Answer refuseIfCrowded(Request request) {
+    if (crowd.admits(Crowd.counterOf(request))) {
+      return null;
+    }
+    Answer refusal = refusal(clock.nanos());
+    observer.answered(request, refusal, 0);
+    return refusal;
+  }
+
+  private Answer refusal(long nowNanos) {
+    return returnTimes.refusal(Status.BUSY, "busy", nowNanos, nowNanos);
+  }
+
   private void endRound() {
-    sendAsked();
+    inRound = false;
+    usual.send();
+    flood.send();
     if (!refused.isEmpty()) {
       List<Attempt> batch = refused;
       refused = new ArrayList<>();
       long now = clock.nanos();
       for (Attempt attempt : batch) {
-        attempt.deliver(returnTimes.refusal(Status.BUSY, "busy", now, now), now);
+        attempt.deliver(refusal(now), now);
       }
-    }
-  }
-
-  private void sendAsked() {
-    if (!asked.isEmpty()) {
-      List<Attempt> batch = asked;
-      asked = new ArrayList<>();
-      node.thread().submitRequests(batch.size(), () -> batch.forEach(Attempt::start));
     }
   }
 
@@ -96,8 +112,34 @@ public final class NodeLink implements LocalNode {
   private void deliver(List<Answered> batch) {
     long now = clock.nanos();
     for (Answered each : batch) {
-      crowd.leave(each.attempt().position);
+      crowd.leave(each.attempt().counter);
       each.attempt().deliver(each.answer(), now);
+    }
+  }
+
+  /** Attempts on their way to one of the decision thread's queues. */
+  private final class Outbox {
+    private final boolean isFlood;
+    private List<Attempt> asked = new ArrayList<>();
+
+    Outbox(boolean isFlood) {
+      this.isFlood = isFlood;
+    }
+
+    void add(Attempt attempt) {
+      asked.add(attempt);
+      if (asked.size() == MAX_BATCH) {
+        send();
+      }
+    }
+
+    void send() {
+      if (!asked.isEmpty()) {
+        List<Attempt> batch = asked;
+        asked = new ArrayList<>();
+        Runnable start = () -> batch.forEach(Attempt::start);
+        node.thread().submit(new DecisionThread.Batch(batch.size(), askedNanos, isFlood, start));
+      }
     }
   }
 
@@ -107,6 +149,7 @@ public final class NodeLink implements LocalNode {
   private final class Attempt implements Consumer<Answer> {
     final Request request;
     final Position position;
+    final int counter;
     final long arrivedNanos;
     final long budgetMs;
     final Consumer<Answer> caller;
@@ -120,6 +163,7 @@ public final class NodeLink implements LocalNode {
         Consumer<Answer> caller) {
       this.request = request;
       this.position = position;
+      this.counter = Crowd.counterOf(request);
       this.arrivedNanos = arrivedNanos;
       this.budgetMs = budgetMs;
       this.caller = caller;

@@ -48,6 +48,10 @@ public final class Account {
     return slot;
   }
 
+  public boolean isAt(long workspaceHash, int rank) {
+    return slot.workspace() == workspaceHash && slot.keyLow() == rank;
+  }
+
   /** Names this holder for good, whichever range has it. */
   public Position holder() {
     return holder;
@@ -89,6 +93,13 @@ public final class Account {
 
   public Budget budgetAt(int limit, long timeMs) {
     return new Budget(limit, peek(limit, timeMs).period().startMs());
+  }
+
+  /** Loads what a decision reads into the cache. The result means nothing. */
+  public long warm(long timeMs) {
+    return periodsByLimit.isEmpty()
+        ? 0
+        : slot.workspace() + plan.warm() + (periods(0).find(timeMs) == null ? 0 : 1);
   }
 
   /** The allotment for the period that holds {@code timeMs}, ready to be changed. */

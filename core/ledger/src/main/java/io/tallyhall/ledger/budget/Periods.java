@@ -43,7 +43,10 @@ public final class Periods {
       allotment = peek(limit, home, timeMs);
       keep(allotment);
     }
-    lastUsed = allotment;
+    // A store costs the collector more than a comparison does.
+    if (!allotment.equals(lastUsed)) {
+      lastUsed = allotment;
+    }
     return allotment;
   }
 

@@ -133,6 +133,11 @@ public final class Plan {
     return ids;
   }
 
+  /** Loads what a decision reads into the cache, from a plan with a limit. */
+  public long warm() {
+    return limits.getFirst().meter() + liveByMeter[0].length;
+  }
+
   public void write(ByteWriter out) {
     out.varint(version).list(limits, Limit::write);
   }

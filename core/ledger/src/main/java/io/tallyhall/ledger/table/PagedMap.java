@@ -1,5 +1,7 @@
 package io.tallyhall.ledger.table;
 
+import java.util.Arrays;
+import java.util.function.IntPredicate;
 import io.tallyhall.api.Position;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -14,23 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class PagedMap<V> {
   private static final int PAGE_ENTRIES = 64;
 
-  private static final class Page<V> {
-    final SortedRun<V> entries;
-
-    /** The page may be changed in place only by the map that holds this token. */
-    final Object owner;
-
-    /** No value here is due earlier. A frozen map never reads it. */
-    long soonest;
-
-    Page(SortedRun<V> entries, Object owner, long soonest) {
-      this.entries = entries;
-      this.owner = owner;
-      this.soonest = soonest;
-    }
-  }
-
-  private final ToLongFunction<V> dueTime;
+  private static final int CACHED_PAGES = 8;
 
   /** By the lowest position that each may hold; the first is always at {@link Position#MIN}. */
   private final SortedRun<Page<V>> pages;
@@ -39,13 +25,16 @@ public final class PagedMap<V> {
   private long soonest;
   private int size;
 
-  public PagedMap(ToLongFunction<V> dueTime) {
-    this(dueTime, new SortedRun<>(), Long.MAX_VALUE);
-    pages.insert(0, Position.MIN, new Page<>(new SortedRun<>(), token, Long.MAX_VALUE));
+  /** Never read: storing it keeps the compiler from removing the loads that warm the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long warmth;
+
+  public PagedMap() {
+    this(new SortedRun<>(), Long.MAX_VALUE);
+    pages.insert(0, Position.MIN, new Page<>(token));
   }
 
-  private PagedMap(ToLongFunction<V> dueTime, SortedRun<Page<V>> pages, long soonest) {
-    this.dueTime = dueTime;
+  private PagedMap(SortedRun<Page<V>> pages, long soonest) {
     this.pages = pages;
     this.soonest = soonest;
   }
@@ -55,51 +44,73 @@ public final class PagedMap<V> {
     return size;
   }
 
-  public @Nullable V get(Position key) {
-    SortedRun<V> entries = pages.value(pageOf(key)).entries;
-    int index = entries.search(key);
-    return index < 0 ? null : entries.value(index);
+  /** Whether it is too large to stay in the cache, so that {@link #warm} pays. */
+  public boolean isLarge() {
+    return pages.size() > CACHED_PAGES;
   }
 
-  public void put(Position key, V value) {
-    int pageIndex = pageOf(key);
+  public @Nullable V get(Position key) {
+    Page<V> page = pages.value(pages.floor(key));
+    int slot = page.slotOf(key);
+    return slot == Page.ABSENT ? null : page.value(slot);
+  }
+
+  public void put(Position key, V value, long due) {
+    int pageIndex = pages.floor(key);
     Page<V> page = writable(pageIndex);
-    page.soonest = Math.min(page.soonest, dueTime.applyAsLong(value));
-    soonest = Math.min(soonest, page.soonest);
-    int index = page.entries.search(key);
-    if (index >= 0) {
-      page.entries.set(index, value);
-      return;
-    }
-    page.entries.insert(~index, key, value);
-    size++;
-    if (page.entries.size() == PAGE_ENTRIES) {
-      SortedRun<V> upper = page.entries.cutAt(PAGE_ENTRIES / 2);
-      pages.insert(pageIndex + 1, upper.key(0), new Page<>(upper, token, page.soonest));
+    size += page.put(key, value, due) ? 1 : 0;
+    soonest = Math.min(soonest, due);
+    if (page.size() == PAGE_ENTRIES) {
+      Position middle = page.key(page.inOrder(_ -> true)[PAGE_ENTRIES / 2]);
+      pages.insert(pageIndex + 1, middle, page.cutAt(middle, token));
     }
   }
 
   public void remove(Position key) {
-    int pageIndex = pageOf(key);
-    SortedRun<V> entries = writable(pageIndex).entries;
-    int index = entries.search(key);
-    if (index >= 0) {
-      entries.remove(index);
+    int pageIndex = pages.floor(key);
+    Page<V> page = writable(pageIndex);
+    int slot = page.slotOf(key);
+    if (slot != Page.ABSENT) {
+      page.remove(slot);
       size--;
     }
-    if (entries.size() == 0 && pageIndex > 0) {
+    if (page.size() == 0 && pageIndex > 0) {
       pages.remove(pageIndex);
     }
   }
 
+  /**
+   * Loads what these keys will need into the cache. Reaching a value takes four dependent misses;
+   * taking each step for all the keys together lets theirs overlap.
+   */
+  public void warm(Position[] keys, int count, ToLongFunction<V> warmValue) {
+    int[] at = new int[count];
+    Arrays.setAll(at, i -> pages.floor(keys[i]));
+    int[] slots = new int[count];
+    long touched = 0;
+    for (int page : at) {
+      touched += pages.value(page).size();
+    }
+    for (int page : at) {
+      touched += pages.value(page).warmTags();
+    }
+    Arrays.setAll(slots, i -> pages.value(at[i]).tagged(keys[i], 0));
+    for (int i = 0; i < count; i++) {
+      touched += pages.value(at[i]).warmSlot(slots[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      Page<V> page = pages.value(at[i]);
+      touched += slots[i] < page.size() ? warmValue.applyAsLong(page.value(slots[i])) : 0;
+    }
+    warmth = touched;
+  }
+
   /** Visits values in order from {@code first}, for as long as the visitor returns true. */
   public void scan(Position first, Predicate<V> visitor) {
-    for (int p = pageOf(first); p < pages.size(); p++) {
-      SortedRun<V> entries = pages.value(p).entries;
-      for (int i = entries.ceiling(first); i < entries.size(); i++) {
-        if (!visitor.test(entries.value(i))) {
-          return;
-        }
+    for (int p = pages.floor(first); p < pages.size(); p++) {
+      Page<V> page = pages.value(p);
+      if (!visit(page, slot -> page.key(slot).compareTo(first) >= 0, visitor)) {
+        return;
       }
     }
   }
@@ -112,7 +123,10 @@ public final class PagedMap<V> {
     long soonestOfAll = Long.MAX_VALUE;
     for (int p = 0; p < pages.size(); p++) {
       Page<V> page = pages.value(p);
-      if (page.soonest <= time && !scanDue(page, time, visitor)) {
+      if (page.soonest <= time) {
+        page.findSoonest();
+      }
+      if (page.soonest <= time && !visit(page, slot -> page.due(slot) <= time, visitor)) {
         return;
       }
       soonestOfAll = Math.min(soonestOfAll, page.soonest);
@@ -123,46 +137,35 @@ public final class PagedMap<V> {
   /** A view of this instant, which another thread may {@link #scan}. */
   public PagedMap<V> freeze() {
     token = new Object();
-    return new PagedMap<>(dueTime, pages.copy(), soonest);
+    return new PagedMap<>(pages.copy(), soonest);
   }
 
   /** Removes and returns everything from {@code first} on. */
   public PagedMap<V> cutAt(Position first) {
-    int pageIndex = pageOf(first);
-    Page<V> page = writable(pageIndex);
-    PagedMap<V> upper = new PagedMap<>(dueTime, pages.cutAt(pageIndex + 1), soonest);
-    SortedRun<V> straddling = page.entries.cutAt(page.entries.ceiling(first));
-    upper.pages.insert(0, Position.MIN, new Page<>(straddling, upper.token, page.soonest));
+    int pageIndex = pages.floor(first);
+    Page<V> straddling = writable(pageIndex);
+    PagedMap<V> upper = new PagedMap<>(pages.cutAt(pageIndex + 1), soonest);
+    upper.pages.insert(0, Position.MIN, straddling.cutAt(first, upper.token));
     for (int p = 0; p < upper.pages.size(); p++) {
-      upper.size += upper.pages.value(p).entries.size();
+      upper.size += upper.pages.value(p).size();
     }
     size -= upper.size;
     return upper;
   }
 
-  private boolean scanDue(Page<V> page, long time, Predicate<V> visitor) {
-    long soonestOfPage = Long.MAX_VALUE;
-    for (int i = 0; i < page.entries.size(); i++) {
-      V value = page.entries.value(i);
-      long due = dueTime.applyAsLong(value);
-      if (due <= time && !visitor.test(value)) {
+  private static <V> boolean visit(Page<V> page, IntPredicate chosen, Predicate<V> visitor) {
+    for (int slot : page.inOrder(chosen)) {
+      if (!visitor.test(page.value(slot))) {
         return false;
       }
-      soonestOfPage = Math.min(soonestOfPage, due);
     }
-    page.soonest = soonestOfPage;
     return true;
-  }
-
-  private int pageOf(Position key) {
-    int index = pages.search(key);
-    return index < 0 ? ~index - 1 : index;
   }
 
   private Page<V> writable(int index) {
     Page<V> page = pages.value(index);
     if (!page.owner.equals(token)) {
-      page = new Page<>(page.entries.copy(), token, page.soonest);
+      page = page.copy(token);
       pages.set(index, page);
     }
     return page;

@@ -28,32 +28,16 @@ final class SortedRun<V> {
     return size;
   }
 
-  /** The key's index, or the complement of where it would go. */
-  int search(Position key) {
+  /** The index of the last entry at or before the key, of which there must be one. */
+  int floor(Position key) {
     int low = 0;
-    int high = size - 1;
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
-      int order = compareAt(middle * WORDS, key);
-      if (order == 0) {
-        return middle;
-      } else if (order < 0) {
-        low = middle + 1;
-      } else {
-        high = middle - 1;
-      }
+    for (int left = size; left > 1; ) {
+      int half = left >>> 1;
+      // Arithmetic, because a branch on a hash is mispredicted every other time.
+      low += half & ((compareAt((low + half) * WORDS, key) - 1) >> 31);
+      left -= half;
     }
-    return ~low;
-  }
-
-  /** The index of the first entry at or after the key. */
-  int ceiling(Position key) {
-    int index = search(key);
-    return index < 0 ? ~index : index;
-  }
-
-  Position key(int index) {
-    return new Position(keys[index * WORDS], keys[index * WORDS + 1], keys[index * WORDS + 2]);
+    return low;
   }
 
   @SuppressWarnings("unchecked")
@@ -89,7 +73,7 @@ final class SortedRun<V> {
 
   /** Removes and returns the entries from {@code index} on. */
   SortedRun<V> cutAt(int index) {
-    int end = index + values.length;
+    int end = size + 1;
     SortedRun<V> rest =
         new SortedRun<>(
             Arrays.copyOfRange(keys, index * WORDS, end * WORDS),

@@ -17,12 +17,13 @@ class PagedMapTest {
   @ValueSource(ints = {1, 2, 3, 4, 5})
   void behavesLikeATreeMapThroughFreezesAndCuts(int seed) {
     Random random = new Random(seed);
-    PagedMap<Long> map = new PagedMap<>(Long::longValue);
+    PagedMap<Long> map = new PagedMap<>();
     TreeMap<Position, Long> plain = new TreeMap<>();
     Map<PagedMap<Long>, List<Long>> setAside = new LinkedHashMap<>();
     for (int step = 0; step < 40_000; step++) {
       Position key =
           new Position(random.nextInt(5) - 2, random.nextInt(400) - 200, random.nextInt(2));
+      map.warm(new Position[] {key}, 1, Long::longValue);
       assertThat(map.get(key)).isEqualTo(plain.get(key));
       assertThat(map.size()).isEqualTo(plain.size());
       int choice = random.nextInt(2_000);
@@ -41,7 +42,7 @@ class PagedMapTest {
         plain.remove(key);
       } else {
         long value = random.nextInt(20_000);
-        map.put(key, value);
+        map.put(key, value, value);
         plain.put(key, value);
       }
     }

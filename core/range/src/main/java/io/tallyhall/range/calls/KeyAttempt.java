@@ -71,7 +71,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
           Replies.to(
               request,
               KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload())),
-              plan(),
+              this::plan,
               false));
     }
   }
@@ -102,13 +102,14 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
 
   @Override
   public void applied(Outcome outcome) {
-    switch (outcome) {
-      case KeyState state ->
-          reply(Replies.to(request, state, plan(), !(command instanceof Command.Review)));
-      case Outcome.Plain.DONE, Outcome.Plain.NO_LIMIT -> answerUnused();
-      case Outcome.Plain.SHORT -> park((Command.Spending) requireNonNull(command));
-      case Outcome.Plain.MOVED, Outcome.Plain.HOLD_GONE -> startOver();
-      case Outcome.Changed changed -> throw new AssertionError(changed);
+    if (outcome instanceof KeyState state) {
+      reply(Replies.to(request, state, this::plan, !(command instanceof Command.Review)));
+      return;
+    }
+    switch ((Outcome.Plain) outcome) {
+      case DONE, NO_LIMIT -> answerUnused();
+      case SHORT -> park((Command.Spending) requireNonNull(command));
+      case MOVED, HOLD_GONE -> startOver();
     }
   }
 

@@ -19,6 +19,11 @@ public final class KeyCalls {
   private static final int MAX_EXPIRING = 2_000;
   private static final long SWEEP_EVERY_MS = 10;
 
+  /** A sweep visits every page of holds, so a large table rests longer, within the API's second. */
+  private static final int HOLDS_PER_MS_OF_REST = 2_000;
+
+  private static final long LONGEST_REST_MS = 200;
+
   final Term term;
   final Escrow escrow;
 
@@ -26,7 +31,7 @@ public final class KeyCalls {
   private final Long2ObjectOpenHashMap<KeyAttempt> inFlight = new Long2ObjectOpenHashMap<>();
 
   private final Set<Position> expiring = new HashSet<>();
-  private long sweptAtMs;
+  private long nextSweepMs;
 
   public KeyCalls(Term term, Escrow escrow) {
     this.term = term;
@@ -46,10 +51,9 @@ public final class KeyCalls {
   /** Expires the holds that are due, except one whose commit is fetching its excess. */
   public void sweep() {
     long nowMs = term.nowMs();
-    if (nowMs - sweptAtMs < SWEEP_EVERY_MS) {
+    if (nowMs < nextSweepMs) {
       return;
     }
-    sweptAtMs = nowMs;
     term.ledger()
         .holds()
         .scanDue(
@@ -62,6 +66,8 @@ public final class KeyCalls {
               }
               return expiring.size() < MAX_EXPIRING;
             });
+    long restMs = Math.min(LONGEST_REST_MS, term.ledger().holds().size() / HOLDS_PER_MS_OF_REST);
+    nextSweepMs = nowMs + SWEEP_EVERY_MS + (expiring.size() < MAX_EXPIRING ? restMs : 0);
   }
 
   public boolean isExpiring() {

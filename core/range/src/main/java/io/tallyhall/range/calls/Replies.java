@@ -1,5 +1,6 @@
 package io.tallyhall.range.calls;
 
+import java.util.function.Supplier;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
@@ -23,11 +24,11 @@ final class Replies {
   private Replies() {}
 
   /** {@code fresh} says that this very attempt brought the key to that state. */
-  static Answer to(Request.Decide request, KeyState state, Plan plan, boolean fresh) {
+  static Answer to(Request.Decide request, KeyState state, Supplier<Plan> plan, boolean fresh) {
     return switch (request.op()) {
       case CHARGE, RESERVE -> decision(request, state, plan, !fresh);
-      case COMMIT, RELEASE, EXTEND -> settlement(request, state, plan, !fresh);
-      case LOOKUP -> found(state, plan);
+      case COMMIT, RELEASE, EXTEND -> settlement(request, state, plan.get(), !fresh);
+      case LOOKUP -> found(state, plan.get());
       case CHECK -> throw new AssertionError("a check has no key");
     };
   }
@@ -42,17 +43,17 @@ final class Replies {
   }
 
   private static Answer decision(
-      Request.Decide request, KeyState state, Plan plan, boolean replayed) {
+      Request.Decide request, KeyState state, Supplier<Plan> plan, boolean replayed) {
     Cost cost = costOf(state);
     if (cost == null) {
       return new Answer.Closed(Status.VOIDED, replayed);
     } else if (replayed && isCharge(state) != (request.op() == Op.CHARGE)) {
       return mismatch("this key was used for a " + (isCharge(state) ? "charge" : "reservation"));
-    } else if (replayed && !cost.equals(plan.costOf(request.amounts()))) {
-      return mismatch("this key was used with the amounts " + plan.amountsOf(cost));
+    } else if (replayed && !cost.equals(plan.get().costOf(request.amounts()))) {
+      return mismatch("this key was used with the amounts " + plan.get().amountsOf(cost));
     }
     return state instanceof KeyRecord.Denied denied
-        ? denied(plan.limit(denied.limit()), state.decidedAtMs(), replayed)
+        ? denied(plan.get().limit(denied.limit()), state.decidedAtMs(), replayed)
         : new Answer.Allowed(state.decidedAtMs(), holdOf(state), replayed);
   }
 

@@ -18,13 +18,15 @@ final class Backlog {
 
   private static final int FULL = 2 * CROWDED;
 
-  /** In a queue this far behind, the newest call is the likeliest to be answered in time. */
-  private static final long STANDING_NANOS = 10_000_000;
-
   /** What a refusal needs to reach an impatient caller in time, or its hint is lost. */
   private static final long ANSWER_NANOS = 8_000_000;
 
-  private record Waiting(Call call, long sinceNanos, long giveUpAtNanos) {}
+  private record Waiting(Call call, long sinceNanos, long giveUpAtNanos) {
+    /** In a queue this far behind, the newest call is the likeliest to be answered in time. */
+    boolean isHalfSpent(long nowNanos) {
+      return nowNanos - sinceNanos > giveUpAtNanos - nowNanos;
+    }
+  }
 
   private record Lane(long workspace, ArrayDeque<Waiting> settlements, ArrayDeque<Waiting> others) {
     int size() {
@@ -45,7 +47,7 @@ final class Backlog {
     return size == 0;
   }
 
-  /** A call waits for at most two thirds of its caller's patience, leaving time to decide it. */
+  /** A call waits for at most three quarters of its caller's patience, leaving time to decide it. */
   void add(Call call, long nowNanos) {
     Lane lane = lanes.get(call.position().workspace());
     if (size >= FULL || (size >= CROWDED && lane != null && lane.size() >= size / turns.size())) {
@@ -59,7 +61,7 @@ final class Backlog {
     }
     long patience = Math.min(call.deadlineNanos(), nowNanos + Term.MAX_WAIT_NANOS) - nowNanos;
     (isSettlement(call) ? lane.settlements() : lane.others())
-        .add(new Waiting(call, nowNanos, nowNanos + patience * 2 / 3 - ANSWER_NANOS));
+        .add(new Waiting(call, nowNanos, nowNanos + patience * 3 / 4 - ANSWER_NANOS));
     size++;
   }
 
@@ -69,8 +71,7 @@ final class Backlog {
       Lane lane = turns.remove();
       refuseOverdue(lane, nowNanos);
       ArrayDeque<Waiting> queue = lane.settlements().isEmpty() ? lane.others() : lane.settlements();
-      boolean standing =
-          !queue.isEmpty() && nowNanos - queue.getFirst().sinceNanos() > STANDING_NANOS;
+      boolean standing = !queue.isEmpty() && queue.getFirst().isHalfSpent(nowNanos);
       Waiting next = standing ? queue.pollLast() : queue.poll();
       requeue(lane);
       if (next != null) {

@@ -1,5 +1,7 @@
 package io.tallyhall.range.leader;
 
+import java.util.function.IntFunction;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
@@ -14,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 /** The steps of one log entry: a format, a stamp, then the commands. */
 public final class Batch {
   private static final int FORMAT = 1;
+
+  /** Commands are applied this many at a time, so that their cache misses can overlap. */
+  private static final int GROUP = 32;
 
   /** A step without a command only waits for its place in the log. */
   record Item(@Nullable Command command, Step step, long queuedAtNanos) {}
@@ -37,7 +42,11 @@ public final class Batch {
   /** On the proposer, which still has the commands and somebody waiting for each. */
   void applyTo(Ledger ledger) {
     ledger.advanceTo(stampMs);
-    for (Item item : items) {
+    for (int i = 0; i < items.size(); i++) {
+      if (i % GROUP == 0) {
+        warm(ledger, Math.min(GROUP, items.size() - i), i, at -> items.get(at).command());
+      }
+      Item item = items.get(i);
       item.step()
           .applied(item.command() == null ? Outcome.Plain.DONE : ledger.apply(item.command()));
     }
@@ -51,8 +60,26 @@ public final class Batch {
       throw new MalformedException("entry format " + format + " is unknown to this release");
     }
     ledger.advanceTo(in.varint());
+    List<Command> group = new ArrayList<>();
     while (in.remaining() > 0) {
-      ledger.apply(CommandCodec.read(in));
+      group.clear();
+      while (group.size() < GROUP && in.remaining() > 0) {
+        group.add(CommandCodec.read(in));
+      }
+      warm(ledger, group.size(), 0, group::get);
+      group.forEach(ledger::apply);
     }
+  }
+
+  private static void warm(
+      Ledger ledger, int count, int from, IntFunction<@Nullable Command> commands) {
+    Position[] positions = new Position[count];
+    int keys = 0;
+    for (int i = from; i < from + count; i++) {
+      if (commands.apply(i) instanceof Command.OnKey onKey) {
+        positions[keys++] = onKey.position();
+      }
+    }
+    ledger.warm(positions, keys);
   }
 }

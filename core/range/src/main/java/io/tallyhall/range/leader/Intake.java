@@ -105,6 +105,7 @@ public final class Intake {
       }
     }
     term.node().records().warm(positions, count);
+    term.ledger().warm(positions, count);
     for (int i = 0; i < count; i++) {
       if (term.owns(positions[i])) {
         start.accept(group[i]);

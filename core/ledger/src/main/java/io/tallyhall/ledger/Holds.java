@@ -1,0 +1,72 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.table.PagedMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A range's open holds. Each is kept encoded: as five objects, holds were most of the collector's
+ * work and of the decision thread's cache misses.
+ */
+public final class Holds {
+  private final PagedMap<byte[]> encoded;
+  private final ByteWriter scratch = new ByteWriter();
+
+  Holds() {
+    this(new PagedMap<>());
+  }
+
+  private Holds(PagedMap<byte[]> encoded) {
+    this.encoded = encoded;
+  }
+
+  public int size() {
+    return encoded.size();
+  }
+
+  public @Nullable Hold get(Position position) {
+    byte[] bytes = encoded.get(position);
+    return bytes == null ? null : decode(bytes);
+  }
+
+  /** Visits holds in order from {@code first}, for as long as the visitor returns true. */
+  public void scan(Position first, Predicate<Hold> visitor) {
+    encoded.scan(first, bytes -> visitor.test(decode(bytes)));
+  }
+
+  /** Visits the holds that expire by {@code timeMs}, for as long as the visitor returns true. */
+  public void scanDue(long timeMs, Predicate<Hold> visitor) {
+    encoded.scanDue(timeMs, bytes -> visitor.test(decode(bytes)));
+  }
+
+  void warm(Position[] positions, int count) {
+    if (encoded.isLarge()) {
+      encoded.warm(positions, count, bytes -> bytes[0] + bytes[bytes.length - 1]);
+    }
+  }
+
+  void put(Hold hold) {
+    scratch.clear();
+    hold.write(scratch);
+    encoded.put(hold.position(), scratch.toArray(), hold.expiresAtMs());
+  }
+
+  void remove(Position position) {
+    encoded.remove(position);
+  }
+
+  Holds freeze() {
+    return new Holds(encoded.freeze());
+  }
+
+  Holds cutAt(Position first) {
+    return new Holds(encoded.cutAt(first));
+  }
+
+  private static Hold decode(byte[] bytes) {
+    return Hold.read(new ByteReader(bytes));
+  }
+}
