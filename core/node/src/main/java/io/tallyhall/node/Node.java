@@ -136,6 +136,11 @@ public final class Node {
     return wiring.replicas().companions().size();
   }
 
+  /** Whether requests here wait for a census, which takes several log writes in a row. */
+  public boolean awaitsCensus() {
+    return ranges.awaitsCensus();
+  }
+
   public NodeStats stats() {
     List<ReplicaView> views = wiring.replicas().all();
     Load load = cluster.load();

@@ -66,6 +66,7 @@ public final class RangeService {
   private boolean clocksRead;
   private long maxOpenHolds = DEFAULT_MAX_OPEN_HOLDS;
   private long holdsPerRange = maxOpenHolds;
+  private int parkedTicksLeft;
   private int claimants;
   private int starts;
   private int startsPerRange = STARTS_PER_TURN;
@@ -131,6 +132,11 @@ public final class RangeService {
     return byRange.get(group);
   }
 
+  /** Whether a request has been parked since the last tick, or the one before. */
+  public boolean awaitsCensus() {
+    return parkedTicksLeft > 0;
+  }
+
   /** Proposes what has gathered in this turn. */
   public void flush() {
     tasks.addAll(nextTurnTasks);
@@ -194,6 +200,7 @@ public final class RangeService {
 
   private void tick() {
     clocksRead = false;
+    parkedTicksLeft = Math.max(0, parkedTicksLeft - 1);
     boolean active = false;
     long openHolds = 0;
     for (RangeLeader leader : List.copyOf(byFirstPosition.values())) {
@@ -301,6 +308,11 @@ public final class RangeService {
       boolean granted = starts < STARTS_PER_TURN || startedInTurn < startsPerRange;
       starts += granted ? 1 : 0;
       return granted;
+    }
+
+    @Override
+    public void noteParked() {
+      parkedTicksLeft = 2;
     }
 
     @Override

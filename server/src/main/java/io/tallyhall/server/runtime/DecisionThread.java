@@ -68,7 +68,7 @@ public final class DecisionThread implements Executor {
 
   /**
    * @param turn returns the {@link Clock#nanos} at which it must next run
-   * @param peers how many nodes a turn may have to write to
+   * @param peers for how many other nodes a turn should gather messages
    */
   public void start(LongSupplier turn, IntSupplier peers) {
     Thread thread =

@@ -9,14 +9,14 @@ public final class Pace {
   /** Asks for a gap that follows the number of peers. */
   public static final int AUTOMATIC = -1;
 
-  /** A turn may write to and read from every peer, which takes about a sixth of this. */
-  private static final long NANOS_PER_PEER = Long.getLong("perPeer", 50_000);
+  /** A turn may write to and read from every peer, which takes about a fifth of this. */
+  private static final long NANOS_PER_PEER = 50_000;
 
   /** Near capacity the fixed cost of a turn is what limits the rate, whatever the peers. */
   private static final double NANOS_PER_REQUEST_A_SECOND = 1.5;
 
-  private static final long MAX_GAP_FOR_RATE_NANOS = Long.getLong("rateGap", 600_000);
-  private static final long MIN_GAP_NANOS = Long.getLong("minGap", 200_000);
+  private static final long MAX_GAP_FOR_RATE_NANOS = 600_000;
+  private static final long MIN_GAP_NANOS = 200_000;
   private static final long MAX_GAP_NANOS = 1_500_000;
   private static final long WINDOW_NANOS = 20_000_000;
 

@@ -28,7 +28,8 @@ public final class RunningNode {
   /** {@code settingsListener} runs on the decision thread. */
   public void start(Consumer<Map<String, String>> settingsListener) {
     thread.execute(() -> node.watchSettings(settingsListener::accept));
-    thread.start(node::turn, node::peers);
+    // A census pays every delay many times over, so fuller frames are not worth waiting for then.
+    thread.start(node::turn, () -> node.awaitsCensus() ? 0 : node.peers());
   }
 
   public void receive(byte[] frame) {

@@ -22,7 +22,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits, moves and exhausts limits under load, on a {@link Stage}. Code that runs for the first
+ * Splits, moves, floods and exhausts limits under load, on a {@link Stage}. Code that runs for the first
  * time must be loaded and linked, and makes the JVM throw away compiled code that never expected
  * it. On a busy decision thread that is a stall of tens of milliseconds, just when a range splits.
  */
@@ -30,6 +30,10 @@ public final class Rehearsal {
   private static final int STEP_MILLIS = 4;
   private static final int CALLS_PER_STEP = 12;
   private static final int STEPS_PER_SCENE = 100;
+  private static final int SCENES_OF_BALANCING = 10;
+  private static final int CALLS_PER_BURST = 1_200;
+  private static final long STALL_MS = 40;
+  private static final long IMPATIENT_TIMEOUT_MS = 12;
   private static final int MAX_STEPS = 5_000;
   private static final long TIMEOUT_MS = 2_000;
   private static final long SHORT_TTL_MS = 200;
@@ -37,7 +41,7 @@ public final class Rehearsal {
   private static final String HOT = "hot";
   private static final String SCARCE = "scarce";
   private static final List<String> WORKSPACES =
-      List.of(HOT, HOT, HOT, HOT, HOT, SCARCE, "quiet", "calm");
+      List.of(HOT, HOT, HOT, HOT, SCARCE, SCARCE, "quiet", "calm");
 
   /** What was reached: how often each status was answered, and each admin call's reply. */
   public record Outcome(Map<Status, Integer> answers, List<AdminReply> replies) {}
@@ -48,6 +52,7 @@ public final class Rehearsal {
   private final Outcome outcome = new Outcome(new TreeMap<>(), new ArrayList<>());
   private int steps;
   private int keys;
+  private long timeoutMs = TIMEOUT_MS;
 
   private Rehearsal(Stage stage, RandomGenerator random, BooleanSupplier hasTime) {
     this.stage = stage;
@@ -76,9 +81,13 @@ public final class Rehearsal {
     }
     scene();
     scene();
-    admin(new AdminRequest.Split(SCARCE, 2, null, 0));
-    AdminReply split = admin(new AdminRequest.Split(HOT, 8, null, 0));
-    scene();
+    admin(new AdminRequest.Split(SCARCE, 8, null, 0));
+    AdminReply split = admin(new AdminRequest.Split(HOT, 16, null, STALL_MS));
+    // Long enough for the balancer to spread them, while one is out of budget.
+    for (int i = 0; i < SCENES_OF_BALANCING; i++) {
+      scene();
+      burst(i % 2 == 0 ? SCARCE : "quiet");
+    }
     if (split instanceof AdminReply.Ranges(List<AdminReply.RangeInfo> ranges)) {
       moveLeader(ranges.getLast());
     }
@@ -105,6 +114,15 @@ public final class Rehearsal {
     }
     outcome.replies().addAll(replies);
     return replies.isEmpty() ? null : replies.getFirst();
+  }
+
+  /** More than a range starts in a turn, from callers of whom some cannot wait. */
+  private void burst(String workspace) {
+    for (int i = 0; i < CALLS_PER_BURST && hasTime.getAsBoolean(); i++) {
+      timeoutMs = random.nextBoolean() ? IMPATIENT_TIMEOUT_MS : TIMEOUT_MS;
+      call(workspace, "key-" + keys++);
+    }
+    timeoutMs = TIMEOUT_MS;
   }
 
   private void scene() {
@@ -166,7 +184,7 @@ public final class Rehearsal {
         .client()
         .send(
             request,
-            TIMEOUT_MS,
+            timeoutMs,
             answer -> outcome.answers().merge(answer.status(), 1, Integer::sum));
   }
 }

@@ -67,7 +67,7 @@ final class Stage implements Scheduler, AutoCloseable {
               NAMES.size(),
               3,
               NodeSettings.MIN_RETENTION_MS,
-              false);
+              true);
       var environment =
           new Environment(
               clock, new Timers(clock), random, network, new MemoryDisk(random), workers);

@@ -16,6 +16,7 @@ class RehearsalTest {
         .containsKeys(
             Status.ALLOWED,
             Status.DENIED,
+            Status.BUSY,
             Status.VOIDED,
             Status.COMMITTED,
             Status.RELEASED,

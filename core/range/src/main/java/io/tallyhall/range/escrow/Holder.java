@@ -84,6 +84,7 @@ public final class Holder {
       request.serial = ++lastSerial;
     }
     parked.put(request.serial, request);
+    term.node().noteParked();
     unreportedClaims = true;
     if (!expectingNotice) {
       askSoon();

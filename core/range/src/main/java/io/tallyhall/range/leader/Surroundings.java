@@ -35,6 +35,9 @@ public interface Surroundings {
   /** Whether a range that has started that many calls in this turn may start one more. */
   boolean claimStart(int startedInTurn);
 
+  /** A request has begun to wait for a census. */
+  void noteParked();
+
   /** Counts the node's turns. */
   long turn();
 

@@ -40,6 +40,10 @@ public final class Term {
   private final ByteWriter entry = new ByteWriter();
   private Runnable roomListener = () -> {};
   private long floorMs;
+
+  /** Escrow waits for the next entry, and other ranges' requests wait for escrow. */
+  private boolean hurried;
+
   private boolean awake;
   private boolean over;
 
@@ -92,6 +96,7 @@ public final class Term {
 
   /** Runs once all earlier steps are applied, in an entry proposed from now on; or never. */
   public void afterLog(Runnable action) {
+    hurried = true;
     submit(null, _ -> action.run());
   }
 
@@ -147,10 +152,10 @@ public final class Term {
     while (!queued.isEmpty()
         && knowsTime()
         && replica.canPropose()
-        && inFlight.size()
-            < (queued.size() < BATCH_STEPS ? SPARSE_ENTRIES_IN_FLIGHT : FULL_ENTRIES_IN_FLIGHT)) {
+        && inFlight.size() < mostInFlight()) {
       propose();
     }
+    hurried &= !queued.isEmpty();
     roomListener.run();
   }
 
@@ -186,6 +191,12 @@ public final class Term {
     while (!queued.isEmpty()) {
       queued.remove().step().abandoned(false);
     }
+  }
+
+  private int mostInFlight() {
+    return hurried || queued.size() >= BATCH_STEPS
+        ? FULL_ENTRIES_IN_FLIGHT
+        : SPARSE_ENTRIES_IN_FLIGHT;
   }
 
   private void propose() {

@@ -11,7 +11,7 @@ final class Segment {
   static final NumberedNames NAMES = new NumberedNames("log-");
 
   private static final int ZEROS_BYTES = 64 << 10;
-  private static final int SYNC_EVERY_BYTES = 2 << 20;
+  private static final int SYNC_EVERY_BYTES = 512 << 10;
 
   final long number;
   final long preparedBytes;

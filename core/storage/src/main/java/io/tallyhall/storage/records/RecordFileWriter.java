@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
 /** Writes one record file, in a worker, from rows in ascending order. */
 final class RecordFileWriter {
   /** Syncing as it goes keeps the log's sync from queueing behind much of this file. */
-  private static final int SYNC_EVERY_BYTES = 2 << 20;
+  private static final int SYNC_EVERY_BYTES = 512 << 10;
 
   private static final int HASH_BATCH = 128;
 
