@@ -85,7 +85,12 @@ public sealed interface Answer {
    * @param route the answering node's best knowledge of the owner
    */
   record Retry(Status status, String message, long retryAfterMs, @Nullable Route route)
-      implements Answer {}
+      implements Answer {
+    /** The message of a {@code moving} or {@code busy} answer; {@code reason} begins with which. */
+    public static String nothingCharged(String reason) {
+      return reason + ", nothing charged by this attempt; resend the same key";
+    }
+  }
 
   /**
    * Nothing changed, and resending will not help: {@code MISMATCH}, {@code NO_LIMIT}, {@code

@@ -1,6 +1,5 @@
 package io.tallyhall.server;
 
-import io.tallyhall.server.runtime.Pace;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.channel.Channel;
@@ -27,6 +26,7 @@ import io.tallyhall.server.runtime.DecisionThread;
 import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.runtime.HugePages;
 import io.tallyhall.server.runtime.NodeLink;
+import io.tallyhall.server.runtime.Pace;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.runtime.WarmUp;

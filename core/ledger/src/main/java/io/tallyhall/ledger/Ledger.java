@@ -31,8 +31,7 @@ public final class Ledger {
     this(bounds, records, new Accounts(), new Holds(), 0);
   }
 
-  private Ledger(
-      Bounds bounds, RecordSink records, Accounts accounts, Holds holds, long timeMs) {
+  private Ledger(Bounds bounds, RecordSink records, Accounts accounts, Holds holds, long timeMs) {
     this.bounds = bounds;
     this.records = records;
     this.accounts = accounts;

@@ -14,7 +14,7 @@ final class RaftLog {
   /** {@code end} is a running total of bytes, so that any stretch is measured by subtraction. */
   private record Slot(Entry entry, long ticket, long end) {}
 
-  private final ArrayList<Slot> slots = new ArrayList<>();
+  private final ChunkedList<Slot> slots = new ChunkedList<>();
 
   /** The one in force at the base, then each one in the log. */
   private final List<Membership> memberships = new ArrayList<>();
@@ -168,7 +168,7 @@ final class RaftLog {
       dropThrough(last.index());
       synced = Math.max(synced, last.index());
     } else {
-      slots.clear();
+      slots.keepFirst(0);
       memberships.clear();
       memberships.add(membership);
       base = last;
@@ -179,7 +179,7 @@ final class RaftLog {
   }
 
   private void truncateAfter(long index) {
-    slots.subList(offset(index), slots.size()).clear();
+    slots.keepFirst(offset(index));
     memberships.removeIf(membership -> membership.since().index() > index);
     synced = Math.min(synced, index);
   }
@@ -188,7 +188,7 @@ final class RaftLog {
     LogId newBase = idAt(index);
     memberships.subList(0, memberships.indexOf(membershipAt(index))).clear();
     baseEnd = endOf(index);
-    slots.subList(0, offset(index)).clear();
+    slots.dropFirst(offset(index));
     base = newBase;
   }
 

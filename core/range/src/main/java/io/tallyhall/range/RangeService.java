@@ -13,15 +13,12 @@ import io.tallyhall.ledger.LedgerImage;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.range.leader.Call;
-import io.tallyhall.range.leader.Surroundings;
 import io.tallyhall.range.leader.Term;
 import io.tallyhall.replication.Courier;
 import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.storage.KeyRecords;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -39,40 +36,22 @@ public final class RangeService {
   private static final long QUICK_TICK_MS = 20;
   private static final long IDLE_TICK_MS = 300;
 
-  /**
-   * A commit takes several turns and a census many, so long turns under overload would decide
-   * nothing in time.
-   */
-  private static final int STARTS_PER_TURN = 512;
-
-  private static final int MIN_STARTS_PER_RANGE = 16;
+  private static final String MOVING = Answer.Retry.nothingCharged("moving");
   private static final long DEFAULT_MAX_OPEN_HOLDS = 2_000_000;
 
   private final Environment environment;
-  private final AgreedClock agreedClock;
   private final KeyRecords records;
   private final Courier courier;
   private final Function<Position, @Nullable Route> routes;
   private final long retentionMs;
-  private final Surroundings surroundings = new Node();
+  private final Node surroundings;
   private final TreeMap<Position, RangeLeader> byFirstPosition = new TreeMap<>();
   private final Map<Long, RangeLeader> byRange = new HashMap<>();
-  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
-  private final List<Runnable> nextTurnTasks = new ArrayList<>();
-  private final ArrayDeque<Term> awake = new ArrayDeque<>();
   private final ByteWriter payload = new ByteWriter();
-  private boolean flushRequested;
   private boolean quickTickSet;
-  private boolean clocksRead;
   private long maxOpenHolds = DEFAULT_MAX_OPEN_HOLDS;
   private long holdsPerRange = maxOpenHolds;
   private int parkedTicksLeft;
-  private int claimants;
-  private int starts;
-  private int startsPerRange = STARTS_PER_TURN;
-  private long turn;
-  private long nanos;
-  private long millis;
 
   public RangeService(
       Environment environment,
@@ -82,11 +61,11 @@ public final class RangeService {
       Function<Position, @Nullable Route> routes,
       long retentionMs) {
     this.environment = environment;
-    this.agreedClock = agreedClock;
     this.records = records;
     this.courier = courier;
     this.routes = routes;
     this.retentionMs = retentionMs;
+    surroundings = new Node(agreedClock);
     environment.timers().every(IDLE_TICK_MS, this::tick);
   }
 
@@ -139,24 +118,7 @@ public final class RangeService {
 
   /** Proposes what has gathered in this turn. */
   public void flush() {
-    tasks.addAll(nextTurnTasks);
-    nextTurnTasks.clear();
-    while (!tasks.isEmpty() || !awake.isEmpty()) {
-      if (tasks.isEmpty()) {
-        awake.remove().flush();
-      } else {
-        tasks.remove().run();
-      }
-    }
-    turn++;
-    startsPerRange = Math.max(MIN_STARTS_PER_RANGE, STARTS_PER_TURN / Math.max(1, claimants));
-    claimants = 0;
-    starts = 0;
-    flushRequested = false;
-    clocksRead = false;
-    if (!nextTurnTasks.isEmpty()) {
-      requestFlush();
-    }
+    surroundings.endTurn();
   }
 
   RangeLeader lead(Ledger ledger, Replica replica) {
@@ -176,12 +138,7 @@ public final class RangeService {
   private void dispatch(Call call) {
     RangeLeader leader = leaderOf(call.position());
     if (leader == null) {
-      call.reply(
-          new Answer.Retry(
-              Status.MOVING,
-              "moving, nothing charged by this attempt; resend the same key",
-              0,
-              routes.apply(call.position())));
+      call.reply(new Answer.Retry(Status.MOVING, MOVING, 0, routes.apply(call.position())));
     } else {
       leader.accept(call);
     }
@@ -199,7 +156,7 @@ public final class RangeService {
   }
 
   private void tick() {
-    clocksRead = false;
+    surroundings.forgetClocks();
     parkedTicksLeft = Math.max(0, parkedTicksLeft - 1);
     boolean active = false;
     long openHolds = 0;
@@ -227,35 +184,9 @@ public final class RangeService {
     }
   }
 
-  /** A timer that is due makes the node take another turn, even if this one has flushed already. */
-  private void requestFlush() {
-    if (!flushRequested) {
-      flushRequested = true;
-      environment.timers().after(0, () -> {});
-    }
-  }
-
-  private void readClocks() {
-    if (!clocksRead) {
-      clocksRead = true;
-      nanos = environment.clock().nanos();
-      millis = agreedClock.isKnown() ? agreedClock.millis() : 0;
-      // The flush forgets this reading, so it cannot outlast a sleep.
-      requestFlush();
-    }
-  }
-
-  private final class Node implements Surroundings {
-    @Override
-    public long nanos() {
-      readClocks();
-      return nanos;
-    }
-
-    @Override
-    public long millis() {
-      readClocks();
-      return millis;
+  private final class Node extends Turns {
+    Node(AgreedClock agreedClock) {
+      super(environment, agreedClock);
     }
 
     @Override
@@ -289,46 +220,13 @@ public final class RangeService {
     }
 
     @Override
-    public void soon(Runnable task) {
-      tasks.add(task);
-      requestFlush();
-    }
-
-    @Override
-    public void nextTurn(Runnable task) {
-      nextTurnTasks.add(task);
-      requestFlush();
-    }
-
-    @Override
-    public boolean claimStart(int startedInTurn) {
-      claimants += startedInTurn == 0 ? 1 : 0;
-      // A hot range may use what its quiet neighbours leave, and they are still sure of their
-      // shares.
-      boolean granted = starts < STARTS_PER_TURN || startedInTurn < startsPerRange;
-      starts += granted ? 1 : 0;
-      return granted;
-    }
-
-    @Override
     public void noteParked() {
       parkedTicksLeft = 2;
     }
 
     @Override
-    public long turn() {
-      return turn;
-    }
-
-    @Override
     public void aimAgain(Call call) {
       soon(() -> dispatch(call));
-    }
-
-    @Override
-    public void wake(Term term) {
-      awake.add(term);
-      requestFlush();
     }
   }
 }

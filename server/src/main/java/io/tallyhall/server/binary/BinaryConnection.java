@@ -1,9 +1,9 @@
 package io.tallyhall.server.binary;
 
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -12,9 +12,9 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.MalformedException;
-import io.tallyhall.server.runtime.NodeLink;
 import io.tallyhall.server.net.Partition;
 import io.tallyhall.server.net.Sockets;
+import io.tallyhall.server.runtime.NodeLink;
 import io.tallyhall.server.security.Access;
 import io.tallyhall.server.security.StoredToken;
 import io.tallyhall.server.security.Tokens;
@@ -42,7 +42,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
       new Access.None(
           new Answer.Retry(
               Status.BUSY,
-              "busy, nothing charged by this attempt; this node has too many connections",
+              Answer.Retry.nothingCharged("busy: this node has too many connections"),
               1_000,
               null));
 

@@ -61,8 +61,7 @@ final class Reply {
 
   static FullHttpResponse busy(String why) {
     return of(
-        new Answer.Retry(
-            Status.BUSY, "busy, nothing charged by this attempt; " + why, 1_000, null));
+        new Answer.Retry(Status.BUSY, Answer.Retry.nothingCharged("busy: " + why), 1_000, null));
   }
 
   /** The components of a record or the entries of a map, after {@code "status": "ok"}. */

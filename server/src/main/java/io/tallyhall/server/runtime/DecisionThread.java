@@ -2,21 +2,20 @@ package io.tallyhall.server.runtime;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
-import io.tallyhall.server.net.Sockets;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.IntSupplier;
 import io.tallyhall.platform.Clock;
+import io.tallyhall.server.net.Sockets;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jctools.queues.MpscUnboundedArrayQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The one thread that owns a node's logic, and its peers' sockets. Each turn it runs what peers and
@@ -38,7 +37,8 @@ public final class DecisionThread implements Executor {
 
   private static final int URGENT_TASKS_PER_TURN = 1_024;
 
-  private static final long LONGEST_SLEEP_NANOS = 1_000_000_000;
+  /** Keeps the loop's own sums of nanoseconds from overflowing. */
+  private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
 
   /** Requests that {@code action} starts. Those of a {@code flood} wait behind all others. */
   record Batch(int requests, long sinceNanos, boolean flood, Runnable action) {}
@@ -54,7 +54,6 @@ public final class DecisionThread implements Executor {
   private final AtomicLong busyNanos = new AtomicLong();
   private final AtomicBoolean asleep = new AtomicBoolean();
   private final Queue<Runnable> handovers = new ArrayDeque<>();
-
 
   public DecisionThread(Clock clock, Pace pace) {
     this.clock = clock;

@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
  * an idle node or too little for a busy one. The target is soft: the heap passes it rather than
  * stall.
  *
- * <p>A thread that grows the heap can wait tens of milliseconds for the kernel, so this one grows it
- * ahead of the others, by enough for the load that a split may bring.
+ * <p>A thread that grows the heap can wait tens of milliseconds for the kernel, so this one grows
+ * it ahead of the others, by enough for the load that a split may bring.
  */
 public final class HeapTarget {
   private static final long ADJUST_EVERY_MS = 250;
@@ -44,14 +44,15 @@ public final class HeapTarget {
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getType() == MemoryType.HEAP)
           .toList();
-  private final long initialBytes =
-      ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getInit();
-  private final Runtime runtime = Runtime.getRuntime();
+  private final double initialBytes =
+      (double) ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getInit();
+  private final double maxBytes = (double) Runtime.getRuntime().maxMemory();
   private volatile boolean serving;
   private long allocatedBytes = threads.getTotalThreadAllocatedBytes();
   private long adjustedNanos = System.nanoTime();
   private double servingBytesPerSecond;
   private double keptBytes;
+  private double grownBytes;
 
   /** Never read: storing it keeps the compiler from removing the allocation. */
   @SuppressWarnings("UnusedVariable")
@@ -63,7 +64,8 @@ public final class HeapTarget {
   public static HeapTarget start() {
     HeapTarget target = new HeapTarget();
     Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("heap").daemon().factory())
-        .scheduleWithFixedDelay(target::adjust, ADJUST_EVERY_MS, ADJUST_EVERY_MS, TimeUnit.MILLISECONDS);
+        .scheduleWithFixedDelay(
+            target::adjust, ADJUST_EVERY_MS, ADJUST_EVERY_MS, TimeUnit.MILLISECONDS);
     return target;
   }
 
@@ -85,25 +87,32 @@ public final class HeapTarget {
     double needed =
         1.5 * survivingBytes + Math.max(MIN_HEADROOM_BYTES, NEEDED_SECONDS * bytesPerSecond);
     double ahead = AHEAD_SECONDS * servingBytesPerSecond;
-    long wanted = (long) Math.min(needed + ahead, Math.min(BUSY_HEAP_BYTES, runtime.maxMemory() / 2));
-    if (ahead > 2 * MIN_HEADROOM_BYTES && runtime.totalMemory() < TARGET_SHARE * wanted) {
+    double wanted = Math.min(needed + ahead, Math.min(BUSY_HEAP_BYTES, maxBytes / 2));
+    grownBytes *= SHRINK;
+    // Not by the heap's size alone, or a collector that does not grow would be asked for ever.
+    if (ahead > 2 * MIN_HEADROOM_BYTES
+        && Math.max(grownBytes, heapBytes()) < TARGET_SHARE * wanted) {
       growTo(wanted);
     }
-    keptBytes = Math.min(runtime.totalMemory(), Math.max(SHRINK * keptBytes, needed + ahead));
+    keptBytes = Math.min(heapBytes(), Math.max(SHRINK * keptBytes, needed + ahead));
     aimAt(Math.max(needed, TARGET_SHARE * Math.max(initialBytes, keptBytes)));
   }
 
   /** Garbage is the only way to ask a running JVM for more heap. */
-  private void growTo(long bytes) {
+  private void growTo(double bytes) {
+    grownBytes = bytes;
     aimAt(bytes / TARGET_SHARE);
-    for (long made = 0; made < bytes && runtime.totalMemory() < bytes; made += BALLAST_BYTES) {
+    for (long made = 0; made < bytes && heapBytes() < bytes; made += BALLAST_BYTES) {
       ballast = new byte[BALLAST_BYTES];
     }
   }
 
-  private void aimAt(double bytes) {
-    long most = runtime.maxMemory() * 9 / 10;
-    options.setVMOption("SoftMaxHeapSize", Long.toString(Math.min((long) bytes, most)));
+  private static double heapBytes() {
+    return (double) Runtime.getRuntime().totalMemory();
   }
 
+  private void aimAt(double bytes) {
+    long target = (long) Math.min(bytes, 0.9 * maxBytes);
+    options.setVMOption("SoftMaxHeapSize", Long.toString(target));
+  }
 }

@@ -1,6 +1,5 @@
 package io.tallyhall.server.runtime;
 
-import org.jspecify.annotations.Nullable;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries attempts from one I/O thread to the decision thread, and their answers back. All that one
@@ -48,7 +48,8 @@ public final class NodeLink implements LocalNode {
   // The decision thread's.
   private List<Answered> answered = new ArrayList<>();
 
-  public NodeLink(RunningNode node, Executor ioThread, int ioThreads, Clock clock, Observer observer) {
+  public NodeLink(
+      RunningNode node, Executor ioThread, int ioThreads, Clock clock, Observer observer) {
     this.node = node;
     this.ioThread = ioThread;
     this.clock = clock;

@@ -1,6 +1,5 @@
 package io.tallyhall.server.runtime;
 
-
 /**
  * How long a busy node's decision thread gathers work between turns. A wake-up, a frame and a sync
  * each cost more than many decisions, so under load it takes turns on a beat.

@@ -21,7 +21,7 @@ public final class Tokens {
       new Access.None(
           new Answer.Retry(
               Status.BUSY,
-              "busy, nothing charged by this attempt; this node is still joining",
+              Answer.Retry.nothingCharged("busy: this node is still joining"),
               200,
               null));
 

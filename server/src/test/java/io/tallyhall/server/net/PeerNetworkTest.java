@@ -15,8 +15,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class PeerNetworkTest {
-  private final Sockets senders = new Sockets("sender", 1);
-  private final Sockets receivers = new Sockets("receiver", 1);
+  private final Sockets senders = Sockets.onThreads("sender", 1);
+  private final Sockets receivers = Sockets.onThreads("receiver", 1);
   private final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> lost = new LinkedBlockingQueue<>();
   private final Network network = new PeerNetwork(senders, null, new Partition(), lost::add);

@@ -9,32 +9,35 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class DecisionThreadTest {
-  private final DecisionThread thread = new DecisionThread(new SystemClock(), 200);
+  private final DecisionThread thread = new DecisionThread(new SystemClock(), new Pace(200));
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
 
   @Test
-  void peersAndWorkersGoBeforeClientsAndResultsLeaveAfterTheTurn() throws InterruptedException {
-    thread.submitRequests(
-        1,
+  void peersAndWorkersGoBeforeClientsThenFloodsAndResultsLeaveAfterTheTurn()
+      throws InterruptedException {
+    thread.submit(new DecisionThread.Batch(1, 0, true, () -> events.add("flood")));
+    Runnable request =
         () -> {
           events.add("request");
           thread.afterTurn(() -> events.add("answer"));
-        });
+        };
+    thread.submit(new DecisionThread.Batch(1, 0, false, request));
     thread.offerFrame(new byte[1], _ -> events.add("frame"));
     thread.execute(() -> events.add("callback"));
     thread.start(
         () -> {
           events.add("turn");
           return Long.MAX_VALUE;
-        });
-    for (String expected : List.of("frame", "callback", "request", "turn", "answer")) {
+        },
+        () -> 0);
+    for (String expected : List.of("frame", "callback", "request", "flood", "turn", "answer")) {
       assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo(expected);
     }
   }
 
   @Test
   void noWakeUpIsLost() throws InterruptedException {
-    thread.start(() -> Long.MAX_VALUE);
+    thread.start(() -> Long.MAX_VALUE, () -> 0);
     for (int i = 0; i < 20_000; i++) {
       thread.execute(() -> events.add("ran"));
       assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo("ran");

@@ -1,12 +1,12 @@
 package io.tallyhall.cli;
 
-import io.tallyhall.server.runtime.Pace;
 import com.sun.management.OperatingSystemMXBean;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.server.Server;
 import io.tallyhall.server.ServerSettings;
 import io.tallyhall.server.net.Address;
 import io.tallyhall.server.runtime.HeapTarget;
+import io.tallyhall.server.runtime.Pace;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

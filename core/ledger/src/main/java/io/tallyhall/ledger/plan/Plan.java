@@ -135,7 +135,7 @@ public final class Plan {
 
   /** Loads what a decision reads into the cache, from a plan with a limit. */
   public long warm() {
-    return limits.getFirst().meter() + liveByMeter[0].length;
+    return (long) limits.getFirst().meter() + liveByMeter[0].length;
   }
 
   public void write(ByteWriter out) {

@@ -120,7 +120,7 @@ final class Page<V> {
 
   /** Loads the tags into the cache. Like the next two, it returns something meaningless. */
   long warmTags() {
-    return tags[0] + tags[tags.length - 1] + words.length + values.length;
+    return (long) tags[0] + tags[tags.length - 1] + words.length + values.length;
   }
 
   /** Loads the slot that the key probably has, or else the one that it would get. */

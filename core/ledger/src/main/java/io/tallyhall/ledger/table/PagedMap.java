@@ -1,8 +1,8 @@
 package io.tallyhall.ledger.table;
 
+import io.tallyhall.api.Position;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
-import io.tallyhall.api.Position;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;

@@ -22,9 +22,10 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits, moves, floods and exhausts limits under load, on a {@link Stage}. Code that runs for the first
- * time must be loaded and linked, and makes the JVM throw away compiled code that never expected
- * it. On a busy decision thread that is a stall of tens of milliseconds, just when a range splits.
+ * Splits, moves, floods and exhausts limits under load, on a {@link Stage}. Code that runs for the
+ * first time must be loaded and linked, and makes the JVM throw away compiled code that never
+ * expected it. On a busy decision thread that is a stall of tens of milliseconds, just when a range
+ * splits.
  */
 public final class Rehearsal {
   private static final int STEP_MILLIS = 4;

@@ -1,6 +1,5 @@
 package io.tallyhall.range.calls;
 
-import java.util.function.Supplier;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
@@ -14,6 +13,7 @@ import io.tallyhall.ledger.plan.Cost;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.ledger.plan.Plan;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a call on a key is told, given what the key stands for. */

@@ -163,7 +163,7 @@ public final class Home {
     commands.forEach(term::submit);
     // Only the end of a cut makes a census wait for the log; denials and reads need no write here.
     if (settling == null) {
-      turnCensus(account, complete);
+      turnCensus(account, complete, newest);
     }
     stepping = true;
     Runnable end = () -> endStep(reports, settling);
@@ -195,9 +195,9 @@ public final class Home {
   }
 
   /** Ends a complete census, and begins the next if anyone needs one. */
-  private void turnCensus(Account account, @Nullable Count complete) {
+  private void turnCensus(Account account, @Nullable Count complete, Census sum) {
     if (complete != null) {
-      latest = complete.sum(account);
+      latest = sum;
       latestTickets = complete.tickets;
       long timeMs = Math.max(latest.latestMs(), term.ledger().timeMs());
       beingCounted.removeIf(reader -> reader.tryAnswer(account, latest, timeMs));
@@ -215,7 +215,7 @@ public final class Home {
       return;
     }
     if (settled != null) {
-      turnCensus(account, settled);
+      turnCensus(account, settled, settled.sum(account));
     }
     for (Letter.Report report : served) {
       if (needsNotice(account, report)) {

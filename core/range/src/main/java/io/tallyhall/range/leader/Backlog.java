@@ -47,7 +47,9 @@ final class Backlog {
     return size == 0;
   }
 
-  /** A call waits for at most three quarters of its caller's patience, leaving time to decide it. */
+  /**
+   * A call waits for at most three quarters of its caller's patience, leaving time to decide it.
+   */
   void add(Call call, long nowNanos) {
     Lane lane = lanes.get(call.position().workspace());
     if (size >= FULL || (size >= CROWDED && lane != null && lane.size() >= size / turns.size())) {

@@ -1,6 +1,5 @@
 package io.tallyhall.range.leader;
 
-import java.util.function.IntFunction;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -11,6 +10,7 @@ import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one log entry: a format, a stamp, then the commands. */

@@ -31,9 +31,7 @@ public final class ReturnTimes {
 
   /** For an attempt that changed nothing. */
   public Answer refusal(Status status, String reason, long nowNanos, long notBeforeNanos) {
-    String message =
-        messages.computeIfAbsent(
-            reason, _ -> reason + ", nothing charged by this attempt; resend the same key");
+    String message = messages.computeIfAbsent(reason, Answer.Retry::nothingCharged);
     return new Answer.Retry(status, message, assign(nowNanos, notBeforeNanos), null);
   }
 

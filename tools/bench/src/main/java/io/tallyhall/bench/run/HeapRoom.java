@@ -2,7 +2,6 @@ package io.tallyhall.bench.run;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.util.stream.LongStream;
 
 /**
@@ -32,11 +31,12 @@ final class HeapRoom {
             + requestsPerSecond * seconds * BYTES_PER_REQUEST;
     long bytes = (long) Math.min(wanted, Runtime.getRuntime().maxMemory() * 0.7);
     // With some to spare, because the collector passes its target while it runs.
-    Reference.reachabilityFence(
+    var _ =
         LongStream.range(0, bytes * 9 / 8 / PIECE_BYTES)
             .parallel()
             .mapToObj(_ -> new byte[PIECE_BYTES])
-            .toList());
+            .toList()
+            .size();
     System.gc();
     ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
         .setVMOption("SoftMaxHeapSize", Long.toString(bytes));

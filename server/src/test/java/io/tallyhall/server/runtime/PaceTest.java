@@ -1,0 +1,73 @@
+package io.tallyhall.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PaceTest {
+  private static final long STEP_NANOS = 1_000_000;
+
+  private Pace pace = new Pace(Pace.AUTOMATIC);
+  private long now;
+
+  @Test
+  void aLoneCallerIsNeverKeptWaiting() {
+    long gap = -1;
+    for (int step = 0; step < 100; step++) {
+      for (int call = 0; call < 20; call++) {
+        pace.requestStarted();
+        pace.requestAnswered();
+      }
+      gap = turn(0, 7);
+    }
+    assertThat(gap).isZero();
+  }
+
+  @Test
+  void theGapGrowsWithPeersAndRateUpToABound() {
+    assertThat(gapAt(2, 2)).as("too few requests to gather another").isZero();
+    assertThat(gapAt(20, 2)).isEqualTo(200_000);
+    assertThat(gapAt(20, 12)).isEqualTo(600_000);
+    assertThat(gapAt(20, 100)).isEqualTo(1_500_000);
+    assertThat(gapAt(2_000, 2)).isEqualTo(600_000);
+  }
+
+  @Test
+  void aGivenGapIsKept() {
+    pace = new Pace(3_000);
+    assertThat(gapAt(20, 2)).isEqualTo(3_000_000);
+  }
+
+  @Test
+  void onlyALongStretchWithoutRestIsSaturation() {
+    work(300, STEP_NANOS);
+    assertThat(pace.isSaturated()).isFalse();
+    work(200, STEP_NANOS);
+    assertThat(pace.isSaturated()).isTrue();
+    work(40, STEP_NANOS / 2);
+    assertThat(pace.isSaturated()).isFalse();
+  }
+
+  private long gapAt(int requestsPerStep, int peers) {
+    long gap = -1;
+    for (int step = 0; step < 100; step++) {
+      for (int call = 0; call < requestsPerStep; call++) {
+        pace.requestStarted();
+      }
+      gap = turn(0, peers);
+    }
+    return gap;
+  }
+
+  private void work(int steps, long busyNanos) {
+    for (int step = 0; step < steps; step++) {
+      var _ = turn(busyNanos, 2);
+    }
+  }
+
+  private long turn(long busyNanos, int peers) {
+    long start = now;
+    now += STEP_NANOS;
+    return pace.endTurn(start, start + busyNanos, peers) - start;
+  }
+}
