@@ -74,7 +74,8 @@ final class PeerDriver {
         decisions * 1_000_000_000 / (endNanos - warmupNanos),
         waits.percentileMs(50),
         waits.percentileMs(99),
-        cpuNanos / 1e3 / decisions);
+        cpuNanos / 1e3 / decisions,
+        0);
   }
 
   /** On every replica, each counter must be the sum of its distinct keys. */

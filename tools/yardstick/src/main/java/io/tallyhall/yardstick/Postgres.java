@@ -16,6 +16,8 @@ import java.util.stream.Stream;
 /** A primary and two quorum standbys; one function call and one commit decide a batch. */
 final class Postgres extends Peer {
   private static final boolean AS_ROOT = System.getProperty("user.name").equals("root");
+  private static final int SEGMENT_BYTES = 16 << 20;
+  private static final int SPARE_SEGMENTS = 64;
 
   Postgres(int port) throws IOException {
     super(port);
@@ -65,7 +67,23 @@ final class Postgres extends Peer {
                           "select count(*) from pg_stat_replication where sync_state = 'quorum'")[0]
                   == 2);
       statement.execute(resource("charge.sql"));
+      addSpareSegments(primary.column("select (pg_current_wal_lsn() - '0/0')::bigint")[0]);
     }
+  }
+
+  /** A server in long use recycles its log's files; a new one would stall commits to make each. */
+  private void addSpareSegments(long logEnd) throws IOException, InterruptedException {
+    byte[] zeros = new byte[SEGMENT_BYTES];
+    for (int node = 0; node < NODES; node++) {
+      for (int i = 1; i <= SPARE_SEGMENTS; i++) {
+        String name = "%08X%016X".formatted(1, logEnd / SEGMENT_BYTES + i);
+        Files.write(data.resolve(node + "/pg_wal/" + name), zeros);
+      }
+    }
+    if (AS_ROOT) {
+      runToEnd(List.of("chown", "-R", "nobody", data.toString()));
+    }
+    runToEnd(List.of("sync", "--file-system", data.toString()));
   }
 
   @Override

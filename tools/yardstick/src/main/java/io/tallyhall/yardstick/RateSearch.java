@@ -1,32 +1,48 @@
 package io.tallyhall.yardstick;
 
-/** Looks for the highest rate that is held: by doubling or halving, then by bisection. */
+import java.util.NavigableSet;
+import java.util.TreeSet;
+
+/** Looks for the highest rate that passes: by doubling or halving, then by bisection. */
 final class RateSearch {
   private static final double CLOSE_ENOUGH = 1.08;
 
   interface Probe {
-    boolean holds(long rate) throws Exception;
+    boolean passes(long rate) throws Exception;
   }
 
-  private RateSearch() {}
+  private final NavigableSet<Long> failures = new TreeSet<>();
+  private long passed;
 
-  /** The highest rate that held within that many probes, or 0. */
-  static long highest(long first, int probes, Probe probe) throws Exception {
-    long held = 0;
-    long failed = Long.MAX_VALUE;
-    long rate = first;
-    for (int i = 0; i < probes && rate > 0 && failed > held * CLOSE_ENOUGH; i++) {
-      if (probe.holds(rate)) {
-        held = rate;
-      } else {
-        failed = rate;
-      }
-      if (failed == Long.MAX_VALUE) {
-        rate = 2 * held;
-      } else {
-        rate = held == 0 ? failed / 2 : Math.round(Math.sqrt((double) held * failed));
-      }
+  /** Takes in a run, which may be another search's. A pass outweighs any failure below it. */
+  void note(long rate, boolean passes) {
+    if (passes) {
+      passed = Math.max(passed, rate);
+    } else {
+      failures.add(rate);
     }
-    return held;
+  }
+
+  /** The highest rate that passed within that many further probes, or 0. */
+  long highest(long first, int probes, Probe probe) throws Exception {
+    for (int i = 0; i < probes; i++) {
+      long rate = next(first);
+      if (rate == 0) {
+        break;
+      }
+      note(rate, probe.passes(rate));
+    }
+    return passed;
+  }
+
+  /** 0 once the search is over. */
+  private long next(long first) {
+    Long failed = failures.higher(passed);
+    if (failed == null) {
+      return passed == 0 ? first : 2 * passed;
+    } else if (passed == 0) {
+      return failed / 2;
+    }
+    return failed <= passed * CLOSE_ENOUGH ? 0 : Math.round(Math.sqrt((double) passed * failed));
   }
 }

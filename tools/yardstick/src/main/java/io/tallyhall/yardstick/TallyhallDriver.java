@@ -15,6 +15,10 @@ final class TallyhallDriver {
   private static final double RATE_AT_SCALE_1 = 1e6;
   private static final int WARMUP_S = 4;
   private static final int REHEARSAL_S = 6;
+  private static final int RATE_PER_THREAD = 150_000;
+
+  /** A heap that grows during the run stalls the generator on page faults. */
+  private static final String GENERATOR_HEAP = "-XX:InitialRAMPercentage=20 -XX:+AlwaysPreTouch";
 
   private TallyhallDriver() {}
 
@@ -36,12 +40,16 @@ final class TallyhallDriver {
                 "--duration=" + (WARMUP_S + seconds),
                 "--report=" + report));
     command.addAll(options);
-    if (new ProcessBuilder(command)
-            .redirectErrorStream(true)
-            .redirectOutput(log.toFile())
-            .start()
-            .waitFor()
-        != 0) {
+    // Bench keeps to a third of the cores, which is too few above 1,500,000 a second on 32.
+    int cores = Runtime.getRuntime().availableProcessors();
+    long threads = Math.min(Math.ceilDiv(rate, RATE_PER_THREAD), cores / 2);
+    if (threads > cores / 3 && options.stream().noneMatch(it -> it.startsWith("--threads"))) {
+      command.add("--threads=" + threads);
+    }
+    ProcessBuilder bench =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
+    bench.environment().putIfAbsent("TALLYHALL_JAVA_OPTS", GENERATOR_HEAP);
+    if (bench.start().waitFor() != 0) {
       throw new IOException("bench failed; see " + log);
     }
     JsonNode json = Json.MAPPER.readTree(report.toFile());
@@ -57,6 +65,7 @@ final class TallyhallDriver {
         group.required("undecided").asLong() > 0
             ? Waits.UNDECIDED_MS
             : group.required("p99_ms").asDouble(),
-        json.required("cpu_us_per_decision").asDouble());
+        json.required("cpu_us_per_decision").asDouble(),
+        json.required("generator").required("lag_p99_ms").asDouble());
   }
 }

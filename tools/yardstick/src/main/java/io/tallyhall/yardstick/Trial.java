@@ -8,6 +8,7 @@ import java.util.Locale;
  *
  * @param offeredPerS 0 for a closed loop
  * @param connections 0 where the workload file decides
+ * @param generatorLagP99Ms 0 for a peer
  */
 record Trial(
     String system,
@@ -17,11 +18,18 @@ record Trial(
     long decisionsPerS,
     double p50Ms,
     double p99Ms,
-    double cpuUsPerDecision) {
+    double cpuUsPerDecision,
+    double generatorLagP99Ms) {
   static final double HELD_P99_MS = 10;
+
+  private static final double KEPT_UP_SHARE = 0.97;
 
   boolean held() {
     return offeredPerS > 0 && p99Ms <= HELD_P99_MS;
+  }
+
+  boolean keptUp() {
+    return decisionsPerS >= KEPT_UP_SHARE * offeredPerS;
   }
 
   @Override
@@ -32,7 +40,9 @@ record Trial(
         system,
         load,
         offeredPerS == 0 ? "closed loop" : Report.count(offeredPerS) + "/s",
-        connections == 0 ? "" : connections + " connections",
+        connections == 0
+            ? "lag " + Report.millis(generatorLagP99Ms) + " ms"
+            : connections + " connections",
         decisionsPerS,
         Report.millis(p99Ms),
         cpuUsPerDecision);

@@ -33,6 +33,8 @@ final class Valkey extends Peer {
       List<String> command =
           new ArrayList<>(
               List.of(
+                  "env",
+                  "LD_PRELOAD=" + System.getProperty("yardstick.nodelay"),
                   program("valkey-server"),
                   configuration.toString(),
                   "--port",
@@ -47,14 +49,15 @@ final class Valkey extends Peer {
     try (Jedis primary = open(0)) {
       primary.functionLoad(resource("charge.lua"));
       primary.eval(
-          "for i = 0, ARGV[1] - 1 do server.call('HSET', 'l:' .. i, 'used', 0, 'cap', ARGV[2]) end",
+          "for i = 0, ARGV[1] - 1 do"
+              + " server.call('HSET', 'used', i, 0) server.call('HSET', 'cap', i, ARGV[2]) end",
           0,
           "" + Load.FLEET.limits,
           "1000000000000000");
       await(
           "both replicas",
           () -> {
-            primary.hset("l:0", "used", "0");
+            primary.hset("used", "0", "0");
             return primary.waitAOF(1, 2, 2_000).getValue() == 2;
           });
     }
@@ -72,7 +75,7 @@ final class Valkey extends Peer {
 
   @Override
   int largestBatch() {
-    return 1_024;
+    return 2_048;
   }
 
   @Override
@@ -88,19 +91,19 @@ final class Valkey extends Peer {
     @Override
     public boolean charge(List<Load.Charge> batch) {
       List<byte[]> keys = new ArrayList<>();
-      List<byte[]> amounts = new ArrayList<>();
+      List<byte[]> arguments = new ArrayList<>();
       for (Load.Charge charge : batch) {
-        keys.add(bytes("l:" + charge.limit()));
         keys.add(
             ByteBuffer.allocate(16)
                 .putLong(charge.key().getMostSignificantBits())
                 .putLong(charge.key().getLeastSignificantBits())
                 .array());
-        amounts.add(bytes("" + charge.amount()));
+        arguments.add(bytes("" + charge.limit()));
       }
+      batch.forEach(charge -> arguments.add(bytes("" + charge.amount())));
       Response<Object> decisions;
       try (Pipeline pipeline = jedis.pipelined()) {
-        decisions = pipeline.fcall(bytes("charge_batch"), keys, amounts);
+        decisions = pipeline.fcall(bytes("charge_batch"), keys, arguments);
         // A replica answers WAITAOF's probe before it syncs, so WAITAOF alone waits for the next
         // probe, up to a second away. After WAIT, its own probe is that next one.
         pipeline.waitReplicas(1, 0);
@@ -115,16 +118,13 @@ final class Valkey extends Peer {
 
     @Override
     public long[] used(int limits) {
-      List<Response<String>> used;
-      try (Pipeline pipeline = jedis.pipelined()) {
-        used = IntStream.range(0, limits).mapToObj(i -> pipeline.hget("l:" + i, "used")).toList();
-      }
-      return used.stream().mapToLong(it -> Long.parseLong(it.get())).toArray();
+      String[] fields = IntStream.range(0, limits).mapToObj(i -> "" + i).toArray(String[]::new);
+      return jedis.hmget("used", fields).stream().mapToLong(Long::parseLong).toArray();
     }
 
     @Override
     public long keys() {
-      return jedis.dbSize() - Load.FLEET.limits;
+      return jedis.keys("day:*").stream().mapToLong(jedis::hlen).sum();
     }
 
     @Override

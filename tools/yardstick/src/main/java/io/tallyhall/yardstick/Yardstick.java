@@ -24,7 +24,11 @@ import picocli.CommandLine.Parameters;
     description =
         "Measures Valkey, PostgreSQL and Tallyhall in turn. To choose their cores, start it with taskset.")
 public final class Yardstick implements Callable<Integer> {
+  static final long FIRST_RATE = 400_000;
+  static final int PROBES = 9;
+
   private static final int PEER_WARMUP_S = 2;
+  private static final double PEER_HEADROOM = 1.5;
 
   enum Contender {
     VALKEY,
@@ -46,16 +50,14 @@ public final class Yardstick implements Callable<Integer> {
   @Option(names = "--seconds", description = "The timed part of each run.")
   private int seconds = 10;
 
-  @Option(
-      names = "--probes",
-      description = "The most runs in a search for the rate held at p99 <= 10 ms.")
-  private int probes = 6;
+  @Option(names = "--probes", description = "The most runs in each search for a rate.")
+  private int probes = PROBES;
 
   @Option(names = "--connections", split = ",", description = "Each peer gets the best of these.")
-  private List<Integer> connections = List.of(2, 6, 16, 32);
+  private List<Integer> connections = List.of(1, 4, 8, 24);
 
   @Option(names = "--first-rate", description = "Where Tallyhall's search begins.")
-  private long firstRate = 400_000;
+  private long firstRate = FIRST_RATE;
 
   @Option(names = "--port", description = "The first of a peer's three ports.")
   private int port = 23_100;
@@ -88,10 +90,7 @@ public final class Yardstick implements Callable<Integer> {
     for (Load load : loads) {
       for (Contender system : systems) {
         if (system == Contender.TALLYHALL) {
-          RateSearch.highest(
-              firstRate,
-              probes,
-              rate -> note(TallyhallDriver.run(load, rate, seconds, benchOptions)).held());
+          measureTallyhall(load);
         } else {
           measurePeer(system, load);
         }
@@ -104,14 +103,46 @@ public final class Yardstick implements Callable<Integer> {
     return 0;
   }
 
-  /** Its peak in a closed loop, then the rate that it holds with the fewest connections. */
+  /** The most that it keeps up with, then the rate that it holds. */
+  private void measureTallyhall(Load load) throws Exception {
+    RateSearch held = new RateSearch();
+    new RateSearch()
+        .highest(
+            firstRate,
+            probes,
+            rate -> {
+              Trial trial = runTallyhall(load, rate);
+              held.note(rate, trial.held());
+              return trial.keptUp();
+            });
+    held.highest(firstRate, probes, rate -> runTallyhall(load, rate).held());
+  }
+
+  private Trial runTallyhall(Load load, long rate) throws Exception {
+    return note(TallyhallDriver.run(load, rate, seconds, benchOptions));
+  }
+
+  /** Its peak in a closed loop, then the rate that it holds. */
   private void measurePeer(Contender system, Load load) throws Exception {
-    long peak = 0;
+    List<Trial> closedLoops = new ArrayList<>();
     for (int count : connections) {
-      peak = Math.max(peak, runPeer(system, load, count, 0).decisionsPerS());
+      closedLoops.add(runPeer(system, load, count, 0));
     }
-    RateSearch.highest(
-        peak / 8, probes, rate -> runPeer(system, load, Collections.min(connections), rate).held());
+    Trial peak = Collections.max(closedLoops, Comparator.comparingLong(Trial::decisionsPerS));
+    new RateSearch()
+        .highest(
+            peak.decisionsPerS() / 3,
+            probes,
+            rate -> {
+              // Connections queue for each other's locks, so the fewest that suffice wait least.
+              int count =
+                  closedLoops.stream()
+                      .filter(it -> it.decisionsPerS() >= PEER_HEADROOM * rate)
+                      .mapToInt(Trial::connections)
+                      .min()
+                      .orElse(peak.connections());
+              return runPeer(system, load, count, rate).held();
+            });
   }
 
   private Trial runPeer(Contender system, Load load, int count, long rate) throws Exception {

@@ -1,34 +1,48 @@
 #!lua name=yardstick
--- A limit is a hash {used, cap}. A decision is the amount charged (0 = refused), kept for 24 h.
+-- The hashes `used` and `cap` have a field for each limit. A decision is the amount charged
+-- (0 = refused), kept in its day's hash until the next day ends.
 
--- Stores the decision unless the key has one. Returns the decision in force and the amount to add.
-local function remember(key, decision)
-  local old = server.call('SET', key, decision, 'NX', 'GET', 'EX', '86400')
-  if not old then
-    decision = tonumber(decision)
-    return decision, decision
-  end
-  -- WAITAOF covers only this connection's writes, and the original may still be on its way to the
-  -- replicas from another connection. Writing it again makes the resend wait for it.
-  server.call('SET', key, old, 'KEEPTTL')
-  return tonumber(old), 0
-end
-
--- FCALL charge_batch 2n limit1 key1 ... amount1 ...: reads and writes each limit once.
+-- FCALL charge_batch n key1 ... limit1 ... amount1 ...: a few commands for the whole batch, since
+-- each costs far more than a field does, here and on the replicas.
 server.register_function('charge_batch', function(keys, args)
-  local room, total, decisions = {}, {}, {}
-  for i = 1, #args do
-    local name = keys[2 * i - 1]
-    if not room[name] then
-      local limit = server.call('HMGET', name, 'used', 'cap')
-      room[name], total[name] = limit[2] - limit[1], 0
+  local n = #keys
+  local day = math.floor(server.call('TIME')[1] / 86400)
+  local today, yesterday = 'day:' .. day, 'day:' .. (day - 1)
+  local recent = server.call('HMGET', today, unpack(keys))
+  local older = server.call('EXISTS', yesterday) == 1 and server.call('HMGET', yesterday, unpack(keys)) or {}
+
+  local limits, place = {}, {}
+  for i = 1, n do
+    if not place[args[i]] then
+      limits[#limits + 1] = args[i]
+      place[args[i]] = #limits
     end
-    local fits = total[name] + args[i] <= room[name]
-    local decision, added = remember(keys[2 * i], fits and args[i] or '0')
-    decisions[i], total[name] = decision, total[name] + added
   end
-  for name, added in pairs(total) do
-    if added > 0 then server.call('HINCRBY', name, 'used', added) end
+  local used = server.call('HMGET', 'used', unpack(limits))
+  local cap = server.call('HMGET', 'cap', unpack(limits))
+  for l = 1, #limits do used[l], cap[l] = used[l] + 0, cap[l] + 0 end
+
+  local decisions, inBatch, fresh, size = {}, {}, {}, 0
+  for i = 1, n do
+    local key = keys[i]
+    local decision = recent[i] or older[i] or inBatch[key]
+    if not decision then
+      local l = place[args[i]]
+      local after = used[l] + args[n + i]
+      if after <= cap[l] then used[l], decision = after, args[n + i] else decision = '0' end
+      inBatch[key], fresh[size + 1], fresh[size + 2], size = decision, key, decision, size + 2
+    end
+    decisions[i] = decision + 0
   end
+  if size > 0 then
+    server.call('HSET', today, unpack(fresh))
+    server.call('EXPIREAT', today, (day + 2) * 86400, 'NX')
+  end
+
+  -- Written even if unchanged: WAITAOF covers only this connection's writes, and a resend must
+  -- wait for an original that is still on its way to the replicas.
+  local counters = {}
+  for l = 1, #limits do counters[2 * l - 1], counters[2 * l] = limits[l], used[l] end
+  server.call('HSET', 'used', unpack(counters))
   return decisions
 end)

@@ -8,14 +8,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class RateSearchTest {
   @ParameterizedTest
-  @ValueSource(longs = {30_000, 400_000, 1_300_000})
-  void comesCloseBelowTheCapacityFromEitherSide(long capacity) throws Exception {
-    assertThat(RateSearch.highest(400_000, 10, rate -> rate <= capacity))
+  @ValueSource(longs = {100_000, 400_000, 1_300_000, 2_900_000, 3_000_000, 5_000_000})
+  void comesCloseBelowTheCapacityFromEitherSideByDefault(long capacity) throws Exception {
+    assertThat(
+            new RateSearch()
+                .highest(Yardstick.FIRST_RATE, Yardstick.PROBES, rate -> rate <= capacity))
         .isBetween(capacity * 92 / 100, capacity);
   }
 
   @Test
+  void goesOnAboveAFailureThatAHigherPassContradicts() throws Exception {
+    RateSearch search = new RateSearch();
+    search.note(100, false);
+    search.note(200, true);
+    search.note(400, false);
+    assertThat(search.highest(100, 4, rate -> rate <= 300)).isBetween(276L, 300L);
+  }
+
+  @Test
   void givesZeroWhenNothingHolds() throws Exception {
-    assertThat(RateSearch.highest(400_000, 6, _ -> false)).isZero();
+    assertThat(new RateSearch().highest(400_000, 6, _ -> false)).isZero();
   }
 }
