@@ -4,6 +4,7 @@
 # shellcheck disable=SC2154
 
 dev=
+heap_percent=5
 
 fail() {
   echo "FAILED: $*; logs are in $dir" >&2
@@ -15,6 +16,7 @@ start() {
   stop
   rm -rf "$dir/cluster"
   generator_cores=("${cores[@]}")
+  : >"$dir/bench.log"
   : >"$dir/dev.log"
   "$tallyhall" dev --testing --nodes "$1" --dir "$dir/cluster" --port "$port" "${@:2}" >"$dir/dev.log" 2>&1 &
   dev=$!
@@ -25,18 +27,21 @@ start() {
   done
 }
 
-# Gives each of that many nodes one core, and the generator the rest.
-start_confined() {
-  ((${#cores[@]} > $1)) || fail "$1 nodes and the generator need more than ${#cores[@]} cores"
-  start "$1" --jvm-option=-XX:ActiveProcessorCount=1
-  local pid
+# confine NODES_PER_CORE: the nodes take the first cores.
+confine() {
+  local pid index=0
   for pid in $(node_pids); do
     # A thread that ends meanwhile fails the call.
-    until taskset -a -p -c "${generator_cores[0]}" "$pid" >/dev/null 2>&1; do
+    until taskset -a -p -c "${cores[index / $1]}" "$pid" >/dev/null 2>&1; do
       kill -0 "$pid" || fail "a node ended"
     done
-    generator_cores=("${generator_cores[@]:1}")
+    index=$((index + 1))
   done
+}
+
+# await_bench PATTERN: until the bench in the background prints that, or ends.
+await_bench() {
+  until grep -q "$1" "$dir/bench.log" || ! kill -0 $! 2>/dev/null; do sleep 0.02; done
 }
 
 stop() {
@@ -59,7 +64,8 @@ cpu_us() {
 bench() {
   jq "$2" "$1" >"$dir/workload.json"
   # A heap that grows during the run stalls the generator on page faults.
-  TALLYHALL_JAVA_OPTS=${GENERATOR_JAVA_OPTS:--XX:InitialRAMPercentage=8 -XX:+AlwaysPreTouch} \
+  local heap="-XX:InitialRAMPercentage=$heap_percent -XX:MaxRAMPercentage=$heap_percent -XX:+AlwaysPreTouch"
+  TALLYHALL_JAVA_OPTS=${GENERATOR_JAVA_OPTS:-$heap} \
     taskset -c "$(IFS=, && echo "${generator_cores[*]}")" "$tallyhall" bench "$dir/workload.json" \
     --scale "$scale" --cluster "$dir/cluster/cluster.json" --report "$dir/report.json" "${@:3}" \
     >"$dir/bench.log" 2>&1 || fail "bench or its audit: $(tail -n 3 "$dir/bench.log")"

@@ -18,7 +18,8 @@ final class TallyhallDriver {
   private static final int RATE_PER_THREAD = 150_000;
 
   /** A heap that grows during the run stalls the generator on page faults. */
-  private static final String GENERATOR_HEAP = "-XX:InitialRAMPercentage=20 -XX:+AlwaysPreTouch";
+  private static final String GENERATOR_HEAP =
+      "-XX:InitialRAMPercentage=20 -XX:MaxRAMPercentage=20 -XX:+AlwaysPreTouch";
 
   private TallyhallDriver() {}
 
