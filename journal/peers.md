@@ -16,3 +16,17 @@ with stalls that were not traced.
 
 The generator is a limit too. A request costs it about 3 µs, so the workload's 250,000 a second per caller kept a thread 80% busy, and a cold
 start at 1,100,000 collapsed into its own retries. A caller above 150,000 is now made into several, and the search rehearses first.
+
+## Valkey's 50 ms, and a second round
+
+The servers' own latency monitor showed nothing, and `hz 500` changed nothing. The slow calls all took 40 to 46 ms, which is Nagle's algorithm
+waiting for a delayed ACK. `strace` showed that Valkey 9.1.0 sets `TCP_NODELAY` on sockets that it accepts, but not on a replica's to its primary.
+
+| Change | Effect |
+|---|---|
+| Valkey: a preloaded `connect` that sets `TCP_NODELAY` | p99 at 10,000 a second fell from 38 to 45 ms, to 3.3 and 7.0 ms, on four busy cores |
+| Valkey: a hash for each day and a few commands for a batch, not a `SET` for each key | With the above and batches of 2,048, the peak went from 165,000 to about 310,000 on `hot`, and CPU from 11.8 to about 5 µs |
+| PostgreSQL: log files made beforehand | p99 at 30,000 a second fell from 24 to 4.6 ms, in one run each. The peak stayed within its noise |
+| PostgreSQL: connections chosen by the rate | On `hot`, one connection had half the p99 of two, which queue for the row's lock. On `fleet`, eight held 136,000 and 151,000 in two rounds of three |
+
+The bar is now five times 454,000 a second, and a third of 4.5 µs. Valkey's p99 still passes 10 ms at a sixth to a quarter of its peak; that was not traced.
