@@ -26,6 +26,11 @@ public final class Frames {
 
   /** Takes the requests of a frame, in order. */
   public interface RequestHandler {
+    /** A look at each request before it is decoded. True if it has been answered already. */
+    default boolean answersUnread(long id, long budgetMs, ByteReader request) {
+      return false;
+    }
+
     void request(long id, long budgetMs, Request request);
 
     /** This one request broke a rule, and should get the given answer. */
@@ -44,7 +49,8 @@ public final class Frames {
     for (int at = offset; at < end; ) {
       ByteReader header = new ByteReader(body, at, end - at);
       long id = header.varint();
-      long budgetMs = header.varint();
+      long asked = header.varint();
+      long budgetMs = asked < 0 ? MAX_BUDGET_MS : Math.min(asked, MAX_BUDGET_MS);
       int size = header.count();
       if (size > header.remaining()) {
         throw new MalformedException("a request runs past the end of its frame");
@@ -53,13 +59,15 @@ public final class Frames {
       at = start + size;
       Request request;
       try {
+        if (handler.answersUnread(id, budgetMs, new ByteReader(body, start, size))) {
+          continue;
+        }
         request = RequestCodec.readWhole(new ByteReader(body, start, size));
       } catch (InvalidRequestException | MalformedException e) {
         handler.invalid(id, new Answer.Refused(Status.INVALID, String.valueOf(e.getMessage())));
         continue;
       }
-      handler.request(
-          id, budgetMs < 0 ? MAX_BUDGET_MS : Math.min(budgetMs, MAX_BUDGET_MS), request);
+      handler.request(id, budgetMs, request);
     }
   }
 

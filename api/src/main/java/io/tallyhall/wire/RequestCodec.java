@@ -95,6 +95,12 @@ public final class RequestCodec {
     };
   }
 
+  /** Reads only the tag. If it is a decision's, the workspace comes next. */
+  public static @Nullable Op readOp(ByteReader in) {
+    int tag = in.u8();
+    return tag < OPS.length ? OPS[tag] : null;
+  }
+
   /** Bytes left over would be a field that this version does not know, and must not ignore. */
   static Request readWhole(ByteReader in) {
     Request request = read(in);

@@ -150,7 +150,7 @@ public final class Server {
     Map<EventLoop, NodeLink> links = new HashMap<>();
     Map<EventLoop, Forwarder> forwarders = new HashMap<>();
     for (EventLoop loop : clientSockets.loops()) {
-      NodeLink link = new NodeLink(node, loop, settings.ioThreads(), clock, metrics);
+      NodeLink link = new NodeLink(node, loop, clock, metrics);
       links.put(loop, link);
       forwarders.put(loop, new Forwarding(loop, forwarding, link, partition));
     }

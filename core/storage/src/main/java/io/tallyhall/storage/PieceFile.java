@@ -72,9 +72,10 @@ public final class PieceFile {
     private final Disk.File file;
     private final CRC32C checksum = new CRC32C();
     private final ByteWriter unwritten = new ByteWriter();
-    private long offset;
+    private final Appender appender;
 
     Writer(Disk.File file) {
+      appender = new Appender(file);
       this.file = file;
       putInt(MAGIC);
       putInt(VERSION);
@@ -110,8 +111,7 @@ public final class PieceFile {
     }
 
     private void drain() throws IOException {
-      file.write(offset, ByteBuffer.wrap(unwritten.array(), 0, unwritten.size()));
-      offset += unwritten.size();
+      appender.append(ByteBuffer.wrap(unwritten.array(), 0, unwritten.size()));
       unwritten.clear();
     }
   }

@@ -1,5 +1,8 @@
 package io.tallyhall.server.binary;
 
+import io.tallyhall.api.Op;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.wire.RequestCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -98,10 +101,23 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
   }
 
+  /** In a storm most requests are refused, and decoding them would leave no time for the rest. */
+  @Override
+  public boolean answersUnread(long id, long budgetMs, ByteReader request) {
+    if (!node.isCrowded(budgetMs) || !(access instanceof Access.Granted)) {
+      return false;
+    }
+    Op op = RequestCodec.readOp(request);
+    Answer refusal = op == null ? null : node.refuseUnread(op, request.string(), budgetMs);
+    if (refusal != null) {
+      answer(id, refusal);
+    }
+    return refusal != null;
+  }
+
   @Override
   public void request(long id, long budgetMs, Request request) {
-    Answer denial = access.refuse(request);
-    Answer refusal = denial == null ? node.refuseIfCrowded(request) : denial;
+    Answer refusal = access.refuse(request);
     if (refusal == null) {
       node.attempt(request, request.position(), budgetMs, answer -> answer(id, answer));
     } else {

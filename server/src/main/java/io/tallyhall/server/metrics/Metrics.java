@@ -90,6 +90,11 @@ public final class Metrics implements NodeLink.Observer {
     }
   }
 
+  @Override
+  public void refusedUnread(Op op) {
+    attempts[op.ordinal()][Status.BUSY.ordinal()].increment();
+  }
+
   public void countHttpResponse(int code) {
     (code == 200 ? httpSuccesses : httpResponses.labelValues(Integer.toString(code))).inc();
   }

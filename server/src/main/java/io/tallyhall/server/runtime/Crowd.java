@@ -1,16 +1,15 @@
 package io.tallyhall.server.runtime;
 
-import io.tallyhall.api.Request;
-
 /**
- * Counts one I/O thread's unanswered attempts by workspace. When there are too many, the workspaces
- * with most of them are refused on the spot, which costs the decision thread nothing.
+ * Counts one I/O thread's unanswered attempts by workspace. When there are more than the node will
+ * decide before a caller gives up, the workspaces with most of them are refused on the spot, which
+ * costs the decision thread nothing.
  */
 final class Crowd {
-  /** For a whole node: about what it decides while a caller waits 150 ms. */
-  private static final int ROOM_FOR_A_BURST = 65_536;
+  /** However patient the callers. Workspaces with little waiting may add as many again. */
+  private static final int MOST_ROOM = 32_768;
 
-  private static final int LEAST_ROOM_FOR_A_BURST = 16_384;
+  private static final int LEAST_ROOM = 256;
 
   /** A queue that never drains adds nothing but cache misses and work for the collector. */
   private static final int ROOM_IN_OVERLOAD = 4_096;
@@ -18,41 +17,62 @@ final class Crowd {
   /** More than this from one workspace is a flood, which the others must not queue behind. */
   private static final int FLOOD = 512;
 
+  /** The rest is for deciding and answering. */
+  private static final double PATIENCE_SPENT_WAITING = 0.75;
+
+  /** Assumed until the node has shown more. */
+  private static final double LEAST_ANSWERS_PER_MS = 40;
+
+  private static final long WINDOW_NANOS = 40_000_000;
+  private static final double PEAK_MEMORY_NANOS = 10e9;
+
   /** Workspaces that share a counter share a fate, so there are many counters. */
   private static final int COUNTER_BITS = 14;
 
   private final int[] byWorkspace = new int[1 << COUNTER_BITS];
-  private final int burstRoom;
-
-  /** Beyond this, only workspaces with less than an average share are let in. */
-  private int room;
-
   private int attempts;
   private int workspaces;
+  private double peakAnswersPerMs = LEAST_ANSWERS_PER_MS;
+  private long windowStartNanos;
+  private int servedInWindow;
+  private boolean turnedAwayInWindow;
+  private boolean overloaded;
 
-  Crowd(int ioThreads) {
-    burstRoom = Math.max(LEAST_ROOM_FOR_A_BURST, ROOM_FOR_A_BURST / ioThreads);
-    room = burstRoom;
+  Crowd(long nowNanos) {
+    windowStartNanos = nowNanos;
   }
 
   /** Not from the position, so that a refusal need not work one out. */
-  static int counterOf(Request request) {
-    int hash = request instanceof Request.OnWorkspace named ? named.workspace().hashCode() : 0;
-    return (hash * 0x9e3779b9) >>> (Integer.SIZE - COUNTER_BITS);
+  static int counterOf(String workspace) {
+    return (workspace.hashCode() * 0x9e3779b9) >>> (Integer.SIZE - COUNTER_BITS);
   }
 
-  /** {@code saturated} says that the decision thread has long had no rest. */
-  void adapt(boolean saturated) {
-    if (!saturated) {
-      room = burstRoom;
-    } else if (attempts >= room) {
-      room = ROOM_IN_OVERLOAD;
+  /** Call often. {@code saturated} says that the decision thread has long had no rest. */
+  void adapt(long nowNanos, boolean saturated) {
+    double elapsed = (double) (nowNanos - windowStartNanos);
+    if (elapsed >= WINDOW_NANOS) {
+      double faded = peakAnswersPerMs * PEAK_MEMORY_NANOS / (PEAK_MEMORY_NANOS + elapsed);
+      peakAnswersPerMs =
+          Math.max(LEAST_ANSWERS_PER_MS, Math.max(faded, servedInWindow * 1e6 / elapsed));
+      // Callers that only keep the node busy, and wait for it, are no overload.
+      overloaded = saturated && (overloaded || turnedAwayInWindow);
+      windowStartNanos = nowNanos;
+      servedInWindow = 0;
+      turnedAwayInWindow = false;
     }
   }
 
-  boolean admits(int counter) {
-    return attempts < room
-        || (attempts < 2 * burstRoom && byWorkspace[counter] < room / workspaces);
+  /** Whether it matters which workspace a caller with that much patience asks about. */
+  boolean isCrowded(long budgetMs) {
+    return attempts >= room(budgetMs);
+  }
+
+  boolean admits(int counter, long budgetMs) {
+    int room = room(budgetMs);
+    boolean admits =
+        attempts < room || (attempts < 2 * MOST_ROOM && byWorkspace[counter] < room / workspaces);
+    turnedAwayInWindow |= !admits;
+    return admits;
   }
 
   boolean floods(int counter) {
@@ -64,8 +84,16 @@ final class Crowd {
     workspaces += byWorkspace[counter]++ == 0 ? 1 : 0;
   }
 
-  void leave(int counter) {
+  /** A refusal is not {@code served}. */
+  void leave(int counter, boolean served) {
     attempts--;
     workspaces -= --byWorkspace[counter] == 0 ? 1 : 0;
+    servedInWindow += served ? 1 : 0;
+    turnedAwayInWindow |= !served && attempts > ROOM_IN_OVERLOAD;
+  }
+
+  private int room(long budgetMs) {
+    long inTime = (long) (peakAnswersPerMs * PATIENCE_SPENT_WAITING * budgetMs);
+    return Math.clamp(inTime, LEAST_ROOM, overloaded ? ROOM_IN_OVERLOAD : MOST_ROOM);
   }
 }

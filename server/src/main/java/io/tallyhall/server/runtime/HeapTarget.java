@@ -25,7 +25,10 @@ public final class HeapTarget {
   /** Room for this much allocation is needed, or the collector would never rest. */
   private static final double NEEDED_SECONDS = 0.7;
 
-  private static final double AHEAD_SECONDS = 20;
+  private static final double AHEAD_SECONDS = 60;
+
+  /** Roughly a thousand requests a second. Below it, a small heap matters more. */
+  private static final double BUSY_BYTES_PER_SECOND = 6 << 20;
 
   /** Enough for all that one decision thread can do. */
   private static final long BUSY_HEAP_BYTES = 1 << 30;
@@ -33,7 +36,7 @@ public final class HeapTarget {
   /** The collector passes its target while it runs, and must find the rest touched too. */
   private static final double TARGET_SHARE = 0.8;
 
-  private static final double SMOOTHING = 0.3;
+  private static final double SMOOTHING = 0.1;
   private static final double SHRINK = 0.997;
   private static final int BALLAST_BYTES = 128 << 10;
 
@@ -86,11 +89,12 @@ public final class HeapTarget {
         pools.stream().mapToLong(pool -> pool.getCollectionUsage().getUsed()).sum();
     double needed =
         1.5 * survivingBytes + Math.max(MIN_HEADROOM_BYTES, NEEDED_SECONDS * bytesPerSecond);
-    double ahead = AHEAD_SECONDS * servingBytesPerSecond;
+    boolean busy = servingBytesPerSecond > BUSY_BYTES_PER_SECOND;
+    double ahead = busy ? AHEAD_SECONDS * servingBytesPerSecond : 0;
     double wanted = Math.min(needed + ahead, Math.min(BUSY_HEAP_BYTES, maxBytes / 2));
     grownBytes *= SHRINK;
     // Not by the heap's size alone, or a collector that does not grow would be asked for ever.
-    if (ahead > 2 * MIN_HEADROOM_BYTES
+    if (busy
         && Math.max(grownBytes, heapBytes()) < TARGET_SHARE * wanted) {
       growTo(wanted);
     }

@@ -1,5 +1,6 @@
 package io.tallyhall.server.runtime;
 
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -27,6 +28,8 @@ public final class NodeLink implements LocalNode {
   /** Hears of every answer, on the I/O thread. */
   public interface Observer {
     void answered(Request request, Answer answer, long waitedNanos);
+
+    void refusedUnread(Op op);
   }
 
   private final RunningNode node;
@@ -49,11 +52,11 @@ public final class NodeLink implements LocalNode {
   private List<Answered> answered = new ArrayList<>();
 
   public NodeLink(
-      RunningNode node, Executor ioThread, int ioThreads, Clock clock, Observer observer) {
+      RunningNode node, Executor ioThread, Clock clock, Observer observer) {
     this.node = node;
     this.ioThread = ioThread;
     this.clock = clock;
-    this.crowd = new Crowd(ioThreads);
+    this.crowd = new Crowd(clock.nanos());
     this.observer = observer;
     returnTimes.setSpareRate(SPARE_RATE);
   }
@@ -61,14 +64,9 @@ public final class NodeLink implements LocalNode {
   /** Called, and answered later, on the I/O thread. */
   @Override
   public void attempt(Request request, Position position, long budgetMs, Consumer<Answer> answer) {
-    if (!inRound) {
-      inRound = true;
-      askedNanos = clock.nanos();
-      crowd.adapt(node.thread().pace().isSaturated());
-      ioThread.execute(endRound);
-    }
+    beginRound();
     Attempt attempt = new Attempt(request, position, askedNanos, budgetMs, answer);
-    if (crowd.admits(attempt.counter)) {
+    if (crowd.admits(attempt.counter, budgetMs)) {
       crowd.enter(attempt.counter);
       (crowd.floods(attempt.counter) ? flood : usual).add(attempt);
     } else {
@@ -76,14 +74,28 @@ public final class NodeLink implements LocalNode {
     }
   }
 
-  /** On the I/O thread: the answer to a request that there is no room for, at the least cost. */
-  public @Nullable Answer refuseIfCrowded(Request request) {
-    if (crowd.admits(Crowd.counterOf(request))) {
+  /** On the I/O thread: whether {@link #refuseUnread} is worth asking. */
+  public boolean isCrowded(long budgetMs) {
+    return crowd.isCrowded(budgetMs);
+  }
+
+  /** On the I/O thread: the answer to a decision that there is no room for, or else null. */
+  public @Nullable Answer refuseUnread(Op op, String workspace, long budgetMs) {
+    if (crowd.admits(Crowd.counterOf(workspace), budgetMs)) {
       return null;
     }
-    Answer refusal = refusal(clock.nanos());
-    observer.answered(request, refusal, 0);
-    return refusal;
+    beginRound();
+    observer.refusedUnread(op);
+    return refusal(askedNanos);
+  }
+
+  private void beginRound() {
+    if (!inRound) {
+      inRound = true;
+      askedNanos = clock.nanos();
+      crowd.adapt(askedNanos, node.thread().pace().isSaturated());
+      ioThread.execute(endRound);
+    }
   }
 
   private Answer refusal(long nowNanos) {
@@ -113,7 +125,7 @@ public final class NodeLink implements LocalNode {
   private void deliver(List<Answered> batch) {
     long now = clock.nanos();
     for (Answered each : batch) {
-      crowd.leave(each.attempt().counter);
+      crowd.leave(each.attempt().counter, !(each.answer() instanceof Answer.Retry));
       each.attempt().deliver(each.answer(), now);
     }
   }
@@ -164,7 +176,7 @@ public final class NodeLink implements LocalNode {
         Consumer<Answer> caller) {
       this.request = request;
       this.position = position;
-      this.counter = Crowd.counterOf(request);
+      this.counter = Crowd.counterOf(request instanceof Request.OnWorkspace named ? named.workspace() : "");
       this.arrivedNanos = arrivedNanos;
       this.budgetMs = budgetMs;
       this.caller = caller;

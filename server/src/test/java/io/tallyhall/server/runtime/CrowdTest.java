@@ -2,65 +2,75 @@ package io.tallyhall.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhall.api.Request;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CrowdTest {
-  private final Crowd crowd = new Crowd(2);
+  private static final long PATIENT_MS = 10_000;
+  private static final long WINDOW_NANOS = 40_000_000;
+
+  private final Crowd crowd = new Crowd(0);
+  private long now;
 
   @Test
   void aFloodIsBoundedAndLeavesRoomForOtherWorkspaces() {
-    assertThat(flood("hot")).isEqualTo(32_768);
-    assertThat(enter("quiet")).isTrue();
-    assertThat(crowd.floods(counter("hot"))).isTrue();
-    assertThat(crowd.floods(counter("quiet"))).isFalse();
-    assertThat(enter("hot")).isFalse();
-    leave("hot", 2);
-    assertThat(enter("hot")).isTrue();
+    assertThat(flood("hot", PATIENT_MS)).isEqualTo(32_768);
+    assertThat(crowd.isCrowded(PATIENT_MS)).isTrue();
+    assertThat(enter("quiet", 20)).isTrue();
+    assertThat(crowd.floods(Crowd.counterOf("hot"))).isTrue();
+    assertThat(crowd.floods(Crowd.counterOf("quiet"))).isFalse();
+    assertThat(enter("hot", PATIENT_MS)).isFalse();
+    serve("hot", 2);
+    assertThat(enter("hot", PATIENT_MS)).isTrue();
   }
 
   @Test
   void manyWorkspacesTogetherAreBoundedToo() {
-    long admitted = IntStream.range(0, 200_000).filter(i -> enter("w" + i)).count();
+    long admitted = IntStream.range(0, 200_000).filter(i -> enter("w" + i, PATIENT_MS)).count();
     assertThat(admitted).isBetween(32_768L, 65_536L);
   }
 
   @Test
+  void aCallerIsLetInOnlyIfTheNodeHasShownThatItCanAnswerInTime() {
+    assertThat(flood("hot", 100)).isEqualTo(3_000);
+    assertThat(flood("hot", 200)).isEqualTo(3_000);
+    serve("hot", 6_000);
+    nextWindow(false);
+    assertThat(flood("hot", 100)).as("at 150 answers a millisecond").isEqualTo(11_250);
+  }
+
+  @Test
   void aLastingOverloadKeepsAShortQueueUntilTheNodeRests() {
-    leave("hot", flood("hot") - 20_000);
-    crowd.adapt(true);
-    assertThat(flood("hot")).as("callers that only keep the node busy").isEqualTo(12_768);
+    IntStream.range(0, 20_000).forEach(_ -> enter("hot", PATIENT_MS));
+    nextWindow(true);
+    assertThat(flood("hot", PATIENT_MS)).as("nobody had been turned away").isEqualTo(12_768);
 
-    crowd.adapt(true);
-    assertThat(enter("quiet")).isTrue();
-    leave("quiet", 1);
-    leave("hot", 32_768);
-    assertThat(flood("hot")).isEqualTo(4_096);
+    nextWindow(true);
+    serve("hot", 32_768);
+    assertThat(flood("hot", PATIENT_MS)).isEqualTo(4_096);
 
-    crowd.adapt(false);
-    assertThat(flood("hot")).isEqualTo(32_768 - 4_096);
+    nextWindow(false);
+    assertThat(flood("hot", PATIENT_MS)).isEqualTo(32_768 - 4_096);
   }
 
-  private long flood(String workspace) {
-    return IntStream.range(0, 100_000).filter(_ -> enter(workspace)).count();
+  private void nextWindow(boolean saturated) {
+    now += WINDOW_NANOS;
+    crowd.adapt(now, saturated);
   }
 
-  private boolean enter(String workspace) {
-    boolean admitted = crowd.admits(counter(workspace));
+  private long flood(String workspace, long budgetMs) {
+    return IntStream.range(0, 100_000).filter(_ -> enter(workspace, budgetMs)).count();
+  }
+
+  private boolean enter(String workspace, long budgetMs) {
+    boolean admitted = crowd.admits(Crowd.counterOf(workspace), budgetMs);
     if (admitted) {
-      crowd.enter(counter(workspace));
+      crowd.enter(Crowd.counterOf(workspace));
     }
     return admitted;
   }
 
-  private void leave(String workspace, long attempts) {
-    for (long left = attempts; left > 0; left--) {
-      crowd.leave(counter(workspace));
-    }
-  }
-
-  private static int counter(String workspace) {
-    return Crowd.counterOf(new Request.ListLimits(workspace));
+  private void serve(String workspace, int attempts) {
+    IntStream.range(0, attempts).forEach(_ -> crowd.leave(Crowd.counterOf(workspace), true));
   }
 }

@@ -24,7 +24,10 @@ public final class Links implements Peers {
 
   private static final Logger LOG = LoggerFactory.getLogger(Links.class);
   private static final long GREETING_MILLIS = 1_000;
-  private static final int FULL_FRAME_BYTES = 1 << 20;
+
+  /** A larger array can stall the thread that allocates it. */
+  private static final int FULL_FRAME_BYTES = 240 << 10;
+
   private static final int BULKY_CALL_BYTES = 64 << 10;
   private static final byte[] NO_GREETING = {};
 

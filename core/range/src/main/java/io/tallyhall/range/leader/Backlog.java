@@ -48,7 +48,7 @@ final class Backlog {
   }
 
   /**
-   * A call waits for at most three quarters of its caller's patience, leaving time to decide it.
+   * A call waits for at most five sixths of its caller's patience, leaving time to decide it.
    */
   void add(Call call, long nowNanos) {
     Lane lane = lanes.get(call.position().workspace());
@@ -63,7 +63,7 @@ final class Backlog {
     }
     long patience = Math.min(call.deadlineNanos(), nowNanos + Term.MAX_WAIT_NANOS) - nowNanos;
     (isSettlement(call) ? lane.settlements() : lane.others())
-        .add(new Waiting(call, nowNanos, nowNanos + patience * 3 / 4 - ANSWER_NANOS));
+        .add(new Waiting(call, nowNanos, nowNanos + patience * 5 / 6 - ANSWER_NANOS));
     size++;
   }
 

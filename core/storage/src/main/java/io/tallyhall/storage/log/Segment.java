@@ -1,5 +1,6 @@
 package io.tallyhall.storage.log;
 
+import io.tallyhall.storage.Appender;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.NumberedNames;
@@ -11,7 +12,6 @@ final class Segment {
   static final NumberedNames NAMES = new NumberedNames("log-");
 
   private static final int ZEROS_BYTES = 64 << 10;
-  private static final int SYNC_EVERY_BYTES = 512 << 10;
 
   final long number;
   final long preparedBytes;
@@ -34,11 +34,9 @@ final class Segment {
     Segment segment = new Segment(number, bytes);
     try (Disk.File file = disk.open(segment.name())) {
       byte[] zeros = new byte[Math.min(bytes, ZEROS_BYTES)];
-      for (int offset = 0; offset < bytes; offset += zeros.length) {
-        if (offset > 0 && offset % SYNC_EVERY_BYTES == 0) {
-          DiskFailures.sync(file);
-        }
-        file.write(offset, ByteBuffer.wrap(zeros));
+      Appender appender = new Appender(file);
+      while (appender.size() < bytes) {
+        appender.append(ByteBuffer.wrap(zeros));
       }
       DiskFailures.sync(file);
     } catch (Disk.FullException e) {

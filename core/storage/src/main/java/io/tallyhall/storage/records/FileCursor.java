@@ -8,7 +8,8 @@ import java.util.List;
 
 /** Reads the blocks of a file that may hold some bounds, in a worker, skipping damaged ones. */
 final class FileCursor extends Blocks.Reader {
-  static final int BLOCKS_PER_READ = 32;
+  /** Keeps buffers and exported chunks under the 256 KB at which allocating can stall a thread. */
+  static final int BLOCKS_PER_READ = 16;
 
   private final RecordFile source;
   private final List<BadBlock> badBlocks;

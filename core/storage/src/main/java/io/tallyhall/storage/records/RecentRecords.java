@@ -117,9 +117,9 @@ final class RecentRecords {
     sealedSinceTidy |= active.size() >= active.capacity() / GROWTH;
     sealed.add(active);
     sealedRecords += active.size();
-    // Without a spare, only a modest table can be made without a pause.
-    active =
-        spare != null ? spare : new Table(Math.min(wantedCapacity, MIN_CAPACITY * GROWTH), seed);
+    // Without a spare, only a small table can be made without a pause; a flood needs a little more.
+    int capacity = active.isFull() ? MIN_CAPACITY * GROWTH : MIN_CAPACITY;
+    active = spare != null ? spare : new Table(Math.min(wantedCapacity, capacity), seed);
     spare = null;
     if (sealed.size() == 1) {
       fileOldest();

@@ -1,5 +1,6 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.storage.Appender;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Disk;
@@ -11,9 +12,6 @@ import java.util.zip.CRC32C;
 
 /** Writes one record file, in a worker, from rows in ascending order. */
 final class RecordFileWriter {
-  /** Syncing as it goes keeps the log's sync from queueing behind much of this file. */
-  private static final int SYNC_EVERY_BYTES = 512 << 10;
-
   private static final int HASH_BATCH = 128;
 
   private final Disk disk;
@@ -21,6 +19,7 @@ final class RecordFileWriter {
   private final long windowMs;
   private final int blockBytes;
   private final Disk.File file;
+  private final Appender appender;
   private final Filter filter;
   private final Blocks.Writer blocks;
   private final ByteWriter index = new ByteWriter();
@@ -29,8 +28,6 @@ final class RecordFileWriter {
   private int hashCount;
   private long records;
   private long newestMs = Long.MIN_VALUE;
-  private long offset;
-  private long syncedOffset;
 
   /** {@code expectedRecords} sizes the filter; a wrong guess costs only memory or reads. */
   RecordFileWriter(
@@ -41,6 +38,7 @@ final class RecordFileWriter {
     this.windowMs = windowMs;
     this.blockBytes = blockBytes;
     file = disk.open(RecordFile.NAMES.of(id));
+    appender = new Appender(file);
     filter = Filter.forRecords(environment.memory(), expectedRecords);
     blocks = new Blocks.Writer(windowMs);
   }
@@ -56,7 +54,7 @@ final class RecordFileWriter {
 
   void add(Row row) throws IOException {
     if (blocks.openBytes() == 0) {
-      BlockIndex.write(index, row.position(), offset + blocks.size());
+      BlockIndex.write(index, row.position(), appender.size() + blocks.size());
     }
     blocks.add(row);
     last.workspace = row.workspace;
@@ -71,7 +69,7 @@ final class RecordFileWriter {
     if (blocks.openBytes() >= blockBytes) {
       blocks.endBlock();
       if (blocks.size() >= RecordFile.COPY_BYTES) {
-        write(blocks.take());
+        appender.append(blocks.take());
       }
     }
   }
@@ -82,8 +80,8 @@ final class RecordFileWriter {
     if (blocks.openBytes() > 0) {
       blocks.endBlock();
     }
-    write(blocks.take());
-    long blocksEnd = offset;
+    appender.append(blocks.take());
+    long blocksEnd = appender.size();
     BlockIndex.write(index, last.position(), blocksEnd);
     byte[] entries = index.toArray();
     int checksum = writeIndexAndFilter(entries);
@@ -115,14 +113,14 @@ final class RecordFileWriter {
     CRC32C checksum = new CRC32C();
     checksum.update(entries);
     for (int at = 0; at < entries.length; at += RecordFile.COPY_BYTES) {
-      write(ByteBuffer.wrap(entries, at, Math.min(RecordFile.COPY_BYTES, entries.length - at)));
+      appender.append(ByteBuffer.wrap(entries, at, Math.min(RecordFile.COPY_BYTES, entries.length - at)));
     }
     byte[] buffer = new byte[(int) Math.min(RecordFile.COPY_BYTES, filter.bytes())];
     for (long at = 0; at < filter.bytes(); at += buffer.length) {
       int length = (int) Math.min(buffer.length, filter.bytes() - at);
       filter.copyTo(at, buffer, length);
       checksum.update(buffer, 0, length);
-      write(ByteBuffer.wrap(buffer, 0, length));
+      appender.append(ByteBuffer.wrap(buffer, 0, length));
     }
     return (int) checksum.getValue();
   }
@@ -131,15 +129,5 @@ final class RecordFileWriter {
     // Storing the result keeps the compiler from removing the loads that warm the cache.
     hashes[HASH_BATCH] = filter.addAll(hashes, hashCount);
     hashCount = 0;
-  }
-
-  private void write(ByteBuffer bytes) throws IOException {
-    int length = bytes.remaining();
-    file.write(offset, bytes);
-    offset += length;
-    if (offset - syncedOffset >= SYNC_EVERY_BYTES) {
-      DiskFailures.sync(file);
-      syncedOffset = offset;
-    }
   }
 }

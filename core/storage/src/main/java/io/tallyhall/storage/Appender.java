@@ -1,0 +1,35 @@
+package io.tallyhall.storage;
+
+import io.tallyhall.platform.Disk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * Writes a large file from its start, in a worker. It syncs as it goes, so that the log's sync
+ * never queues behind much of the file. The caller syncs at the end.
+ */
+public final class Appender {
+  private static final int SYNC_EVERY_BYTES = 512 << 10;
+
+  private final Disk.File file;
+  private long size;
+  private long syncedSize;
+
+  public Appender(Disk.File file) {
+    this.file = file;
+  }
+
+  public long size() {
+    return size;
+  }
+
+  public void append(ByteBuffer bytes) throws IOException {
+    int length = bytes.remaining();
+    file.write(size, bytes);
+    size += length;
+    if (size - syncedSize >= SYNC_EVERY_BYTES) {
+      DiskFailures.sync(file);
+      syncedSize = size;
+    }
+  }
+}
