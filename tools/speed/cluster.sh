@@ -4,7 +4,6 @@
 # shellcheck disable=SC2154
 
 dev=
-heap_percent=5
 
 fail() {
   echo "FAILED: $*; logs are in $dir" >&2
@@ -63,10 +62,7 @@ cpu_us() {
 # bench WORKLOAD JQ_CHANGE [BENCH_OPTION...]
 bench() {
   jq "$2" "$1" >"$dir/workload.json"
-  # A heap that grows during the run stalls the generator on page faults.
-  local heap="-XX:InitialRAMPercentage=$heap_percent -XX:MaxRAMPercentage=$heap_percent -XX:+AlwaysPreTouch"
-  TALLYHALL_JAVA_OPTS=${GENERATOR_JAVA_OPTS:-$heap} \
-    taskset -c "$(IFS=, && echo "${generator_cores[*]}")" "$tallyhall" bench "$dir/workload.json" \
+  taskset -c "$(IFS=, && echo "${generator_cores[*]}")" "$tallyhall" bench "$dir/workload.json" \
     --scale "$scale" --cluster "$dir/cluster/cluster.json" --report "$dir/report.json" "${@:3}" \
     >"$dir/bench.log" 2>&1 || fail "bench or its audit: $(tail -n 3 "$dir/bench.log")"
 }

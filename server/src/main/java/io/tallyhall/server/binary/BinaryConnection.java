@@ -35,9 +35,6 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   private static final Logger log = LoggerFactory.getLogger(BinaryConnection.class);
   private static final int CHECK_SECONDS = 5;
 
-  /** From one connection in one round of the I/O thread: answers leave only between rounds. */
-  private static final int MAX_READ_BYTES = 16 << 10;
-
   /** Clients close an unused connection sooner, and ping on one that owes them answers. */
   private static final int MAX_SECONDS_WITHOUT_FRAME = 60;
 
@@ -54,6 +51,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final Tokens tokens;
   private final Partition partition;
   private final boolean admitted;
+  private final ReadLag lag;
   private final FrameWriter answers = new FrameWriter();
   private final Runnable flush = this::flush;
   private boolean greeted;
@@ -69,16 +67,13 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     this.tokens = tokens;
     this.partition = partition;
     this.admitted = admitted;
+    this.lag = ReadLag.watch(channel, node.clock());
   }
 
   /** A connection that is not {@code admitted} is answered {@code busy}, and soon closed. */
   public static void serve(
       Channel channel, NodeLink node, Tokens tokens, Partition partition, boolean admitted) {
     var connection = new BinaryConnection(channel, node, tokens, partition, admitted);
-    channel
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(256, 2_048, MAX_READ_BYTES).maxMessagesPerRead(1));
     int length = Frames.LENGTH_BYTES;
     channel
         .pipeline()
@@ -104,11 +99,12 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** In a storm most requests are refused, and decoding them would leave no time for the rest. */
   @Override
   public boolean answersUnread(long id, long budgetMs, ByteReader request) {
-    if (!node.isCrowded(budgetMs) || !(access instanceof Access.Granted)) {
+    long leftMs = budgetMs - lag.millis();
+    if (!node.isCrowded(leftMs) || !(access instanceof Access.Granted)) {
       return false;
     }
     Op op = RequestCodec.readOp(request);
-    Answer refusal = op == null ? null : node.refuseUnread(op, request.string(), budgetMs);
+    Answer refusal = op == null ? null : node.refuseUnread(op, request.string(), leftMs);
     if (refusal != null) {
       answer(id, refusal);
     }
@@ -119,7 +115,8 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   public void request(long id, long budgetMs, Request request) {
     Answer refusal = access.refuse(request);
     if (refusal == null) {
-      node.attempt(request, request.position(), budgetMs, answer -> answer(id, answer));
+      long leftMs = Math.max(0, budgetMs - lag.millis());
+      node.attempt(request, request.position(), leftMs, answer -> answer(id, answer));
     } else {
       answer(id, refusal);
     }

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class Metrics implements NodeLink.Observer {
   public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
-  private static final int WAIT_SAMPLING = 16;
+  private static final int WAIT_SAMPLING = 64;
   private static final double NANOS_PER_SECOND = 1e9;
   private static final double[] SECONDS = {
     0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 5

@@ -64,10 +64,14 @@ final class Crowd {
 
   /** Whether it matters which workspace a caller with that much patience asks about. */
   boolean isCrowded(long budgetMs) {
-    return attempts >= room(budgetMs);
+    return budgetMs < 0 || attempts >= room(budgetMs);
   }
 
+  /** A budget below zero has run out before the request was read. */
   boolean admits(int counter, long budgetMs) {
+    if (budgetMs < 0) {
+      return false;
+    }
     int room = room(budgetMs);
     boolean admits =
         attempts < room || (attempts < 2 * MOST_ROOM && byWorkspace[counter] < room / workspaces);

@@ -61,6 +61,10 @@ public final class NodeLink implements LocalNode {
     returnTimes.setSpareRate(SPARE_RATE);
   }
 
+  public Clock clock() {
+    return clock;
+  }
+
   /** Called, and answered later, on the I/O thread. */
   @Override
   public void attempt(Request request, Position position, long budgetMs, Consumer<Answer> answer) {

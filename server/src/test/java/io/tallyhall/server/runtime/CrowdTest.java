@@ -16,6 +16,7 @@ class CrowdTest {
   void aFloodIsBoundedAndLeavesRoomForOtherWorkspaces() {
     assertThat(flood("hot", PATIENT_MS)).isEqualTo(32_768);
     assertThat(crowd.isCrowded(PATIENT_MS)).isTrue();
+    assertThat(enter("quiet", -1)).isFalse();
     assertThat(enter("quiet", 20)).isTrue();
     assertThat(crowd.floods(Crowd.counterOf("hot"))).isTrue();
     assertThat(crowd.floods(Crowd.counterOf("quiet"))).isFalse();
