@@ -8,5 +8,10 @@ public enum Op {
   RELEASE,
   EXTEND,
   CHECK,
-  LOOKUP
+  LOOKUP;
+
+  /** Whether the call is about a hold that exists already. */
+  public boolean settles() {
+    return this == COMMIT || this == RELEASE || this == EXTEND;
+  }
 }

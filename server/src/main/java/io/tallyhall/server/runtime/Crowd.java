@@ -6,13 +6,16 @@ package io.tallyhall.server.runtime;
  * costs the decision thread nothing.
  */
 final class Crowd {
-  /** However patient the callers. Workspaces with little waiting may add as many again. */
+  /** However patient the callers. Settlements and quiet workspaces may add as many again. */
   private static final int MOST_ROOM = 32_768;
 
   private static final int LEAST_ROOM = 256;
 
   /** A queue that never drains adds nothing but cache misses and work for the collector. */
   private static final int ROOM_IN_OVERLOAD = 4_096;
+
+  /** Refusing for this long is an overload, and no longer a burst of retries. */
+  private static final long OVERLOAD_NANOS = 400_000_000;
 
   /** More than this from one workspace is a flood, which the others must not queue behind. */
   private static final int FLOOD = 512;
@@ -36,7 +39,7 @@ final class Crowd {
   private long windowStartNanos;
   private int servedInWindow;
   private boolean turnedAwayInWindow;
-  private boolean overloaded;
+  private double crowdedNanos;
 
   Crowd(long nowNanos) {
     windowStartNanos = nowNanos;
@@ -47,15 +50,15 @@ final class Crowd {
     return (workspace.hashCode() * 0x9e3779b9) >>> (Integer.SIZE - COUNTER_BITS);
   }
 
-  /** Call often. {@code saturated} says that the decision thread has long had no rest. */
-  void adapt(long nowNanos, boolean saturated) {
+  /** Call often. */
+  void adapt(long nowNanos) {
     double elapsed = (double) (nowNanos - windowStartNanos);
     if (elapsed >= WINDOW_NANOS) {
       double faded = peakAnswersPerMs * PEAK_MEMORY_NANOS / (PEAK_MEMORY_NANOS + elapsed);
       peakAnswersPerMs =
           Math.max(LEAST_ANSWERS_PER_MS, Math.max(faded, servedInWindow * 1e6 / elapsed));
-      // Callers that only keep the node busy, and wait for it, are no overload.
-      overloaded = saturated && (overloaded || turnedAwayInWindow);
+      boolean unbroken = turnedAwayInWindow && elapsed < 4 * WINDOW_NANOS;
+      crowdedNanos = unbroken ? crowdedNanos + elapsed : 0;
       windowStartNanos = nowNanos;
       servedInWindow = 0;
       turnedAwayInWindow = false;
@@ -68,11 +71,12 @@ final class Crowd {
   }
 
   /** A budget below zero has run out before the request was read. */
-  boolean admits(int counter, long budgetMs) {
+  boolean admits(int counter, long budgetMs, boolean settles) {
     if (budgetMs < 0) {
       return false;
     }
-    int room = room(budgetMs);
+    // Settlements free budget and memory, so they are the last to be refused.
+    int room = room(budgetMs) * (settles ? 2 : 1);
     boolean admits =
         attempts < room || (attempts < 2 * MOST_ROOM && byWorkspace[counter] < room / workspaces);
     turnedAwayInWindow |= !admits;
@@ -93,11 +97,11 @@ final class Crowd {
     attempts--;
     workspaces -= --byWorkspace[counter] == 0 ? 1 : 0;
     servedInWindow += served ? 1 : 0;
-    turnedAwayInWindow |= !served && attempts > ROOM_IN_OVERLOAD;
   }
 
   private int room(long budgetMs) {
     long inTime = (long) (peakAnswersPerMs * PATIENCE_SPENT_WAITING * budgetMs);
+    boolean overloaded = crowdedNanos >= OVERLOAD_NANOS;
     return Math.clamp(inTime, LEAST_ROOM, overloaded ? ROOM_IN_OVERLOAD : MOST_ROOM);
   }
 }

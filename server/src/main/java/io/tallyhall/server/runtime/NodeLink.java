@@ -70,7 +70,7 @@ public final class NodeLink implements LocalNode {
   public void attempt(Request request, Position position, long budgetMs, Consumer<Answer> answer) {
     beginRound();
     Attempt attempt = new Attempt(request, position, askedNanos, budgetMs, answer);
-    if (crowd.admits(attempt.counter, budgetMs)) {
+    if (crowd.admits(attempt.counter, budgetMs, request instanceof Request.Decide decide && decide.op().settles())) {
       crowd.enter(attempt.counter);
       (crowd.floods(attempt.counter) ? flood : usual).add(attempt);
     } else {
@@ -85,7 +85,7 @@ public final class NodeLink implements LocalNode {
 
   /** On the I/O thread: the answer to a decision that there is no room for, or else null. */
   public @Nullable Answer refuseUnread(Op op, String workspace, long budgetMs) {
-    if (crowd.admits(Crowd.counterOf(workspace), budgetMs)) {
+    if (crowd.admits(Crowd.counterOf(workspace), budgetMs, op.settles())) {
       return null;
     }
     beginRound();
@@ -97,7 +97,7 @@ public final class NodeLink implements LocalNode {
     if (!inRound) {
       inRound = true;
       askedNanos = clock.nanos();
-      crowd.adapt(askedNanos, node.thread().pace().isSaturated());
+      crowd.adapt(askedNanos);
       ioThread.execute(endRound);
     }
   }

@@ -19,28 +19,14 @@ public final class Pace {
   private static final long MAX_GAP_NANOS = 1_500_000;
   private static final long WINDOW_NANOS = 20_000_000;
 
-  /** Longer than a burst of retries takes to be decided or to time out. */
-  private static final long SATURATED_AFTER_NANOS = 400_000_000;
-
-  /** Reading sockets is not counted as part of a turn. */
-  private static final double FULL_SHARE = 0.8;
-
   private final int turnMicros;
   private long gapNanos;
   private int underWay;
   private long overlapping;
   private long windowStartNanos;
-  private long busyNanos;
-  private long restedNanos;
-  private volatile boolean saturated;
 
   public Pace(int turnMicros) {
     this.turnMicros = turnMicros;
-  }
-
-  /** From any thread: whether the decision thread has long had no rest. */
-  boolean isSaturated() {
-    return saturated;
   }
 
   /** A request that finds the node idle has nothing to share a turn with, so it does not count. */
@@ -54,7 +40,6 @@ public final class Pace {
 
   /** Ends a turn, and returns the earliest time for the next. */
   long endTurn(long startNanos, long nowNanos, int peers) {
-    busyNanos += nowNanos - startNanos;
     long elapsed = nowNanos - windowStartNanos;
     if (elapsed >= WINDOW_NANOS) {
       long gap =
@@ -65,9 +50,6 @@ public final class Pace {
       gapNanos = overlapping * gap >= elapsed ? gap : 0;
       windowStartNanos = nowNanos;
       overlapping = 0;
-      restedNanos = busyNanos < FULL_SHARE * elapsed ? nowNanos : restedNanos;
-      saturated = nowNanos - restedNanos > SATURATED_AFTER_NANOS;
-      busyNanos = 0;
     }
     return startNanos + gapNanos;
   }

@@ -21,6 +21,7 @@ class CrowdTest {
     assertThat(crowd.floods(Crowd.counterOf("hot"))).isTrue();
     assertThat(crowd.floods(Crowd.counterOf("quiet"))).isFalse();
     assertThat(enter("hot", PATIENT_MS)).isFalse();
+    assertThat(crowd.admits(Crowd.counterOf("hot"), PATIENT_MS, true)).as("a commit").isTrue();
     serve("hot", 2);
     assertThat(enter("hot", PATIENT_MS)).isTrue();
   }
@@ -36,27 +37,28 @@ class CrowdTest {
     assertThat(flood("hot", 100)).isEqualTo(3_000);
     assertThat(flood("hot", 200)).isEqualTo(3_000);
     serve("hot", 6_000);
-    nextWindow(false);
+    nextWindow();
     assertThat(flood("hot", 100)).as("at 150 answers a millisecond").isEqualTo(11_250);
   }
 
   @Test
-  void aLastingOverloadKeepsAShortQueueUntilTheNodeRests() {
-    IntStream.range(0, 20_000).forEach(_ -> enter("hot", PATIENT_MS));
-    nextWindow(true);
-    assertThat(flood("hot", PATIENT_MS)).as("nobody had been turned away").isEqualTo(12_768);
-
-    nextWindow(true);
+  void aLastingOverloadKeepsAShortQueueUntilRefusalsEnd() {
+    for (int window = 0; window < 10; window++) {
+      serve("hot", window == 0 ? 0 : 32_768);
+      assertThat(flood("hot", PATIENT_MS)).isEqualTo(32_768);
+      nextWindow();
+    }
     serve("hot", 32_768);
     assertThat(flood("hot", PATIENT_MS)).isEqualTo(4_096);
 
-    nextWindow(false);
+    nextWindow();
+    nextWindow();
     assertThat(flood("hot", PATIENT_MS)).isEqualTo(32_768 - 4_096);
   }
 
-  private void nextWindow(boolean saturated) {
+  private void nextWindow() {
     now += WINDOW_NANOS;
-    crowd.adapt(now, saturated);
+    crowd.adapt(now);
   }
 
   private long flood(String workspace, long budgetMs) {
@@ -64,7 +66,7 @@ class CrowdTest {
   }
 
   private boolean enter(String workspace, long budgetMs) {
-    boolean admitted = crowd.admits(Crowd.counterOf(workspace), budgetMs);
+    boolean admitted = crowd.admits(Crowd.counterOf(workspace), budgetMs, false);
     if (admitted) {
       crowd.enter(Crowd.counterOf(workspace));
     }

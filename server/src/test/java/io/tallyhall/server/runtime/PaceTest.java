@@ -18,7 +18,7 @@ class PaceTest {
         pace.requestStarted();
         pace.requestAnswered();
       }
-      gap = turn(0, 7);
+      gap = turn(7);
     }
     assertThat(gap).isZero();
   }
@@ -38,36 +38,20 @@ class PaceTest {
     assertThat(gapAt(20, 2)).isEqualTo(3_000_000);
   }
 
-  @Test
-  void onlyALongStretchWithoutRestIsSaturation() {
-    work(300, STEP_NANOS);
-    assertThat(pace.isSaturated()).isFalse();
-    work(200, STEP_NANOS);
-    assertThat(pace.isSaturated()).isTrue();
-    work(40, STEP_NANOS / 2);
-    assertThat(pace.isSaturated()).isFalse();
-  }
-
   private long gapAt(int requestsPerStep, int peers) {
     long gap = -1;
     for (int step = 0; step < 100; step++) {
       for (int call = 0; call < requestsPerStep; call++) {
         pace.requestStarted();
       }
-      gap = turn(0, peers);
+      gap = turn(peers);
     }
     return gap;
   }
 
-  private void work(int steps, long busyNanos) {
-    for (int step = 0; step < steps; step++) {
-      var _ = turn(busyNanos, 2);
-    }
-  }
-
-  private long turn(long busyNanos, int peers) {
+  private long turn(int peers) {
     long start = now;
     now += STEP_NANOS;
-    return pace.endTurn(start, start + busyNanos, peers) - start;
+    return pace.endTurn(start, start, peers) - start;
   }
 }

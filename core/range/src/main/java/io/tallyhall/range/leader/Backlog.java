@@ -113,7 +113,6 @@ final class Backlog {
   }
 
   private static boolean isSettlement(Call call) {
-    return call.request() instanceof Request.Decide decide
-        && (decide.op() == Op.COMMIT || decide.op() == Op.RELEASE || decide.op() == Op.EXTEND);
+    return call.request() instanceof Request.Decide decide && decide.op().settles();
   }
 }
