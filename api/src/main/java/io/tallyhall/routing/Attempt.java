@@ -2,6 +2,7 @@ package io.tallyhall.routing;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import java.util.List;
 
 /** One try at a request. It may visit several nodes, but only after each turned it away. */
 final class Attempt {
@@ -13,7 +14,9 @@ final class Attempt {
   /** The router's own question to one node, which is never sent on to another. */
   final boolean direct;
 
-  int hops;
+  /** The nodes that have turned it away. */
+  List<Link> visited = List.of();
+
   boolean overdue;
 
   Attempt(

@@ -156,14 +156,32 @@ public final class Router {
         hint != null
             && hint.leader() != null
             && link(hint.leader()).trouble != null
-            && attempt.hops > 0;
+            && !attempt.visited.isEmpty();
+    if (attempt.visited.isEmpty()) {
+      attempt.visited = new ArrayList<>(MAX_HOPS + 1);
+    }
+    attempt.visited.add(from);
     Link next = aim(route, from);
-    if (next == null || pointsAtTrouble || ++attempt.hops > MAX_HOPS || budgetMs <= 0) {
+    if (route != null && attempt.visited.contains(next)) {
+      next = unvisitedReplica(route, attempt, next);
+    }
+    if (next == null || pointsAtTrouble || attempt.visited.size() > MAX_HOPS || budgetMs <= 0) {
       lookUp(attempt.position);
       finish(attempt, refusal);
     } else {
       send(next, attempt, budgetMs);
     }
+  }
+
+  /** Two former replicas may point at each other for ever, while only the third knows better. */
+  private @Nullable Link unvisitedReplica(Route route, Attempt attempt, @Nullable Link otherwise) {
+    for (String address : route.replicas()) {
+      Link replica = link(address);
+      if (!attempt.visited.contains(replica) && usable(replica, null)) {
+        return replica;
+      }
+    }
+    return otherwise;
   }
 
   /** The leader, else the replica after {@code avoid}, else any node; never one in trouble. */

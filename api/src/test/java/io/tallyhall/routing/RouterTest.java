@@ -62,6 +62,15 @@ class RouterTest {
   }
 
   @Test
+  void twoFormerReplicasDoNotHideTheThird() {
+    stage.attempt("k", 1_000);
+    assertThat(stage.answerNext(moving(0, route(1, null))).address()).isEqualTo("a");
+    assertThat(stage.answerNext(moving(0, route(1, "a"))).address()).isEqualTo("b");
+    assertThat(stage.answerNext(moving(0, route(2, "d"))).address()).isEqualTo("c");
+    assertThat(stage.answerNext(ALLOWED).address()).isEqualTo("d");
+  }
+
+  @Test
   void movingWithAHintIsForTheCallerToRetry() {
     stage.attempt("k", 1_000);
     stage.answerNext(moving(40, route(1, "a")));
