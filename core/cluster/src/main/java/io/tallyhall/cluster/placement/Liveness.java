@@ -11,27 +11,32 @@ final class Liveness {
   private static final long GONE_SILENCE_MILLIS = 500;
   private static final long AWAY_MILLIS = 2_000;
 
+  /** After this node was frozen or cut off, its companions have this long to speak again. */
+  private static final long GRACE_MILLIS = 5_000;
+
   private final Wiring node;
   private final Neighbourhood neighbourhood;
   private final long deadAfterMillis;
   private final Map<Long, Long> watchedSinceMillis = new HashMap<>();
   private long tickedMillis;
+  private long backMillis;
 
   Liveness(Wiring node, Neighbourhood neighbourhood, long deadAfterMillis) {
     this.node = node;
     this.tickedMillis = node.nowMillis();
+    this.backMillis = tickedMillis;
     this.neighbourhood = neighbourhood;
     this.deadAfterMillis = deadAfterMillis;
   }
 
   void tick() {
     Set<Long> companions = node.replicas().companions();
-    // Time that this node spent frozen or cut off says nothing about the others.
     boolean wasAway =
         node.nowMillis() - tickedMillis > AWAY_MILLIS
             || companions.stream().allMatch(id -> node.book().silenceMillis(id) > AWAY_MILLIS);
     tickedMillis = node.nowMillis();
-    watchedSinceMillis.keySet().retainAll(wasAway ? Set.of() : companions);
+    backMillis = wasAway ? tickedMillis : backMillis;
+    watchedSinceMillis.keySet().retainAll(companions);
     companions.forEach(id -> watchedSinceMillis.putIfAbsent(id, node.nowMillis()));
   }
 
@@ -42,7 +47,9 @@ final class Liveness {
     }
     long silence =
         Math.min(node.book().silenceMillis(id), now - watchedSinceMillis.getOrDefault(id, now));
-    return silence > deadAfterMillis
-        || (silence > GONE_SILENCE_MILLIS && neighbourhood.overview().gone().contains(id));
+    long back = now - backMillis;
+    return (silence > deadAfterMillis && back > Math.min(GRACE_MILLIS, deadAfterMillis))
+        || (Math.min(silence, back) > GONE_SILENCE_MILLIS
+            && neighbourhood.overview().gone().contains(id));
   }
 }
