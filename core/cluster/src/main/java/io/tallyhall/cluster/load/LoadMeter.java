@@ -21,9 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class LoadMeter {
   private static final long WARM_UP_MILLIS = 2_000;
   private static final double SMOOTHING = 0.4;
+  private static final double LASTING_SMOOTHING = 0.04;
 
   private static final class Gauge {
     double rate;
+    double lasting;
     boolean leading;
     long roleSinceMillis;
     @Nullable Bounds bounds;
@@ -90,13 +92,20 @@ public final class LoadMeter {
         (group, gauge) -> {
           LedRange led = ranges.led(group);
           if (led != null) {
-            double measured = led.requestsPerSecond();
-            gauge.rate =
-                now - gauge.roleSinceMillis < WARM_UP_MILLIS
-                    ? Math.max(gauge.rate, measured)
-                    : gauge.rate + SMOOTHING * (measured - gauge.rate);
+            follow(gauge, led.requestsPerSecond(), now);
           }
         });
+  }
+
+  private static void follow(Gauge gauge, double measured, long nowMillis) {
+    if (nowMillis - gauge.roleSinceMillis < WARM_UP_MILLIS) {
+      gauge.rate = Math.max(gauge.rate, measured);
+      gauge.lasting = gauge.rate;
+      return;
+    }
+    gauge.rate += SMOOTHING * (measured - gauge.rate);
+    gauge.lasting =
+        Math.min(gauge.rate, gauge.lasting + LASTING_SMOOTHING * (gauge.rate - gauge.lasting));
   }
 
   /** Takes a leader's figures for replicas here. */
@@ -121,6 +130,12 @@ public final class LoadMeter {
   public double rate(long group) {
     Gauge gauge = gauges.get(group);
     return gauge == null ? 0 : gauge.rate;
+  }
+
+  /** A led range's rate without its surges: it falls at once, and rises over several seconds. */
+  public double lastingRate(long group) {
+    Gauge gauge = gauges.get(group);
+    return gauge == null ? 0 : Math.min(gauge.rate, gauge.lasting);
   }
 
   /** Whether the replica has had its present role and bounds for long enough to be measured. */

@@ -93,8 +93,11 @@ final class SplitPolicy {
     double share = rising ? Math.max(mean, own.led() - rate) : mean;
     double limit = Math.max(settings.minSplitRate(), SHARE_OF_MEAN * share);
     limit = own.leaders() < USUAL_MOST_LED ? limit : Math.max(limit, THREATENING_RATE);
-    if (rate <= limit * (rising ? UNMISTAKABLE : 1)
-        || tools.neighbourhood().overview().members() == 1) {
+    // Callers that resend inflate a rate for a second or two, and a split is for ever.
+    boolean over =
+        rate > UNMISTAKABLE * limit
+            || (!rising && tools.meter().lastingRate(range.group()) > limit);
+    if (!over || tools.neighbourhood().overview().members() == 1) {
       hotSinceMillis.remove(range.group());
     } else if (now - hotSinceMillis.computeIfAbsent(range.group(), _ -> now) >= PATIENCE_MILLIS) {
       boolean inTheWay = own.led() > OVERLOAD * mean || rate > 2 * limit;
