@@ -2,6 +2,7 @@ package io.tallyhall.cluster;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Bulletin;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Standing;
 import io.tallyhall.cluster.directory.DirectoryService;
@@ -36,11 +37,6 @@ final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
   private static final long COMPLAINT_MILLIS = 30_000;
   private static final int COMPLAINED_REPLICAS = 10;
-
-  /**
-   * From this size, founders that all called the directory at once would swamp it with handshakes.
-   */
-  private static final int RELAYED_FOUNDING_RANGES = 256;
 
   private static final long TICK_MILLIS = 250;
   private static final long PULSE_MILLIS = 1_000;
@@ -81,17 +77,10 @@ final class Membership {
     int replicas = admission.replicas();
     Neighbourhood neighbourhood = new Neighbourhood(environment.clock(), node.book());
     meter = new LoadMeter(environment.clock(), node.replicas(), ranges);
-    directory =
-        new DirectoryService(
-            environment,
-            host,
-            node.book(),
-            node.routes(),
-            node.settings(),
-            node.directory(),
-            replicas);
+    directory = new DirectoryService(node, host, replicas);
     pulses = new Pulses(node, meter, neighbourhood);
-    introductions = new Introductions(node, settings.founding().seeds());
+    introductions =
+        new Introductions(node, settings.founding().seeds(), file.content().self().revision() > 1);
     publisher = new Publisher(node);
     reporter = new Reporter(node, host, meter, neighbourhood);
     placement =
@@ -103,9 +92,7 @@ final class Membership {
   void start() {
     node.links().enter(admission.cluster());
     node.routes().learn(admission.contacts());
-    if (!file.content().settled() && admission.foundingRanges() > RELAYED_FOUNDING_RANGES) {
-      node.directory().startWithRelay(admission.contacts().members().getFirst());
-    }
+    node.directory().useRelays(admission.relays());
     for (Descriptor group : admission.founded()) {
       host.found(group.group(), group.bounds(), group.voters(), file.isNewIdentity());
     }
@@ -157,9 +144,19 @@ final class Membership {
 
   /** The admission for a later node; null until the founding is complete. */
   @Nullable Admission welcome() {
+    Bulletin bulletin = reporter.bulletin();
+    boolean large =
+        !node.directory().relays().isEmpty()
+            || (bulletin != null
+                && bulletin.overview().members() > DirectoryProtocol.NODES_PER_RELAY);
     return founded
         ? new Admission(
-            admission.cluster(), admission.replicas(), List.of(), contacts(List.of(node.self())), 0)
+            admission.cluster(),
+            admission.replicas(),
+            List.of(),
+            contacts(List.of(node.self())),
+            0,
+            large ? List.of(node.book().self()) : List.of())
         : null;
   }
 
@@ -223,7 +220,8 @@ final class Membership {
             admission.replicas(),
             admission.founded(),
             contacts(node.replicas().companions()),
-            founded ? 0 : admission.foundingRanges()),
+            founded ? 0 : admission.foundingRanges(),
+            node.book().members(node.directory().relays())),
         started || file.content().settled(),
         node.settings().current(),
         () -> {});

@@ -34,7 +34,10 @@ public final class RouteFinder {
   private static final int FETCHES_AT_ONCE = 4;
   private static final long FRESH_MILLIS = 1_000;
   private static final long ASK_TIMEOUT_MILLIS = 300;
-  private static final long CLIENT_PATIENCE_MILLIS = 30;
+
+  /** A client that gets no route asks another node, so a fetch that ends later is wasted. */
+  private static final long CLIENT_PATIENCE_MILLIS = 250;
+
   private static final long BACKGROUND_GAP_MILLIS = 20;
 
   private record Want(Position position, long sinceMillis, Runnable done) {}
@@ -90,6 +93,11 @@ public final class RouteFinder {
                 .accept(new Answer.Routes(ranges.stream().map(routes::route).toList()));
           }
         };
+    if (position.equals(Position.MAX)) {
+      // This is how clients ping.
+      answerOnce.run();
+      return;
+    }
     refresh(position, freshMillis, answerOnce);
     if (!unanswered.isEmpty()) {
       environment.timers().after(CLIENT_PATIENCE_MILLIS, answerOnce);

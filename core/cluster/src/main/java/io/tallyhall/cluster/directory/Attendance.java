@@ -8,10 +8,11 @@ import io.tallyhall.cluster.load.Neighbourhood;
 import io.tallyhall.cluster.load.Neighbourhood.Neighbour;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Millis;
+import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.platform.Clock;
+import io.tallyhall.replication.ReplicaHost;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,10 +39,9 @@ final class Attendance {
   private final Clock clock;
   private final RandomGenerator random;
   private final Map<Long, Received> reports = new LinkedHashMap<>();
-  private final Map<Long, Member> relays = new HashMap<>();
-  private final List<Member> allRelays = new ArrayList<>();
   private final List<Member> absent = new ArrayList<>();
   private List<Neighbour> lightestFirst = List.of();
+  private Relays relays = new Relays(List.of(), _ -> true);
   private double meanLed;
   private double meanApplied;
   private int members;
@@ -77,7 +77,7 @@ final class Attendance {
     }
     lastReportMillis = now;
     boolean first = reports.put(report.member().id(), new Received(report, now)) == null;
-    if (now - surveyedMillis >= SURVEY_MILLIS || (first && members < NODES_PER_RELAY)) {
+    if (now - surveyedMillis >= SURVEY_MILLIS || (first && members <= NODES_PER_RELAY)) {
       surveyedMillis = now;
       survey(state);
     }
@@ -95,12 +95,8 @@ final class Attendance {
     return report(node) != null || Millis.now(clock) - sinceMillis <= overdueMillis();
   }
 
-  /** A node that has joined since the last survey borrows any relay. */
-  @Nullable Member relayFor(long node) {
-    Member assigned = relays.get(node);
-    return assigned != null || allRelays.isEmpty()
-        ? assigned
-        : allRelays.get(Math.floorMod(node, allRelays.size()));
+  @Nullable List<Member> relaysFor(long node) {
+    return relays.of(node);
   }
 
   /** Now and then, one member whose report is overdue. */
@@ -137,25 +133,19 @@ final class Attendance {
   private void survey(DirectoryState state) {
     members = state.members().size();
     reports.keySet().removeIf(node -> state.listed(node) == null);
-    relays.clear();
-    allRelays.clear();
+    Descriptor directory = state.ranges().get(ReplicaHost.DIRECTORY);
+    List<Long> replicas = directory == null ? List.of() : directory.nodes();
+    relays =
+        new Relays(
+            state.members().stream().map(Listed::member).toList(),
+            member -> isUp(member.id()) && !replicas.contains(member.id()));
     absent.clear();
     List<Neighbour> open = new ArrayList<>();
     double led = 0;
     double applied = 0;
     int serving = 0;
-    int seen = 0;
-    Member relay = null;
     for (Listed listed : state.members()) {
       Report report = report(listed.member().id());
-      relay = seen++ % NODES_PER_RELAY == 0 ? null : relay;
-      if (relay == null && report != null && members > NODES_PER_RELAY) {
-        relay = listed.member();
-        allRelays.add(relay);
-      }
-      if (relay != null) {
-        relays.put(listed.member().id(), relay);
-      }
       if (!isUp(listed.member().id())) {
         absent.add(listed.member());
       }

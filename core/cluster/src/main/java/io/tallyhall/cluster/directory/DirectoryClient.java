@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +27,12 @@ import org.jspecify.annotations.Nullable;
 public final class DirectoryClient {
   private static final int MAX_HOPS = 2;
   private static final long RETRY_MILLIS = 100;
-  private static final long FOUNDING_MILLIS = 30_000;
   private static final long TIMEOUT_MILLIS = 900;
   private static final long HOP_MILLIS = 200;
+
+  /** A node whose relays are all silent waits one to two times this before each try without. */
+  private static final long DETOUR_GAP_MILLIS = 20_000;
+
   private static final Method<RangePage, Method.Nothing> REMIND =
       new Method<>("directory.remind", RangePage.class, Method.Nothing.class);
 
@@ -41,13 +43,18 @@ public final class DirectoryClient {
     LEADER
   }
 
+  /** What a node without a replica does with a call that has made some hops. */
+  interface Passer<Q, R> {
+    void pass(Q question, int hops, Consumer<@Nullable R> reply);
+  }
+
   private final Calls calls;
   private final AddressBook book;
   private final RouteCache routes;
   private final LocalReplicas replicas;
   private final Environment environment;
-  private long relay = Peers.NOBODY;
-  private long relayTrustedUntilMillis = Long.MIN_VALUE;
+  private List<Long> relays = List.of();
+  private long detourMillis;
 
   public DirectoryClient(
       Calls calls,
@@ -70,16 +77,32 @@ public final class DirectoryClient {
 
   /** Tries once; null means that no replica answered. */
   public <Q, R> void call(Method<Q, R> method, Q question, Consumer<@Nullable R> done) {
+    long first = hasReplica() || isRelay() ? book.self().id() : firstHop();
     calls.call(
-        hasReplica() ? book.self().id() : firstHop(), method, question, TIMEOUT_MILLIS, done);
+        first,
+        method,
+        question,
+        TIMEOUT_MILLIS,
+        reply -> {
+          if (reply == null && !relays.contains(first)) {
+            postponeDetour();
+          }
+          done.accept(reply);
+        });
   }
 
   /** The node through which this one hears from the directory. */
   public long firstHop() {
-    boolean trusted = Millis.now(environment.clock()) < relayTrustedUntilMillis;
-    return relay != Peers.NOBODY && (trusted || book.isReachable(relay)) && !hasReplica()
-        ? relay
-        : nextHop();
+    if (relays.isEmpty() || isRelay() || hasReplica()) {
+      return nextHop();
+    }
+    for (long relay : relays) {
+      if (book.isReachable(relay)) {
+        postponeDetour();
+        return relay;
+      }
+    }
+    return mayDetour() ? nextHop() : relays.get(environment.random().nextInt(relays.size()));
   }
 
   /** Tries again until a replica answers or the patience runs out. */
@@ -99,16 +122,20 @@ public final class DirectoryClient {
         });
   }
 
-  /** A founder's relay may be admitted after it, so its silence is at first not held against it. */
-  public void startWithRelay(Member member) {
-    useRelay(member);
-    relayTrustedUntilMillis = Millis.now(environment.clock()) + FOUNDING_MILLIS;
+  /** Best first. A node that is first itself is a relay, and with none it calls directly. */
+  public void useRelays(List<Member> members) {
+    book.learn(members);
+    relays = members.stream().map(Member::id).toList();
+    relays.forEach(this::recheck);
+    postponeDetour();
   }
 
-  public void useRelay(@Nullable Member member) {
-    relay = member == null || member.id() == book.self().id() ? Peers.NOBODY : member.id();
-    book.learn(Stream.ofNullable(member).toList());
-    recheck(relay);
+  public List<Long> relays() {
+    return relays;
+  }
+
+  boolean isRelay() {
+    return !relays.isEmpty() && relays.getFirst() == book.self().id();
   }
 
   /** The directory has lately heard from that node, so it deserves another try if it was silent. */
@@ -126,22 +153,49 @@ public final class DirectoryClient {
 
   /** Answers with the handler where that is allowed, and passes the call on everywhere else. */
   <Q, R> void serve(Method<Q, R> method, From from, BiConsumer<Q, Consumer<@Nullable R>> handler) {
+    serve(method, from, handler, (question, hops, reply) -> passOn(method, question, hops, reply));
+  }
+
+  <Q, R> void serve(
+      Method<Q, R> method,
+      From from,
+      BiConsumer<Q, Consumer<@Nullable R>> handler,
+      Passer<Q, R> passer) {
     calls.serve(
         method,
         (caller, question, reply) -> {
-          long leader = spokesman();
-          boolean last = caller.hops() >= MAX_HOPS;
-          if (hasReplica() && (from == From.ANY_REPLICA || leader == book.self().id() || last)) {
+          if (!hasReplica()) {
+            passer.pass(question, caller.hops(), reply);
+          } else if (from == From.ANY_REPLICA
+              || spokesman() == book.self().id()
+              || caller.hops() >= MAX_HOPS) {
             handler.accept(question, reply);
-          } else if (last) {
-            reply.accept(null);
           } else {
-            long next = hasReplica() ? leader : nextHop();
-            // Each hop gives up before its caller does, or the caller would blame the hop.
-            long timeout = TIMEOUT_MILLIS - HOP_MILLIS * (caller.hops() + 1);
-            calls.pass(next, caller.hops() + 1, method, question, timeout, reply);
+            passOn(method, question, caller.hops(), reply);
           }
         });
+  }
+
+  <Q, R> void passOn(Method<Q, R> method, Q question, int hops, Consumer<@Nullable R> reply) {
+    if (hops >= MAX_HOPS) {
+      reply.accept(null);
+    } else {
+      // Each hop gives up before its caller does, or the caller would blame the hop.
+      long timeout = TIMEOUT_MILLIS - HOP_MILLIS * (hops + 1);
+      // Not through this node's own relay, which may be the caller.
+      calls.pass(
+          hasReplica() ? spokesman() : nextHop(), hops + 1, method, question, timeout, reply);
+    }
+  }
+
+  private boolean mayDetour() {
+    return Millis.now(environment.clock()) >= detourMillis;
+  }
+
+  private void postponeDetour() {
+    detourMillis =
+        Millis.now(environment.clock())
+            + environment.random().nextLong(DETOUR_GAP_MILLIS, 2 * DETOUR_GAP_MILLIS);
   }
 
   private boolean hasReplica() {
@@ -164,7 +218,7 @@ public final class DirectoryClient {
     long node = directory == null ? Peers.NOBODY : directory.contact(book, random);
     boolean promising = book.isReachable(node) && node != book.self().id();
     List<Long> companions = List.copyOf(replicas.companions());
-    return promising || companions.isEmpty() || random.nextBoolean()
+    return promising || isRelay() || companions.isEmpty() || random.nextBoolean()
         ? node
         : companions.get(random.nextInt(companions.size()));
   }

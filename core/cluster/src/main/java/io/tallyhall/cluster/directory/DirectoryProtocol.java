@@ -37,6 +37,10 @@ public final class DirectoryProtocol {
   public static final Method<Method.Nothing, AdminReply.Health> HEALTH =
       new Method<>("directory.health", Method.Nothing.class, AdminReply.Health.class);
 
+  /** Asked of one replica or relay, and never passed on. */
+  public static final Method<Cursor, News> NEWS =
+      new Method<>("directory.news", Cursor.class, News.class);
+
   private DirectoryProtocol() {}
 
   /**
@@ -74,7 +78,7 @@ public final class DirectoryProtocol {
    * @param page the directory's own descriptor, and those of the stuck replicas
    * @param whole the directory has known an owner for every position; splits can raise {@code
    *     ranges} before that
-   * @param relay the node to send calls through, or null
+   * @param relays the nodes to send calls through, best first; null to keep the present ones
    */
   public record Bulletin(
       Standing standing,
@@ -83,11 +87,24 @@ public final class DirectoryProtocol {
       RangePage page,
       int ranges,
       boolean whole,
-      @Nullable Member relay,
+      @Nullable List<Member> relays,
       long settingsVersion,
       long reportIntervalMillis) {}
 
-  public record Proposal(Change change) {}
+  /** How far a reader has come in one node's {@link RangeFeed}. */
+  public record Cursor(long edition, long change) {
+    static final Cursor START = new Cursor(0, 0);
+  }
+
+  /** Ranges that have changed since a cursor. */
+  public record News(RangePage page, Cursor next, boolean more) {}
+
+  /** {@code members} are those that it names, for a relay that may not know them. */
+  public record Proposal(Change change, List<Member> members) {
+    public Proposal(Change change) {
+      this(change, List.of());
+    }
+  }
 
   /** {@code refusal} says why nothing was changed, or is null once the change is committed. */
   public record Outcome(@Nullable String refusal, long settingsVersion) {}

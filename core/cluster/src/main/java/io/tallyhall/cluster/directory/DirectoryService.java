@@ -11,14 +11,16 @@ import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Method;
 import io.tallyhall.cluster.routes.Replicas;
 import io.tallyhall.cluster.routes.RouteCache;
-import io.tallyhall.platform.Environment;
+import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the directory's calls, on the nodes that have one of its replicas. */
@@ -33,36 +35,46 @@ public final class DirectoryService {
   private long leader = Peers.NOBODY;
   private boolean wasWhole;
 
-  public DirectoryService(
-      Environment environment,
-      ReplicaHost host,
-      AddressBook book,
-      RouteCache routes,
-      SettingsCopy settings,
-      DirectoryClient client,
-      int replicasWanted) {
+  public DirectoryService(Wiring node, ReplicaHost host, int replicasWanted) {
     this.host = host;
-    this.book = book;
-    this.routes = routes;
-    this.settings = settings;
-    this.client = client;
+    this.book = node.book();
+    this.routes = node.routes();
+    this.settings = node.settings();
+    this.client = node.directory();
     this.replicasWanted = replicasWanted;
-    this.attendance = new Attendance(environment.clock(), environment.random());
+    RandomGenerator random = node.environment().random();
+    this.attendance = new Attendance(node.environment().clock(), random);
+    Relay relay = new Relay(node);
     client.serve(DirectoryProtocol.REPORT, From.LEADER, this::receive);
     client.serve(
-        DirectoryProtocol.CHANGE, From.LEADER, (asked, reply) -> change(asked.change(), reply));
-    read(DirectoryProtocol.FIND_RANGES, From.ANY_REPLICA, (view, bounds) -> view.page(bounds));
-    read(
-        DirectoryProtocol.FIND_GROUP,
+        DirectoryProtocol.CHANGE,
         From.LEADER,
-        (view, asked) -> view.page(List.of(asked.group())));
-    read(
+        (asked, reply) -> change(asked.change(), reply),
+        relay::change);
+    client.serve(
+        DirectoryProtocol.FIND_RANGES,
+        From.ANY_REPLICA,
+        reading((view, bounds) -> view.page(bounds)),
+        relay::findRanges);
+    client.serve(
         DirectoryProtocol.FIND_MEMBERS,
         From.ANY_REPLICA,
-        (view, asked) -> view.members(asked.ids()));
-    read(DirectoryProtocol.LIST_RANGES, From.LEADER, Listings::ranges);
-    read(DirectoryProtocol.LIST_NODES, From.LEADER, Listings::nodes);
-    read(DirectoryProtocol.HEALTH, From.LEADER, (view, _) -> view.health(replicasWanted));
+        reading((view, asked) -> view.members(asked.ids())),
+        relay::findMembers);
+    node.calls()
+        .serve(
+            DirectoryProtocol.NEWS,
+            (_, cursor, reply) -> {
+              DirectoryState state = state();
+              reply.accept(
+                  state == null
+                      ? relay.news(cursor)
+                      : state.feed().after(cursor, random, listings(state)::page));
+            });
+    read(DirectoryProtocol.FIND_GROUP, (view, asked) -> view.page(List.of(asked.group())));
+    read(DirectoryProtocol.LIST_RANGES, Listings::ranges);
+    read(DirectoryProtocol.LIST_NODES, Listings::nodes);
+    read(DirectoryProtocol.HEALTH, (view, _) -> view.health(replicasWanted));
   }
 
   public void changed(ReplicaView view) {
@@ -72,14 +84,15 @@ public final class DirectoryService {
     }
   }
 
-  private <Q, R> void read(Method<Q, R> method, From from, BiFunction<Listings, Q, R> answer) {
-    client.serve(
-        method,
-        from,
-        (question, reply) -> {
-          DirectoryState state = state();
-          reply.accept(state == null ? null : answer.apply(listings(state), question));
-        });
+  private <Q, R> void read(Method<Q, R> method, BiFunction<Listings, Q, R> answer) {
+    client.serve(method, From.LEADER, reading(answer));
+  }
+
+  private <Q, R> BiConsumer<Q, Consumer<@Nullable R>> reading(BiFunction<Listings, Q, R> answer) {
+    return (question, reply) -> {
+      DirectoryState state = state();
+      reply.accept(state == null ? null : answer.apply(listings(state), question));
+    };
   }
 
   private @Nullable DirectoryState state() {
@@ -135,7 +148,7 @@ public final class DirectoryService {
         listings(state).page(groups),
         state.ranges().size(),
         wasWhole,
-        attendance.relayFor(node),
+        listed == null ? null : attendance.relaysFor(node),
         state.settings().version(),
         attendance.reportIntervalMillis());
   }

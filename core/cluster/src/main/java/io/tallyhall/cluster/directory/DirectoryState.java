@@ -44,6 +44,7 @@ public final class DirectoryState implements StateMachine {
   private final NavigableMap<String, Listed> byName = new TreeMap<>();
   private final Map<Long, Former> former = new LinkedHashMap<>();
   private final RangeIndex ranges = new RangeIndex();
+  private final RangeFeed feed = new RangeFeed();
   private final Map<Long, Integer> replicaCounts = new HashMap<>();
   private Settings settings = Settings.EMPTY;
   private @Nullable Replica leading;
@@ -95,6 +96,10 @@ public final class DirectoryState implements StateMachine {
 
   RangeIndex ranges() {
     return ranges;
+  }
+
+  RangeFeed feed() {
+    return feed;
   }
 
   int replicasOn(long node) {
@@ -197,6 +202,10 @@ public final class DirectoryState implements StateMachine {
     }
     if (before != null) {
       byName.remove(before.member().name());
+      // Relays learn addresses along with the ranges that name them.
+      ranges.all().stream()
+          .filter(range -> range.nodes().contains(member.id()))
+          .forEach(range -> feed.changed(range.group()));
     }
     former.remove(member.id());
     list(new Listed(member, before != null && before.draining(), predecessor));
@@ -223,6 +232,7 @@ public final class DirectoryState implements StateMachine {
       }
       range.nodes().forEach(node -> replicaCounts.merge(node, 1, Integer::sum));
       ranges.put(range);
+      feed.changed(range.group());
     }
   }
 }

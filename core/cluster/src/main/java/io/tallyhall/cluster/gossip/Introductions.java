@@ -28,11 +28,13 @@ public final class Introductions {
 
   private final Wiring node;
   private final List<String> seeds;
+  private final boolean mayHaveMoved;
   private final long startedMillis;
   private long nextSearchMillis;
   private boolean asking;
 
-  public Introductions(Wiring node, List<String> seeds) {
+  public Introductions(Wiring node, List<String> seeds, boolean mayHaveMoved) {
+    this.mayHaveMoved = mayHaveMoved;
     this.node = node;
     this.seeds = seeds;
     this.startedMillis = node.nowMillis();
@@ -94,7 +96,12 @@ public final class Introductions {
               boolean alone =
                   node.replicas().companions().stream().noneMatch(node.book()::isReachable);
               boolean starting = node.nowMillis() - startedMillis < EAGER_MILLIS;
-              if ((page == null || alone || starting) && !seeds.isEmpty()) {
+              // In a large cluster, one partition would send every node to the seeds.
+              boolean needsSeed =
+                  node.directory().relays().isEmpty()
+                      ? page == null || alone || starting
+                      : page == null && alone && starting && mayHaveMoved;
+              if (needsSeed && !seeds.isEmpty()) {
                 String seed = seeds.get(node.environment().random().nextInt(seeds.size()));
                 node.calls().callAddress(seed, WHO_IS, ids, TIMEOUT_MILLIS, this::learn);
               }

@@ -43,7 +43,8 @@ public final class Publisher {
     node.directory()
         .call(
             DirectoryProtocol.CHANGE,
-            new DirectoryProtocol.Proposal(new Change.Publish(batch)),
+            new DirectoryProtocol.Proposal(
+                new Change.Publish(batch), node.routes().page(batch).members()),
             outcome -> {
               if (outcome == null) {
                 long next = Math.min(retryMillis * 3 / 2, LAST_RETRY_MILLIS);

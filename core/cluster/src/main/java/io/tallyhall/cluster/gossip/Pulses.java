@@ -49,6 +49,12 @@ public final class Pulses {
   public void sendAll() {
     Set<Long> witnesses = witnesses();
     node.clock().tally(witnesses);
+    if (node.replicas().companions().size() < 2
+        && neighbourhood.overview().members() == 0
+        && !node.directory().relays().isEmpty()) {
+      // Its first bulletin will name witnesses. Every joiner asking the directory would swamp it.
+      return;
+    }
     long asked = node.nowMillis();
     for (long witness : witnesses) {
       node.calls()

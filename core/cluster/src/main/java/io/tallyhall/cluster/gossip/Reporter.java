@@ -7,6 +7,7 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.Standing;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Stuck;
 import io.tallyhall.cluster.load.LoadMeter;
 import io.tallyhall.cluster.load.Neighbourhood;
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Method;
 import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.wiring.Wiring;
@@ -28,6 +29,7 @@ public final class Reporter {
   private static final long FIRST_RETRY_MILLIS = 200;
   private static final long LAST_RETRY_MILLIS = 4_000;
   private static final long HURRIED_MILLIS = 1_000;
+  private static final int MOST_HURRY = 3;
 
   /** Up to this many ranges, every node keeps all their routes. */
   private static final int SWEPT_RANGES = 512;
@@ -71,7 +73,7 @@ public final class Reporter {
 
   /** A node with replicas to place needs fresh candidates sooner than a large cluster's pace. */
   public void hurry() {
-    pauseMillis = Math.min(pauseMillis, HURRIED_MILLIS);
+    pauseMillis = Math.min(pauseMillis, Math.max(HURRIED_MILLIS, intervalMillis() / MOST_HURRY));
   }
 
   public void tick() {
@@ -80,6 +82,10 @@ public final class Reporter {
       sentMillis = node.nowMillis();
       node.directory().call(DirectoryProtocol.REPORT, report(), this::receive);
     }
+  }
+
+  private long intervalMillis() {
+    return latest == null ? 0 : latest.reportIntervalMillis();
   }
 
   private Report report() {
@@ -108,7 +114,8 @@ public final class Reporter {
       act(bulletin);
     }
     if (bulletin == null || bulletin.standing() == Standing.UNLISTED) {
-      pauseMillis = retryMillis;
+      // A large cluster must not ask more of a directory that has stopped answering.
+      pauseMillis = Math.max(retryMillis, intervalMillis() - HURRIED_MILLIS);
       retryMillis = Math.min(retryMillis * 3 / 2, LAST_RETRY_MILLIS);
     } else {
       retryMillis = FIRST_RETRY_MILLIS;
@@ -126,7 +133,10 @@ public final class Reporter {
     }
     latest = bulletin;
     node.routes().learn(bulletin.page());
-    node.directory().useRelay(bulletin.relay());
+    List<Member> relays = bulletin.relays();
+    if (relays != null) {
+      node.directory().useRelays(relays);
+    }
     node.finder().keepHintsFor(bulletin.reportIntervalMillis());
     neighbourhood.hear(bulletin.overview());
     bulletin

@@ -1,16 +1,28 @@
 package io.tallyhall.cluster.membership;
 
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * What lets a node into a cluster.
  *
  * @param founded the groups that it helps to found; empty for a node that joins later
- * @param contacts the directory's descriptor, and the members that the node must be able to reach;
- *     a founder reports through the first of them until it is given a relay
+ * @param contacts the directory's descriptor, and the members that the node must be able to reach
  * @param foundingRanges how many ranges the directory lists once the founding is complete
+ * @param relays the nodes to call the directory through, until it names others
  */
 public record Admission(
-    long cluster, int replicas, List<Descriptor> founded, RangePage contacts, int foundingRanges) {}
+    long cluster,
+    int replicas,
+    List<Descriptor> founded,
+    RangePage contacts,
+    int foundingRanges,
+    List<Member> relays) {
+  public Admission {
+    // Older data folders have none.
+    relays = Objects.requireNonNullElse(relays, List.of());
+  }
+}

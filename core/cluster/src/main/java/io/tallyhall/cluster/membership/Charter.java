@@ -25,7 +25,6 @@ import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +56,10 @@ record Charter(
     if (at < 0) {
       return null;
     }
-    Descriptor directory = group(ReplicaHost.DIRECTORY, Bounds.ALL, voters(0, 1));
+    boolean large = ring.size() > DirectoryProtocol.NODES_PER_RELAY;
+    // The first names tend to be the seeds, which a large founding keeps busy.
+    Descriptor directory =
+        group(ReplicaHost.DIRECTORY, Bounds.ALL, voters(large ? ring.size() / 3 : 0, 1));
     SortedSet<Integer> near = new TreeSet<>();
     for (int step = -REACH; step <= REACH; step++) {
       near.add(Math.floorMod(at + step, ring.size()));
@@ -71,13 +73,16 @@ record Charter(
     founded.removeIf(group -> !group.voters().contains(node));
     Set<Long> named = new HashSet<>(directory.voters());
     founded.forEach(group -> named.addAll(group.voters()));
-    Member relay = ring.get(at - at % DirectoryProtocol.NODES_PER_RELAY);
-    List<Member> members =
-        Stream.concat(Stream.of(relay), ring.stream().filter(member -> named.contains(member.id())))
-            .distinct()
-            .toList();
+    int blockEnd = at - at % DirectoryProtocol.NODES_PER_RELAY + DirectoryProtocol.NODES_PER_RELAY;
+    Member relay = ring.get(Math.min(blockEnd, ring.size()) - 1);
+    List<Member> members = ring.stream().filter(member -> named.contains(member.id())).toList();
     return new Admission(
-        cluster, replicas, founded, new RangePage(List.of(directory), members), ranges());
+        cluster,
+        replicas,
+        founded,
+        new RangePage(List.of(directory), members),
+        ranges(),
+        large ? List.of(relay) : List.of());
   }
 
   private int ranges() {

@@ -18,14 +18,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * How a node gets into a cluster, and later lets others in. An empty node applies to every seed,
- * and to any cluster member that writes to its address, until one admits it.
+ * How a node gets into a cluster, and later lets others in. An empty node applies to one seed, and
+ * to any cluster member that writes to its address, until one admits it. Seeds apply to every seed,
+ * and pass applications on to the convener.
  *
  * <p>Members admit nobody until every founding range has elected a leader. Before that, the
  * applicant may be a founder that a range cannot start without, and only the charter says so.
  */
 public final class Entrance {
-  private record Application(Member applicant, boolean toConvener) {}
+  /** What the applicant takes the receiver for. */
+  private enum Role {
+    CONVENER,
+    /** It is asked in the convener's place. */
+    AGENT,
+    OTHER
+  }
+
+  private record Application(Member applicant, Role receiver) {}
 
   /** {@code empty} is true from a node that belongs to no cluster. */
   private record Reception(boolean empty, @Nullable Admission admission) {}
@@ -35,7 +44,8 @@ public final class Entrance {
       new Method<>("apply", Application.class, Reception.class);
   private static final long FIRST_PAUSE_MILLIS = 50;
   private static final long LONGEST_PAUSE_MILLIS = 3_500;
-  private static final long TIMEOUT_MILLIS = 5_000;
+  private static final long TIMEOUT_MILLIS = 20_000;
+  private static final long PASS_TIMEOUT_MILLIS = 1_000;
   private static final long COMPLAINT_MILLIS = 10_000;
 
   private final Environment environment;
@@ -44,11 +54,15 @@ public final class Entrance {
   private final NodeFile file;
   private final Convener convener;
   private final Member self;
+  private final List<String> seeds;
+  private final SeedChoice choice;
   private final long startedMillis;
+  private final Set<String> asked = new HashSet<>();
   private final Set<String> answered = new HashSet<>();
   private Consumer<Admission> admitted = _ -> {};
   private Supplier<@Nullable Admission> welcome = () -> null;
   private @Nullable String sighted;
+  private boolean isSeed;
 
   /** Blocks to read the charter. */
   public Entrance(
@@ -61,7 +75,10 @@ public final class Entrance {
     this.convener = new Convener(environment, founding);
     this.self = file.content().self();
     this.startedMillis = Millis.now(environment.clock());
-    calls.serveGuests(APPLY, (_, application, reply) -> reply.accept(receive(application)));
+    this.seeds = founding.seeds().isEmpty() ? List.of(self.peer()) : founding.seeds();
+    this.isSeed = seeds.contains(self.peer());
+    this.choice = new SeedChoice(seeds, founding.founders(), environment.random(), startedMillis);
+    calls.serveGuests(APPLY, (_, application, reply) -> receive(application, reply));
     links.listenToSightings(
         member -> {
           sighted = member.peer();
@@ -94,29 +111,34 @@ public final class Entrance {
     if (isMember()) {
       return;
     }
-    List<String> seeds = founding.seeds().isEmpty() ? List.of(self.peer()) : founding.seeds();
-    for (String seed : seeds) {
-      applyTo(seed, founding.founders() > 0 && seed.equals(seeds.getFirst()));
+    long now = Millis.now(environment.clock());
+    String chosen = choice.next(now);
+    if (isSeed) {
+      seeds.forEach(seed -> applyTo(seed, roleOf(seed, Role.OTHER)));
+    } else if (chosen != null) {
+      applyTo(chosen, roleOf(chosen, Role.AGENT));
     }
     if (sighted != null) {
-      applyTo(sighted, false);
+      applyTo(sighted, Role.OTHER);
     }
-    long waited = Millis.now(environment.clock()) - startedMillis;
+    long waited = now - startedMillis;
     long pause = FIRST_PAUSE_MILLIS + waited / 20 + founding.founders();
     environment.timers().after(Math.min(pause, LONGEST_PAUSE_MILLIS), this::apply);
   }
 
-  private void applyTo(String address, boolean toConvener) {
+  private void applyTo(String address, Role role) {
+    asked.add(address);
     calls.callAddress(
         address,
         APPLY,
-        new Application(self, toConvener),
+        new Application(self, role),
         TIMEOUT_MILLIS,
         reception -> {
           if (reception == null || isMember()) {
             return;
           }
           answered.add(address);
+          choice.answered(address, Millis.now(environment.clock()));
           convener.seedAnswered(address, reception.empty());
           Admission admission = reception.admission();
           if (admission != null) {
@@ -125,9 +147,35 @@ public final class Entrance {
         });
   }
 
-  private Reception receive(Application application) {
+  private Role roleOf(String seed, Role unlessFirst) {
+    if (founding.founders() == 0) {
+      return Role.OTHER;
+    }
+    return seed.equals(seeds.getFirst()) ? Role.CONVENER : unlessFirst;
+  }
+
+  private void receive(Application application, Consumer<@Nullable Reception> reply) {
+    // The seeds' list may have another name for this node's address.
+    isSeed |= application.receiver() != Role.OTHER;
+    if (application.receiver() != Role.AGENT) {
+      reply.accept(judge(application));
+      return;
+    }
+    calls.callAddress(
+        seeds.getFirst(),
+        APPLY,
+        new Application(application.applicant(), Role.CONVENER),
+        PASS_TIMEOUT_MILLIS,
+        convened -> {
+          Admission admission = convened == null ? null : convened.admission();
+          boolean isFounder = admission != null && !admission.founded().isEmpty();
+          reply.accept(isFounder ? convened : judge(application));
+        });
+  }
+
+  private Reception judge(Application application) {
     if (!isMember() && !convener.hasFounded()) {
-      if (application.toConvener()) {
+      if (application.receiver() == Role.CONVENER) {
         convener.apply(application.applicant(), self);
       }
       return new Reception(true, null);
@@ -140,9 +188,10 @@ public final class Entrance {
     if (!isMember()) {
       LOG.warn(
           "Not in a cluster yet. Silent seeds: {}. {} of {} founders have applied here",
-          founding.seeds().stream().filter(seed -> !answered.contains(seed)).toList(),
+          seeds.stream().filter(seed -> asked.contains(seed) && !answered.contains(seed)).toList(),
           convener.applicants(),
           founding.founders());
+      asked.clear();
       answered.clear();
       environment.timers().after(COMPLAINT_MILLIS, this::complain);
     }

@@ -51,7 +51,7 @@ public final class NodeFile {
     for (String copy : COPIES) {
       try {
         for (byte[] piece : PieceFile.read(environment.disk(), copy).orElse(List.of())) {
-          found = found == null ? Json.read(piece, Content.class) : found;
+          found = found == null ? Json.readSaved(piece, Content.class) : found;
           intact++;
         }
       } catch (DamagedException e) {

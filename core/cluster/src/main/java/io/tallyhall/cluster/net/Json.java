@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.tallyhall.api.bytes.MalformedException;
@@ -39,8 +40,20 @@ public final class Json {
 
   /** Throws {@link MalformedException} unless the bytes are such a record. */
   public static <T> T read(byte[] json, Class<T> type) {
+    return read(json, type, MAPPER.readerFor(type));
+  }
+
+  /** As {@link #read}, but a field that the writer's version lacked is null. */
+  public static <T> T readSaved(byte[] json, Class<T> type) {
+    return read(
+        json,
+        type,
+        MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES));
+  }
+
+  private static <T> T read(byte[] json, Class<T> type, ObjectReader reader) {
     try {
-      T value = MAPPER.readValue(json, type);
+      T value = type.cast(reader.readValue(json));
       if (value == null) {
         throw new MalformedException("null is not a " + type.getSimpleName());
       }

@@ -1,0 +1,46 @@
+package io.tallyhall.cluster.directory;
+
+import io.tallyhall.cluster.directory.DirectoryProtocol.Cursor;
+import io.tallyhall.cluster.directory.DirectoryProtocol.News;
+import io.tallyhall.cluster.routes.RangePage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/** Groups in the order of their last change, so that a reader can fetch only what it lacks. */
+final class RangeFeed {
+  private final NavigableMap<Long, Long> groupsByChange = new TreeMap<>();
+  private final Map<Long, Long> lastChanges = new HashMap<>();
+  private long changes;
+
+  /** The order is this copy's own, so a cursor from any other starts again. */
+  private long edition;
+
+  void changed(long group) {
+    Long before = lastChanges.put(group, ++changes);
+    if (before != null) {
+      groupsByChange.remove(before);
+    }
+    groupsByChange.put(changes, group);
+  }
+
+  News after(Cursor cursor, RandomGenerator random, Function<List<Long>, RangePage> describe) {
+    edition = edition == 0 ? random.nextLong() | 1 : edition;
+    long last = cursor.edition() == edition ? cursor.change() : 0;
+    Iterator<Map.Entry<Long, Long>> rest =
+        groupsByChange.tailMap(last, false).entrySet().iterator();
+    List<Long> groups = new ArrayList<>();
+    while (groups.size() < DirectoryProtocol.PAGE && rest.hasNext()) {
+      Map.Entry<Long, Long> next = rest.next();
+      last = next.getKey();
+      groups.add(next.getValue());
+    }
+    return new News(describe.apply(groups), new Cursor(edition, last), rest.hasNext());
+  }
+}
