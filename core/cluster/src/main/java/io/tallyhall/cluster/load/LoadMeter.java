@@ -22,10 +22,14 @@ public final class LoadMeter {
   private static final long WARM_UP_MILLIS = 2_000;
   private static final double SMOOTHING = 0.4;
   private static final double LASTING_SMOOTHING = 0.04;
+  private static final double SURGE = 1.25;
 
   private static final class Gauge {
     double rate;
+
+    /** Falls with the rate at once, and rises over several seconds. */
     double lasting;
+
     boolean leading;
     long roleSinceMillis;
     @Nullable Bounds bounds;
@@ -132,10 +136,10 @@ public final class LoadMeter {
     return gauge == null ? 0 : gauge.rate;
   }
 
-  /** A led range's rate without its surges: it falls at once, and rises over several seconds. */
-  public double lastingRate(long group) {
+  /** Whether a led range's rate is well above what it has kept up for the last several seconds. */
+  public boolean isSurging(long group) {
     Gauge gauge = gauges.get(group);
-    return gauge == null ? 0 : Math.min(gauge.rate, gauge.lasting);
+    return gauge != null && gauge.rate > SURGE * gauge.lasting;
   }
 
   /** Whether the replica has had its present role and bounds for long enough to be measured. */

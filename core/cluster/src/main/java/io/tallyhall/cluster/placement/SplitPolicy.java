@@ -96,7 +96,7 @@ final class SplitPolicy {
     // Callers that resend inflate a rate for a second or two, and a split is for ever.
     boolean over =
         rate > UNMISTAKABLE * limit
-            || (!rising && tools.meter().lastingRate(range.group()) > limit);
+            || (!rising && rate > limit && !tools.meter().isSurging(range.group()));
     if (!over || tools.neighbourhood().overview().members() == 1) {
       hotSinceMillis.remove(range.group());
     } else if (now - hotSinceMillis.computeIfAbsent(range.group(), _ -> now) >= PATIENCE_MILLIS) {
