@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Relay {
   private static final long FOLLOW_MILLIS = 1_000;
-  private static final long NEXT_PAGE_MILLIS = 250;
+  private static final long NEXT_PAGE_MILLIS = 500;
   private static final long TIMEOUT_MILLIS = 900;
   private static final long GATHER_MILLIS = 150;
   private static final int MISSES_AT_ONCE = 2;
