@@ -21,6 +21,9 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   final List<Bounds> stalls = new ArrayList<>();
   boolean full;
 
+  /** By how much callers that time out and resend inflate what this node measures. */
+  double surge = 1;
+
   private final Demand demand;
   private final Environment environment;
   private final Map<Long, Range> led = new TreeMap<>();
@@ -67,7 +70,7 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
 
     @Override
     public double requestsPerSecond() {
-      double rate = demand.rate(bounds) * warmth();
+      double rate = surge * demand.rate(bounds) * warmth();
       return Math.max(0, rate + environment.random().nextGaussian() * Math.sqrt(rate / 2));
     }
 

@@ -6,12 +6,14 @@ import io.tallyhall.api.Position;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.RangeInfo;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.placement.PlacementSettings;
 import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaHost;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -109,6 +111,37 @@ class PlacementTest {
     assertThat(cluster.node("n1").host.views())
         .isNotEmpty()
         .allMatch(view -> view.leader() != Peers.NOBODY);
+  }
+
+  @Test
+  void aPartitionDoesNotRestartTheWaitForANodeThatDiedBeforeIt() {
+    TestCluster cluster = new TestCluster().plan(9);
+    IntStream.range(0, 9).forEach(i -> cluster.nodes.get(i).zone = "zone" + i % 3);
+    cluster.startAll().node("n2").unplug();
+    cluster.run(10_000);
+    Stream.of("n3", "n6", "n9").map(cluster::node).forEach(cluster.cutOff::add);
+    cluster.run(25_000);
+    cluster.cutOff.clear();
+
+    cluster.await("its replicas are rebuilt", 8_000, () -> cluster.isWhole(3));
+  }
+
+  @Test
+  void briefSurgesSplitNothing() {
+    TestCluster cluster = new TestCluster();
+    cluster.placement = new PlacementSettings(4, 200, 2L << 30, 30_000, false);
+    cluster.plan(12).startAll();
+    IntStream.range(0, 12_000).forEach(i -> cluster.demand.set("w" + i, 5, 0));
+    cluster.run(20_000);
+    int ranges = cluster.groups().size();
+
+    TestNode node = cluster.node("n4");
+    node.ranges.surge = 2;
+    cluster.run(1_500);
+    node.ranges.surge = 1;
+    cluster.run(5_000);
+
+    assertThat(cluster.groups()).hasSize(ranges);
   }
 
   @Test

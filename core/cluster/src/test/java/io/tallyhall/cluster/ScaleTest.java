@@ -2,7 +2,6 @@ package io.tallyhall.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhall.replication.ReplicaHost;
 import java.lang.management.ManagementFactory;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
@@ -36,11 +35,7 @@ class ScaleTest {
     cluster.run(Math.max(20_000, 12L * NODES));
     measure("loaded");
 
-    TestNode leader =
-        cluster.nodes.stream()
-            .filter(node -> node.cluster.wiring().replicas().leads(ReplicaHost.DIRECTORY))
-            .findFirst()
-            .orElseThrow();
+    TestNode leader = cluster.directoryLeader();
     leader.kill();
     cluster.running().stream()
         .filter(node -> node.zone.equals(leader.zone))

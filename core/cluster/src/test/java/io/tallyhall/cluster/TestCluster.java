@@ -26,7 +26,6 @@ import java.util.stream.IntStream;
 
 /** Nodes on one seeded clock and network. */
 final class TestCluster {
-  private static final long LATENCY_NANOS = 500_000;
   private static final long EPOCH_MILLIS = 1_800_000_000_000L;
 
   private record Event(long nanos, long order, Runnable action) {}
@@ -35,6 +34,8 @@ final class TestCluster {
   final Demand demand = new Demand();
   final List<TestNode> nodes = new ArrayList<>();
   final Set<TestNode> cutOff = new HashSet<>();
+  final Connections connections = new Connections(this);
+  long latencyNanos = 500_000;
   PlacementSettings placement = PlacementSettings.DEFAULTS;
   LongSupplier cpuClock = () -> 0;
   int replicas = 3;
@@ -80,6 +81,19 @@ final class TestCluster {
 
   Optional<TestNode> leaderOf(Position position) {
     return running().stream().filter(node -> node.ranges.leads(position)).findFirst();
+  }
+
+  List<TestNode> directoryReplicas() {
+    return running().stream()
+        .filter(node -> node.host.view(ReplicaHost.DIRECTORY) != null)
+        .toList();
+  }
+
+  TestNode directoryLeader() {
+    return running().stream()
+        .filter(node -> node.cluster.wiring().replicas().leads(ReplicaHost.DIRECTORY))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Every group as its serving leader sees it. */
@@ -192,15 +206,15 @@ final class TestCluster {
     from.contacts.add(address);
     from.bytes += frame.length;
     at(
-        nanos + LATENCY_NANOS,
+        nanos + latencyNanos,
         () -> {
           TestNode to = listening.get(address);
           if (to == null) {
             from.input(() -> from.cluster.connectionLost(from.host, address));
-          } else if (cutOff.contains(from) == cutOff.contains(to)) {
+          } else if (!to.unplugged && cutOff.contains(from) == cutOff.contains(to)) {
             to.contacts.add(from.address);
             to.bytes += frame.length;
-            to.input(() -> to.cluster.wiring().links().receive(frame));
+            connections.carry(from, to, () -> to.receive(frame));
           }
         });
   }

@@ -1,7 +1,14 @@
 package io.tallyhall.cluster;
 
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.courier.RouteFinder;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.DirectoryState;
 import io.tallyhall.cluster.membership.Founding;
+import io.tallyhall.cluster.net.CallNames;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Clock;
@@ -17,8 +24,11 @@ import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** One machine of a {@link TestCluster}: the real cluster logic and replication, on fake ranges. */
 final class TestNode implements Clock {
@@ -39,6 +49,11 @@ final class TestNode implements Clock {
   /** Whom it has exchanged frames with, and how much, since these were last cleared. */
   final Set<String> contacts = new HashSet<>();
 
+  /** The calls that it has been asked, by name, since these were last cleared. */
+  final Map<String, Long> served = new TreeMap<>();
+
+  long handshakes;
+  boolean unplugged;
   long bytes;
   long cpuNanos;
 
@@ -132,6 +147,49 @@ final class TestNode implements Clock {
     cluster = null;
     disk.powerCut();
     world.closed(this);
+  }
+
+  /** Unlike a killed process, a machine without power refuses no connection. */
+  void unplug() {
+    kill();
+    unplugged = true;
+    world.listen(this);
+  }
+
+  /** Like a swamped replica of the directory, it stays in its group and answers nobody. */
+  void ignoreDirectoryCalls() {
+    Stream.of(
+            DirectoryProtocol.REPORT,
+            DirectoryProtocol.CHANGE,
+            DirectoryProtocol.FIND_RANGES,
+            DirectoryProtocol.FIND_GROUP,
+            DirectoryProtocol.NEWS,
+            DirectoryProtocol.FIND_MEMBERS)
+        .forEach(method -> cluster.wiring().calls().serve(method, (_, _, _) -> {}));
+  }
+
+  long directoryCalls() {
+    return served.entrySet().stream()
+        .filter(calls -> calls.getKey().startsWith("directory."))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
+  }
+
+  void receive(byte[] frame) {
+    CallNames.in(frame).forEach(call -> served.merge(call, 1L, Long::sum));
+    input(() -> cluster.wiring().links().receive(frame));
+  }
+
+  /** Routes as a real node does, and allows whatever it leads. */
+  void attempt(Request request, Position position, Consumer<Answer> reply) {
+    RouteFinder finder = cluster.wiring().finder();
+    if (request instanceof Request.FindRoutes) {
+      finder.findRoutes(position, reply);
+    } else if (ranges.leads(position)) {
+      reply.accept(new Answer.Allowed(wallMillis(), null, false));
+    } else {
+      reply.accept(new Answer.Retry(Status.MOVING, "moving", 0, finder.route(position)));
+    }
   }
 
   void wipe() {

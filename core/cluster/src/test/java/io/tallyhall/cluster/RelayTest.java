@@ -1,0 +1,94 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.routes.Descriptor;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A cluster with three relays, and too many ranges for every node to keep them all. */
+class RelayTest {
+  private static final int FEW_CONTACTS = 16;
+
+  private final TestCluster cluster = TestCluster.ready(140);
+
+  @BeforeEach
+  void settle() {
+    cluster.run(4_000);
+    forgetTraffic();
+  }
+
+  @Test
+  void clientsFindEveryRangeWithoutALookUpReachingTheDirectory() {
+    Traffic traffic = new Traffic(cluster, 4, 2_000);
+
+    assertThat(traffic.unreachable()).isEmpty();
+    assertThat(cluster.directoryReplicas())
+        .noneMatch(replica -> replica.served.containsKey("directory.find-ranges"));
+  }
+
+  @Test
+  void aSplitReachesEveryRelayWhileTheDirectoryDoesNotAnswer() {
+    cluster.directoryReplicas().forEach(TestNode::ignoreDirectoryCalls);
+    Position last = Position.home("hot").lastOfWorkspace();
+    cluster.ask(cluster.leaderOf(last).orElseThrow(), new AdminRequest.Split("hot", 4, null, 0));
+    cluster.run(5_000);
+    long slice = owner(cluster.leaderOf(last).orElseThrow(), last).group();
+
+    List<TestNode> askers = relays();
+    askers.forEach(node -> node.input(() -> node.cluster.wiring().finder().route(last)));
+    cluster.run(10);
+
+    assertThat(askers).hasSize(3).allMatch(node -> owner(node, last).group() == slice);
+  }
+
+  @Test
+  void theCallersOfADeadRelayTurnToAnotherAndNotToTheDirectory() {
+    relays().getFirst().unplug();
+    cluster.run(5_000);
+
+    assertThat(cluster.directoryLeader().contacts).hasSizeLessThan(FEW_CONTACTS);
+    assertThat(cluster.listedNodes()).filteredOn(node -> !node.state().equals("up")).hasSize(1);
+  }
+
+  @Test
+  void nodesWhoseRelaysAreAllDeadAreGivenNewOnes() {
+    relays().forEach(TestNode::unplug);
+    cluster.run(50_000);
+
+    assertThat(cluster.listedNodes()).filteredOn(node -> !node.state().equals("up")).hasSize(3);
+  }
+
+  @Test
+  void joinersAndRestartedNodesDoNotCallTheDirectory() {
+    List<TestNode> restarted =
+        cluster.nodes.stream()
+            .filter(node -> !cluster.directoryReplicas().contains(node))
+            .limit(30)
+            .toList();
+    restarted.forEach(TestNode::kill);
+    cluster.startAll().plan(30).startAll();
+
+    assertThat(cluster.directoryLeader().contacts).hasSizeLessThan(2 * FEW_CONTACTS);
+  }
+
+  private void forgetTraffic() {
+    for (TestNode node : cluster.nodes) {
+      node.served.clear();
+      node.contacts.clear();
+    }
+  }
+
+  private List<TestNode> relays() {
+    return cluster.running().stream()
+        .filter(node -> node.cluster.wiring().directory().relays().indexOf(node.id()) == 0)
+        .toList();
+  }
+
+  private static Descriptor owner(TestNode node, Position position) {
+    return node.cluster.wiring().routes().owner(position);
+  }
+}
