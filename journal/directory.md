@@ -58,7 +58,7 @@ idle seconds, and 357 under load. Reading for the cause found four faults: a nod
 the last survey got no relay; a relay timed out at the same instant as its caller, who blamed it; a
 blamed relay was never tried again; and every bulletin named the lightest node, so all made it offers.
 After these the busiest of 3,000 had 69 contacts. Real machines and real clients then swamped it all
-the same; see [fleet.md](fleet.md).
+the same, and relays now answer look-ups themselves; see [fleet.md](fleet.md).
 
 ## With the directory down
 

@@ -68,3 +68,67 @@ began repairs without it. For clients it is more than that. One that has lost a 
 which could be why Quillbyte, whose ranges kept moving, fared so badly, and why 41 workspaces were out
 of reach at the end. Those may also have lost a majority, since the partition outlasted the 30 s after
 which repairs begin, in a cluster that had just lost 150 nodes. The logs did not settle it.
+
+## The same faults, simulated with clients
+
+`FleetFaultsTest` has real routers, and counts sockets and calls. The order and gaps of its faults are
+a guess at the real run's: 20 s from the power cut to a partition of 32 s, then 10 s to the kill.
+
+**Lost routes were not the cause, there.** With the directory silent, the old code at 2,544 nodes left
+none of 40,704 workspaces out of reach, even for a new client. Forwarding addresses were enough.
+
+**Lost majorities were.** A range with a voter in the power cut has no majority during the partition,
+so it cannot be repaired. Its two survivors each hear no companion, take themselves for cut off, and
+afterwards started the dead voter's 30 s again. The directory's leader has ranges like any node, and
+killing it in that time took their second voter. A range held 12 workspaces, so 41 are three or four
+ranges. That fits, but nothing from the real run confirms it.
+
+| 135 nodes, 15 seeds, directory answering and not; the power cut aimed at the leader's companions | Runs that lost workspaces |
+|---|---|
+| Start the 30 s again | 13 of 30 |
+| **Keep counting, and listen for 5 s after being away** | 0 of 30 |
+
+Taking a companion's word that a node is dead was built and dropped: often both survivors were away.
+A second failure before the repair still stops a range, and only five replicas would change that.
+
+Quillbyte's 62% was not reproduced; the hot workspace left 2 to 5% undecided, all around the partition.
+The simulation has no escrow and no full cores. Four pinned ranges at 375 requests a second each, on
+machines that were full at 500 and already 94% busy, may be the whole explanation.
+
+Reading found two faults of routing that no simulated run needed fixed. Two former replicas could send
+a client to and fro, so that the third was never asked. And a node gave up on a look-up after 30 ms,
+less than that run's median wait, whereupon the client asked another node that knew as little.
+
+### Relays
+
+| Option | Why not |
+|---|---|
+| A cache on each relay, filled on demand | Misses and refreshes still follow the clients, and it learns nothing while the directory is down. |
+| Each relay reads all ranges, round and round | At a level cost, a round takes most of a minute at 3,800 ranges. |
+| **Each relay follows the changes, from a follower and two other relays** | Chosen. The cost follows the moves. Publications pass through relays anyway, so they spread without the directory. |
+
+| 2,544 nodes and 149 clients; the busiest replica of the directory | Before | After |
+|---|---|---|
+| Sockets as load sets in | 5,086 | 260 |
+| Sockets 70 s later, with the directory silent | 3,417 | 99 |
+| Calls a second as load sets in | 7,451 | 1,257 |
+| Calls a second in the partition, with the directory silent | 1,519 | 145 |
+
+What still grows is one relay for each 64 nodes, with its sockets, batches and polls.
+
+Two mistakes on the way. A relay that passed calls to its own relay could form a loop of two, and a
+founding never ended. And a node that was not listed yet was told that there were no relays, which
+cost the directory's leader 1,443 handshakes instead of 405.
+
+### Founding
+
+With 20 ms a handshake at each end, and 2,544 nodes started at once, the old code had no node ready
+after 120 s and 30,000 handshakes on the convener. Now an applicant asks one seed, which asks the
+convener over a connection that it already has. All as founders form in 63 s. With a third as founders
+it is 91 s, because the spread follows `founders` and the joiners must find out by backing off. A large
+founding also starts the directory away from the first names, which tend to be the seeds.
+
+### Tombstones
+
+They stay. A tombstone tells an old disk of the voters that came after it, and a restored disk may be
+of any age, so no wait makes dropping one safe. A node has at most one for each range.

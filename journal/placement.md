@@ -80,6 +80,31 @@ ahead of the mean that it is told, and so everything was (simulated, 200 nodes, 
 
 A range three times over the limit does not wait, which is what spreads a hot workspace within 5 s.
 
+## Surges
+
+On 200 real servers there were 2,602 ranges. A slow ramp was blamed, but simulated it makes 1,141, and
+a step 1,106. What does make ranges without end is a rate that surges, as when callers resend. With a
+tenth of the nodes measuring 2.5 times their load, drawn anew every 1.5 s (an invented figure):
+
+| After 40 s, from 800 ranges | Step | Ramp | Companions, median |
+|---|---|---|---|
+| Split what is over the limit for 750 ms | 1,627 | 1,446 | 25 |
+| Wait 4 s instead | 1,206 | 1,232 | 24 |
+| **Not while the rate is a quarter above its recent floor** | 1,189 | 1,191 | 23 to 24 |
+
+Waiting 4 s made a growing cluster settle late on over half of all seeds. The companions come from
+moves: waiting 3 s before a copy left 13 to 16, and is not built in.
+
+A hot workspace that stays on one range for 6 s was not reproduced. Even when no node could take in
+more than 1.1 times the mean, it was split within 2 s. But its slices then stayed on nodes that were
+offered up to twice what they could take, since a full node measures the same as a busy one. Splitting
+sooner did not help. Placement would need to know of a node's backlog.
+
+Over 200 seeds, the growing cluster at 5,000 a second changes something late on 36 to 40, with or
+without the rule on surges, and is uneven on 2 to 4. At 100,000 it is late on 8, and was on 3 before
+relays and applicants drew other random numbers. Smoothing noise harder, and a wider allowance for it,
+showed nothing above chance.
+
 ## Not done
 
 Disk use is not balanced by itself; it follows load, since records are a day of requests. Cold ranges
