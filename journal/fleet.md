@@ -91,7 +91,7 @@ ranges. That fits, but nothing from the real run confirms it.
 Taking a companion's word that a node is dead was built and dropped: often both survivors were away.
 A second failure before the repair still stops a range, and only five replicas would change that.
 
-Quillbyte's 62% was not reproduced; the hot workspace left 2 to 5% undecided, all around the partition.
+Quillbyte's 62% was not reproduced; the hot workspace left 2 to 7% undecided, all around the partition.
 The simulation has no escrow and no full cores. Four pinned ranges at 375 requests a second each, on
 machines that were full at 500 and already 94% busy, may be the whole explanation.
 
