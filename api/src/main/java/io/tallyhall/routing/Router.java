@@ -377,7 +377,7 @@ public final class Router {
   }
 
   static Answer.Retry busy(String cause) {
-    String message = "busy, nothing charged by this attempt: " + cause + "; resend the same key";
+    String message = Answer.Retry.nothingCharged("busy: " + cause);
     return new Answer.Retry(Status.BUSY, message, BUSY_RETRY_MS, null);
   }
 

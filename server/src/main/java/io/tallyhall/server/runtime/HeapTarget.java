@@ -94,8 +94,7 @@ public final class HeapTarget {
     double wanted = Math.min(needed + ahead, Math.min(BUSY_HEAP_BYTES, maxBytes / 2));
     grownBytes *= SHRINK;
     // Not by the heap's size alone, or a collector that does not grow would be asked for ever.
-    if (busy
-        && Math.max(grownBytes, heapBytes()) < TARGET_SHARE * wanted) {
+    if (busy && Math.max(grownBytes, heapBytes()) < TARGET_SHARE * wanted) {
       growTo(wanted);
     }
     keptBytes = Math.min(heapBytes(), Math.max(SHRINK * keptBytes, needed + ahead));

@@ -1,7 +1,7 @@
 package io.tallyhall.server.runtime;
 
-import io.tallyhall.api.Op;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
@@ -51,8 +51,7 @@ public final class NodeLink implements LocalNode {
   // The decision thread's.
   private List<Answered> answered = new ArrayList<>();
 
-  public NodeLink(
-      RunningNode node, Executor ioThread, Clock clock, Observer observer) {
+  public NodeLink(RunningNode node, Executor ioThread, Clock clock, Observer observer) {
     this.node = node;
     this.ioThread = ioThread;
     this.clock = clock;
@@ -70,7 +69,10 @@ public final class NodeLink implements LocalNode {
   public void attempt(Request request, Position position, long budgetMs, Consumer<Answer> answer) {
     beginRound();
     Attempt attempt = new Attempt(request, position, askedNanos, budgetMs, answer);
-    if (crowd.admits(attempt.counter, budgetMs, request instanceof Request.Decide decide && decide.op().settles())) {
+    if (crowd.admits(
+        attempt.counter,
+        budgetMs,
+        request instanceof Request.Decide decide && decide.op().settles())) {
       crowd.enter(attempt.counter);
       (crowd.floods(attempt.counter) ? flood : usual).add(attempt);
     } else {
@@ -180,7 +182,8 @@ public final class NodeLink implements LocalNode {
         Consumer<Answer> caller) {
       this.request = request;
       this.position = position;
-      this.counter = Crowd.counterOf(request instanceof Request.OnWorkspace named ? named.workspace() : "");
+      this.counter =
+          Crowd.counterOf(request instanceof Request.OnWorkspace named ? named.workspace() : "");
       this.arrivedNanos = arrivedNanos;
       this.budgetMs = budgetMs;
       this.caller = caller;

@@ -1,6 +1,5 @@
 package io.tallyhall.range.leader;
 
-import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import java.util.ArrayDeque;
 import java.util.HashMap;
@@ -47,9 +46,7 @@ final class Backlog {
     return size == 0;
   }
 
-  /**
-   * A call waits for at most five sixths of its caller's patience, leaving time to decide it.
-   */
+  /** A call waits for at most five sixths of its caller's patience, leaving time to decide it. */
   void add(Call call, long nowNanos) {
     Lane lane = lanes.get(call.position().workspace());
     if (size >= FULL || (size >= CROWDED && lane != null && lane.size() >= size / turns.size())) {

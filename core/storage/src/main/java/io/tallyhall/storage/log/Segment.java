@@ -1,7 +1,7 @@
 package io.tallyhall.storage.log;
 
-import io.tallyhall.storage.Appender;
 import io.tallyhall.platform.Disk;
+import io.tallyhall.storage.Appender;
 import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.NumberedNames;
 import java.io.IOException;

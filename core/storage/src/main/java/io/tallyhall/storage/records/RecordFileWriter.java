@@ -1,10 +1,10 @@
 package io.tallyhall.storage.records;
 
-import io.tallyhall.storage.Appender;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.storage.Appender;
 import io.tallyhall.storage.DiskFailures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -113,7 +113,8 @@ final class RecordFileWriter {
     CRC32C checksum = new CRC32C();
     checksum.update(entries);
     for (int at = 0; at < entries.length; at += RecordFile.COPY_BYTES) {
-      appender.append(ByteBuffer.wrap(entries, at, Math.min(RecordFile.COPY_BYTES, entries.length - at)));
+      appender.append(
+          ByteBuffer.wrap(entries, at, Math.min(RecordFile.COPY_BYTES, entries.length - at)));
     }
     byte[] buffer = new byte[(int) Math.min(RecordFile.COPY_BYTES, filter.bytes())];
     for (long at = 0; at < filter.bytes(); at += buffer.length) {
