@@ -59,14 +59,13 @@ public final class Accounts {
 
   /** No step here waits for the one before, so the cache misses of several accounts overlap. */
   void warm(Position[] positions, int count, long timeMs) {
-    if (bySlot.isLarge()) {
-      long touched = 0;
-      for (int i = 0; i < count; i++) {
-        Account account = recent[recentIndex(positions[i])];
-        touched += account == null ? 0 : account.warm(timeMs);
-      }
-      warmth = touched;
+    boolean large = bySlot.isLarge();
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      Account account = recent[recentIndex(positions[i])];
+      touched += account == null ? 0 : large ? account.warm(timeMs) : 1;
     }
+    warmth = touched;
   }
 
   Account get(Position position, int rank) {

@@ -4,6 +4,7 @@ import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.log.SharedLog;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -12,11 +13,20 @@ final class Checkpointer {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
   private static final long RETRY_MILLIS = 1_000;
 
+  /**
+   * A log that grows faster is left to grow several times longer: after each checkpoint every
+   * account and page of holds in use is copied, however little has been logged.
+   */
+  private static final long FAST_BYTES_PER_MILLI = 6_000;
+
+  private static final int MOST_EXTRA_INTERVALS = 3;
+
   private final Host host;
   private final SharedLog log;
   private final Replicas replicas;
   private final SnapshotFiles snapshotFiles;
   private long dueAtBytes;
+  private long restedAtNanos;
   private boolean busy;
   private boolean logHasGap;
 
@@ -25,6 +35,7 @@ final class Checkpointer {
     this.log = log;
     this.replicas = replicas;
     this.snapshotFiles = snapshotFiles;
+    this.restedAtNanos = host.environment().clock().nanos();
     this.logHasGap = log.isDamaged();
     this.dueAtBytes = logHasGap ? 0 : interval(0) - log.bytes();
   }
@@ -36,7 +47,10 @@ final class Checkpointer {
 
   void tick() {
     long grown = host.journal().bytesWritten() + snapshotFiles.bytesInUse();
-    if (!busy && grown >= dueAtBytes) {
+    long now = host.environment().clock().nanos();
+    long usual = host.settings().checkpointBytes();
+    if (!busy && grown >= dueAtBytes + (now < restedAtNanos ? MOST_EXTRA_INTERVALS * usual : 0)) {
+      restedAtNanos = now + TimeUnit.MILLISECONDS.toNanos(usual / FAST_BYTES_PER_MILLI);
       begin();
     }
   }

@@ -3,7 +3,8 @@ package io.tallyhall.replication;
 /**
  * The host's bounds on memory, disk and bandwidth.
  *
- * @param checkpointBytes the log between checkpoints, unless twice the last checkpoint is more
+ * @param checkpointBytes the log between checkpoints, unless twice the last checkpoint is more, or
+ *     it grows very fast
  * @param keptLogBytes entries kept in memory, by all groups together, for followers that lag
  * @param snapshotBytesPerSecond for all the snapshots that a node sends
  * @param snapshotsAtOnce how many a node sends, and how many it receives, at one time

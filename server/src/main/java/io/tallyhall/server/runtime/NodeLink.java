@@ -130,8 +130,11 @@ public final class NodeLink implements LocalNode {
 
   private void deliver(List<Answered> batch) {
     long now = clock.nanos();
+    // In a short loop of its own, so that the cache misses on the other thread's answers overlap.
     for (Answered each : batch) {
       crowd.leave(each.attempt().counter, !(each.answer() instanceof Answer.Retry));
+    }
+    for (Answered each : batch) {
       each.attempt().deliver(each.answer(), now);
     }
   }

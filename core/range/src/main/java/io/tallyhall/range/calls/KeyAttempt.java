@@ -71,7 +71,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
           Replies.to(
               request,
               KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload())),
-              this::plan,
+              plan(),
               false));
     }
   }
@@ -103,7 +103,11 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   @Override
   public void applied(Outcome outcome) {
     if (outcome instanceof KeyState state) {
-      reply(Replies.to(request, state, this::plan, !(command instanceof Command.Review)));
+      // The request has left the cache by now, and the commonest answer can do without it.
+      reply(
+          command instanceof Command.Admit && !(state instanceof KeyRecord.Denied)
+              ? Replies.allowed(state, false)
+              : Replies.to(request, state, plan(), !(command instanceof Command.Review)));
       return;
     }
     switch ((Outcome.Plain) outcome) {

@@ -13,7 +13,6 @@ import io.tallyhall.ledger.plan.Cost;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.ledger.plan.Plan;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What a call on a key is told, given what the key stands for. */
@@ -24,13 +23,17 @@ final class Replies {
   private Replies() {}
 
   /** {@code fresh} says that this very attempt brought the key to that state. */
-  static Answer to(Request.Decide request, KeyState state, Supplier<Plan> plan, boolean fresh) {
+  static Answer to(Request.Decide request, KeyState state, Plan plan, boolean fresh) {
     return switch (request.op()) {
       case CHARGE, RESERVE -> decision(request, state, plan, !fresh);
-      case COMMIT, RELEASE, EXTEND -> settlement(request, state, plan.get(), !fresh);
-      case LOOKUP -> found(state, plan.get());
+      case COMMIT, RELEASE, EXTEND -> settlement(request, state, plan, !fresh);
+      case LOOKUP -> found(state, plan);
       case CHECK -> throw new AssertionError("a check has no key");
     };
+  }
+
+  static Answer allowed(KeyState state, boolean replayed) {
+    return new Answer.Allowed(state.decidedAtMs(), holdOf(state), replayed);
   }
 
   static Answer noLimit(String meter) {
@@ -43,18 +46,18 @@ final class Replies {
   }
 
   private static Answer decision(
-      Request.Decide request, KeyState state, Supplier<Plan> plan, boolean replayed) {
+      Request.Decide request, KeyState state, Plan plan, boolean replayed) {
     Cost cost = costOf(state);
     if (cost == null) {
       return new Answer.Closed(Status.VOIDED, replayed);
     } else if (replayed && isCharge(state) != (request.op() == Op.CHARGE)) {
       return mismatch("this key was used for a " + (isCharge(state) ? "charge" : "reservation"));
-    } else if (replayed && !cost.equals(plan.get().costOf(request.amounts()))) {
-      return mismatch("this key was used with the amounts " + plan.get().amountsOf(cost));
+    } else if (replayed && !cost.equals(plan.costOf(request.amounts()))) {
+      return mismatch("this key was used with the amounts " + plan.amountsOf(cost));
     }
     return state instanceof KeyRecord.Denied denied
-        ? denied(plan.get().limit(denied.limit()), state.decidedAtMs(), replayed)
-        : new Answer.Allowed(state.decidedAtMs(), holdOf(state), replayed);
+        ? denied(plan.limit(denied.limit()), state.decidedAtMs(), replayed)
+        : allowed(state, replayed);
   }
 
   private static Answer settlement(
