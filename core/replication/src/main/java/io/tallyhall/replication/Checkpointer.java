@@ -2,6 +2,7 @@ package io.tallyhall.replication;
 
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.log.SharedLog;
 import java.util.List;
 import org.slf4j.Logger;
@@ -66,7 +67,7 @@ final class Checkpointer {
               busy = false;
             },
             failure -> {
-              Host.stopUnlessFull(failure);
+              DiskFailures.stopUnlessFull(failure);
               LOG.warn("No room for a checkpoint: {}", failure.getMessage());
               environment.timers().after(RETRY_MILLIS, () -> busy = false);
             });

@@ -1,11 +1,8 @@
 package io.tallyhall.replication;
 
-import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.storage.records.RecordStore;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.concurrent.TimeUnit;
 
 /** What all the parts of a {@link ReplicaHost} share. */
@@ -27,12 +24,5 @@ record Host(
 
   boolean hasPassed(long millis, long sinceNanos) {
     return nanos() - sinceNanos >= TimeUnit.MILLISECONDS.toNanos(millis);
-  }
-
-  /** A full disk passes. After any other failure nothing is known of the disk. */
-  static void stopUnlessFull(IOException failure) {
-    if (!(failure instanceof Disk.FullException)) {
-      throw new UncheckedIOException(failure);
-    }
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.records.RecordImport;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -165,7 +166,7 @@ final class IncomingSnapshot {
 
   private void failed(IOException failure) {
     if (!(failure instanceof DamagedException)) {
-      Host.stopUnlessFull(failure);
+      DiskFailures.stopUnlessFull(failure);
     }
     LOG.warn("Cannot take a snapshot of group {}: {}", offer.group(), failure.getMessage());
     close();

@@ -3,6 +3,7 @@ package io.tallyhall.replication;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.PieceFile;
 import java.io.IOException;
 import java.util.HexFormat;
@@ -63,7 +64,7 @@ final class SnapshotFiles {
           environment.disk().delete(name(snapshot));
           return true;
         };
-    environment.workers().submit(Workers.Lane.FLUSH, job, _ -> {}, Host::stopUnlessFull);
+    environment.workers().submit(Workers.Lane.FLUSH, job, _ -> {}, DiskFailures::stopUnlessFull);
   }
 
   private static String name(long snapshot) {
