@@ -10,6 +10,11 @@ public enum Op {
   CHECK,
   LOOKUP;
 
+  /** Whether the call asks for budget under a new key. */
+  public boolean admits() {
+    return this == CHARGE || this == RESERVE;
+  }
+
   /** Whether the call is about a hold that exists already. */
   public boolean settles() {
     return this == COMMIT || this == RELEASE || this == EXTEND;

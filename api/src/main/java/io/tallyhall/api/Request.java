@@ -44,8 +44,7 @@ public sealed interface Request {
       } else {
         Rules.checkText("key", key);
       }
-      boolean admits = op == Op.CHARGE || op == Op.RESERVE;
-      if (admits || op == Op.CHECK) {
+      if (op.admits() || op == Op.CHECK) {
         Rules.check(!amounts.isEmpty(), "amounts must name at least one meter");
       } else if (op != Op.COMMIT) {
         Rules.check(amounts.isEmpty(), "amounts does not belong in this call");
@@ -55,7 +54,7 @@ public sealed interface Request {
       } else {
         Rules.check(ttlMs == 0, "ttl_ms belongs only in reserve and extend");
       }
-      Rules.check(admits || !finishOnly, "finish_only belongs only in charge and reserve");
+      Rules.check(op.admits() || !finishOnly, "finish_only belongs only in charge and reserve");
     }
 
     public static Decide charge(String workspace, String key, Amounts amounts) {

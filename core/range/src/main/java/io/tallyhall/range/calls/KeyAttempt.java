@@ -81,14 +81,13 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     if (!stillOwned()) {
       return;
     }
-    boolean admits = request.op() == Op.CHARGE || request.op() == Op.RESERVE;
     if (!term.knowsTime()) {
       refuse(Term.NO_TIME);
     } else if (isTooOld()) {
       propose(null);
     } else if (request.finishOnly() || request.op() == Op.RELEASE) {
       proposeNew(new Command.Close(call.position()));
-    } else if (admits) {
+    } else if (request.op().admits()) {
       admit();
     } else {
       propose(null);
@@ -176,7 +175,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
           new Answer.Refused(
               Status.TOO_OLD,
               "first_sent_at is older than keys are remembered, so this key may have been used"));
-    } else if (request.op() != Op.CHARGE && request.op() != Op.RESERVE) {
+    } else if (!request.op().admits()) {
       reply(new Answer.Refused(Status.NOT_FOUND, "nothing is recorded under this key"));
     } else {
       String meter = plan().uncappedMeter(request.amounts());
