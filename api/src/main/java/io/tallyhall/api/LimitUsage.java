@@ -6,6 +6,7 @@ package io.tallyhall.api;
  * @param nextLimit the next period's limit, which may equal {@code limit}
  * @param periodEndMs {@link Answer#NEVER} for a lifetime limit
  * @param closed whether {@code used} can no longer change; {@code final} in JSON
+ * @param deleted true only in the answer to a read that asked for deleted limits
  */
 public record LimitUsage(
     String name,

@@ -5,7 +5,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Peers;
 
 /**
- * One message of a snapshot's transfer. The sender numbers its chunks from 0, in the order of the *
+ * One message of a snapshot's transfer. The sender numbers its chunks from 0, in the order of the
  * first six kinds, and repeats them until they are acknowledged.
  *
  * @param transfer random, and different for each attempt

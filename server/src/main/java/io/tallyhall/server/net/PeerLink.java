@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The sending end of one peer connection. Apart from {@link #send}, all of it runs on one I/O
- * thread. A connection whose frames get no receipt is dropped and made again, because after a
+ * The sending end of one peer connection. Apart from {@link #send}, all of it runs on one event
+ * loop. A connection whose frames get no receipt is dropped and made again, because after a
  * partition TCP's own back-off could keep it silent for minutes.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is seen.

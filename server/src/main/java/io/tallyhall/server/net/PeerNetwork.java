@@ -25,7 +25,7 @@ public final class PeerNetwork implements Network {
   private final Consumer<String> connectionLost;
   private int linksMade;
 
-  /** {@code connectionLost} is called on an I/O thread. */
+  /** {@code connectionLost} is called on the thread that serves {@code sockets}. */
   public PeerNetwork(
       Sockets sockets,
       @Nullable SslContext tls,

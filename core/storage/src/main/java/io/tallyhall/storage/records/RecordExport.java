@@ -42,7 +42,7 @@ public final class RecordExport {
   }
 
   /**
-   * Reads the next chunk, of about 256 KB at most, or nothing at the end. One call at a time. Fails
+   * Reads the next chunk, of about 128 KB at most, or nothing at the end. One call at a time. Fails
    * with {@link DamagedException} if a record may be missing.
    */
   public void next(Consumer<Optional<byte[]>> done, Consumer<IOException> failed) {
