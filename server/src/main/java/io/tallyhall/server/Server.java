@@ -124,7 +124,7 @@ public final class Server {
             peerSockets,
             tls(Credentials::toNodes),
             partition,
-            address -> thread.execute(() -> node.connectionLost(address)));
+            address -> node.connectionLost(address));
     Environment environment =
         new Environment(
             clock,

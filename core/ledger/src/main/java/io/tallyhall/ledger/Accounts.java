@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A range's accounts. Names that share a hash are told apart by their rank of arrival. */
 public final class Accounts {
-  private static final int MAX_RECENT = 1 << 15;
+  private static final int MAX_RECENT = 1 << 14;
 
   private final PagedMap<Account> bySlot;
   private Object token = new Object();

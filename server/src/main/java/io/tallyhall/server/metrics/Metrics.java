@@ -149,7 +149,7 @@ public final class Metrics implements NodeLink.Observer {
         () -> state().waitingRequests());
     counter(
         "tallyhall_decision_thread_busy_seconds_total",
-        "Time that the decision thread was not parked",
+        "CPU time of the decision thread",
         () -> state().busyNanos() / NANOS_PER_SECOND);
   }
 

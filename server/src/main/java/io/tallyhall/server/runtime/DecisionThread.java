@@ -1,5 +1,6 @@
 package io.tallyhall.server.runtime;
 
+import java.lang.management.ManagementFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.tallyhall.platform.Clock;
@@ -51,7 +52,6 @@ public final class DecisionThread implements Executor {
   private final Queue<Batch> floods = new MpscUnboundedArrayQueue<>(1_024);
   private final AtomicInteger waitingRequests = new AtomicInteger();
   private final AtomicLong waitingFrameBytes = new AtomicLong();
-  private final AtomicLong busyNanos = new AtomicLong();
   private final AtomicBoolean asleep = new AtomicBoolean();
   private final Queue<Runnable> handovers = new ArrayDeque<>();
 
@@ -115,9 +115,9 @@ public final class DecisionThread implements Executor {
     return waitingRequests.get();
   }
 
-  /** The time spent other than parked. */
+  /** From this thread only: its CPU time. */
   public long busyNanos() {
-    return busyNanos.get();
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
   }
 
   Pace pace() {
@@ -136,7 +136,6 @@ public final class DecisionThread implements Executor {
         handovers.remove().run();
       }
       long endNanos = clock.nanos();
-      busyNanos.lazySet(busyNanos.get() + endNanos - startNanos);
       // Unannounced, so that nobody pays for a wake-up.
       LockSupport.parkNanos(pace.endTurn(startNanos, endNanos, peers.getAsInt()) - endNanos);
       readSockets(dueNanos - clock.nanos());
