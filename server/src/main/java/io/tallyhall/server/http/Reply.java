@@ -23,6 +23,7 @@ import java.util.Map;
 
 /** Makes HTTP responses. */
 final class Reply {
+  private static final long RETRY_AFTER_MS = 1_000;
   private static final JsonMapper JSON =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
@@ -50,8 +51,13 @@ final class Reply {
     return response;
   }
 
+  /** With a time to come back, if the status asks for a resend. */
   static FullHttpResponse refusal(Status status, String message) {
-    return of(new Answer.Refused(status, message));
+    return of(
+        switch (status) {
+          case MOVING, BUSY, UNKNOWN -> new Answer.Retry(status, message, RETRY_AFTER_MS, null);
+          default -> new Answer.Refused(status, message);
+        });
   }
 
   /** {@code invalid}, under a more exact code than 400. */
@@ -60,8 +66,7 @@ final class Reply {
   }
 
   static FullHttpResponse busy(String why) {
-    return of(
-        new Answer.Retry(Status.BUSY, Answer.Retry.nothingCharged("busy: " + why), 1_000, null));
+    return refusal(Status.BUSY, Answer.Retry.nothingCharged("busy: " + why));
   }
 
   /** The components of a record or the entries of a map, after {@code "status": "ok"}. */
