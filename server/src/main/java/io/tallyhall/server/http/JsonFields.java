@@ -85,7 +85,9 @@ final class JsonFields {
 
   /** Keeps a caller's own text from making an answer large. */
   static String shorten(String text) {
-    return text.length() <= MAX_QUOTED_CHARS ? text : text.substring(0, MAX_QUOTED_CHARS) + "...";
+    return text.codePointCount(0, text.length()) <= MAX_QUOTED_CHARS
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, MAX_QUOTED_CHARS)) + "...";
   }
 
   JsonFields only(List<String> known) {
