@@ -38,7 +38,7 @@ public final class LimitFile {
 
   /** Throws {@link IllegalArgumentException} if anything in the file is wrong. */
   public static List<LimitRow> read(Path file, String thousands) throws IOException {
-    if (!Files.exists(file)) {
+    if (!Files.exists(file) || Files.isDirectory(file)) {
       throw new IllegalArgumentException("there is no file named " + file);
     }
     if (Files.size(file) > MAX_BYTES) {

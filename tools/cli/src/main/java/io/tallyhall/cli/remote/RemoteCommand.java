@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -100,7 +101,7 @@ abstract class RemoteCommand implements Callable<Integer> {
     }
   }
 
-  private Api connect() throws IOException {
+  private Api connect() {
     for (String url : urls) {
       if (!url.matches("https?://[^/\\s]+(/\\S*)?")) {
         throw new IllegalArgumentException("--url must be like http://127.0.0.1:7400, not " + url);
@@ -111,11 +112,11 @@ abstract class RemoteCommand implements Callable<Integer> {
     }
     HttpClient.Builder http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
     if (authority != null) {
-      http.sslContext(((JdkSslContext) ClientSettings.trusting(authority)).context());
+      http.sslContext(trusting(authority));
     }
     String token =
         tokenFile != null
-            ? Files.readString(tokenFile)
+            ? readToken(tokenFile)
             : System.getenv().getOrDefault("TALLYHALL_TOKEN", "");
     if (!token.strip().matches("[!-~]*")) {
       throw new IllegalArgumentException("the token must be one word of ASCII");
@@ -125,5 +126,21 @@ abstract class RemoteCommand implements Callable<Integer> {
         urls.stream().map(url -> url.replaceFirst("/$", "")).toList(),
         token.strip(),
         Duration.ofSeconds(timeoutSeconds));
+  }
+
+  private static SSLContext trusting(Path caFile) {
+    try {
+      return ((JdkSslContext) ClientSettings.trusting(caFile)).context();
+    } catch (IOException e) {
+      throw new IllegalArgumentException("--ca: cannot read a certificate from " + caFile, e);
+    }
+  }
+
+  private static String readToken(Path file) {
+    try {
+      return Files.readString(file);
+    } catch (IOException e) {
+      throw new IllegalArgumentException("--token-file: cannot read a token from " + file, e);
+    }
   }
 }
