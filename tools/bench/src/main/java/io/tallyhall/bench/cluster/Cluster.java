@@ -3,8 +3,6 @@ package io.tallyhall.bench.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.tallyhall.bench.json.Json;
 import io.tallyhall.client.ClientSettings;
 import java.io.IOException;
@@ -16,11 +14,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -56,14 +54,7 @@ public final class Cluster implements AutoCloseable {
   private Cluster(ClusterOptions options) throws IOException {
     this.options = options;
     Path ca = options.ca;
-    tls =
-        ca == null
-            ? null
-            : (JdkSslContext)
-                SslContextBuilder.forClient()
-                    .sslProvider(SslProvider.JDK)
-                    .trustManager(ca.toFile())
-                    .build();
+    tls = ca == null ? null : (JdkSslContext) ClientSettings.trusting(ca);
     admin = new Admin(options.token, tls == null ? null : tls.context());
   }
 
@@ -243,16 +234,14 @@ public final class Cluster implements AutoCloseable {
 
   /** Nodes of a given cluster that were restarted stay up, so its file must name them. */
   private void notePids(Path clusterJson) throws IOException {
-    JsonNode listed = Json.MAPPER.readTree(clusterJson.toFile());
-    boolean changed = false;
+    Map<Integer, Long> pids = new HashMap<>();
     for (int i = 0; i < servers.size(); i++) {
-      OptionalLong pid = servers.get(i).process().pidIfStartedHere();
-      if (pid.isPresent()) {
-        ((ObjectNode) listed.get("nodes").get(i)).put("pid", pid.getAsLong());
-        changed = true;
-      }
+      int index = i;
+      servers.get(i).process().pidIfStartedHere().ifPresent(pid -> pids.put(index, pid));
     }
-    if (changed) {
+    if (!pids.isEmpty()) {
+      JsonNode listed = Json.MAPPER.readTree(clusterJson.toFile());
+      pids.forEach((index, pid) -> ((ObjectNode) listed.get("nodes").get(index)).put("pid", pid));
       Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(clusterJson.toFile(), listed);
     }
   }
