@@ -8,6 +8,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.Plan;
+import io.tallyhall.bench.plan.Tenant;
 import io.tallyhall.bench.stats.GroupStats;
 import io.tallyhall.client.LoopClient;
 import java.time.Duration;
@@ -26,6 +27,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** All the lanes of one process, as seen from outside them. */
 public final class Generator implements AutoCloseable {
@@ -39,6 +41,11 @@ public final class Generator implements AutoCloseable {
 
   private static final double MOST_UNEVEN = 1.4;
   private static final int ERRANDS_UNDER_WAY = 16_384;
+
+  /** Makes one workspace's errands, on the thread of the lane that will send them. */
+  public interface TenantErrands {
+    Stream<Errand> of(Lane lane, GroupPlan group, Tenant tenant);
+  }
 
   private final Plan plan;
   private final EventLoopGroup loops;
@@ -120,6 +127,18 @@ public final class Generator implements AutoCloseable {
               return runner.done;
             })
         .forEach(Generator::await);
+  }
+
+  /** Runs the errands of each workspace that this process sends to, spread over the lanes. */
+  public void runForTenants(TenantErrands errands) {
+    run(lane -> plan.groups.stream().flatMap(group -> errandsOn(lane, group, errands)).iterator());
+  }
+
+  private Stream<Errand> errandsOn(Lane lane, GroupPlan group, TenantErrands errands) {
+    List<Tenant> ours = group.ours();
+    return IntStream.iterate(lane.index, i -> i < ours.size(), i -> i + lanes.size())
+        .mapToObj(ours::get)
+        .flatMap(tenant -> errands.of(lane, group, tenant));
   }
 
   /** Has every caller learn routes and open connections, as one that was already running would. */

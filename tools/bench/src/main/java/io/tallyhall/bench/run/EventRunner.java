@@ -128,16 +128,11 @@ final class EventRunner {
 
   /** One at a time, since each multiplies the size that the last one left. */
   private synchronized void resize(Event.SetLimit set) {
-    generator.run(
-        lane ->
-            SetUp.onLane(
-                plan,
-                generator,
-                lane,
-                (group, tenant) ->
-                    group.group.name().equals(set.group()) && group.keeps(tenant)
-                        ? Stream.of(resize(lane, group.specs.get(set.limit()), tenant, set))
-                        : Stream.of()));
+    generator.runForTenants(
+        (lane, group, tenant) ->
+            group.group.name().equals(set.group()) && group.keeps(tenant)
+                ? Stream.of(resize(lane, group.specs.get(set.limit()), tenant, set))
+                : Stream.of());
   }
 
   private static Errand resize(Lane lane, LimitSpec spec, Tenant tenant, Event.SetLimit set) {

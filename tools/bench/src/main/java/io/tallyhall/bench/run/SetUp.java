@@ -16,6 +16,7 @@ import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.Part;
 import io.tallyhall.bench.plan.Plan;
 import io.tallyhall.bench.plan.Tenant;
+import io.tallyhall.bench.stats.Waits;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.util.ArrayList;
@@ -31,7 +32,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,41 +54,17 @@ final class SetUp {
   }
 
   void run() throws IOException, InterruptedException {
-    long began = System.nanoTime();
-    generator.run(lane -> onLane(plan, generator, lane, this::putLimits));
-    long limits =
-        plan.groups.stream().mapToLong(it -> (long) it.ours().size() * it.specs.size()).sum();
-    out.printf(
-        Locale.ROOT, "put %,d limits in %.1f s%n", limits, (System.nanoTime() - began) / 1e9);
+    putLimits();
     for (GroupPlan group : plan.groups) {
       if (group.group.shards() > 0) {
         split(cluster, group, group.group.shards(), 0);
       }
     }
-    generator.run(
-        lane -> onLane(plan, generator, lane, (group, tenant) -> spend(lane, group, tenant)));
+    generator.runForTenants(this::spend);
     if (plan.groups.stream().anyMatch(group -> group.group.history() > 0)) {
       chargeHistory();
     }
     generator.connect();
-  }
-
-  /** The errands for this lane's share of the workspaces. */
-  static Iterator<Errand> onLane(
-      Plan plan,
-      Generator generator,
-      Lane lane,
-      BiFunction<GroupPlan, Tenant, Stream<Errand>> errands) {
-    return plan.groups.stream()
-        .flatMap(
-            group -> {
-              List<Tenant> ours = group.ours();
-              return IntStream.iterate(
-                      lane.index, i -> i < ours.size(), i -> i + generator.laneCount())
-                  .mapToObj(ours::get)
-                  .flatMap(tenant -> errands.apply(group, tenant));
-            })
-        .iterator();
   }
 
   /** A spread that the file fixes is pinned, so that only events change it. */
@@ -121,8 +97,26 @@ final class SetUp {
     }
   }
 
+  /** A call's wait runs from its first send, so it leaves out the time spent queued here. */
+  private void putLimits() {
+    List<Waits> byLane = Stream.generate(Waits::new).limit(generator.laneCount()).toList();
+    long began = System.nanoTime();
+    generator.runForTenants(
+        (lane, group, tenant) -> putLimits(group, tenant, byLane.get(lane.index)));
+    long tookMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
+    Waits waits = new Waits();
+    byLane.forEach(waits::add);
+    out.printf(
+        Locale.ROOT,
+        "put %,d limits in %d ms; p50 %.1f ms, p99 %.1f ms%n",
+        waits.decided(),
+        tookMs,
+        waits.percentileMs(50),
+        waits.percentileMs(99));
+  }
+
   /** Parts that share a workspace all send the same requests, which take effect once. */
-  private Stream<Errand> putLimits(GroupPlan group, Tenant tenant) {
+  private Stream<Errand> putLimits(GroupPlan group, Tenant tenant, Waits waits) {
     return IntStream.range(0, group.specs.size())
         .mapToObj(
             i -> {
@@ -134,7 +128,8 @@ final class SetUp {
               Request put =
                   new Request.PutLimit(
                       tenant.workspace(), spec.meter(), spec, tenant.sizes[i], null, i + 1L);
-              return Errand.expecting(Status.OK, put, (_, _, _) -> {});
+              return Errand.expecting(
+                  Status.OK, put, (_, sentAt, now) -> waits.record(now - sentAt));
             });
   }
 

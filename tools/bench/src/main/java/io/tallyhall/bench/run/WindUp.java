@@ -57,8 +57,7 @@ final class WindUp {
 
   /** The part that finishes last reads shared workspaces after all others' calls have ended. */
   void readUsage() {
-    generator.run(
-        lane -> SetUp.onLane(plan, generator, lane, (group, tenant) -> reads(lane, group, tenant)));
+    generator.runForTenants(this::reads);
   }
 
   private static Stream<Errand> ask(Lane lane, KeyStory story) {
