@@ -14,9 +14,6 @@ public record AuditSettings(
   /** Later than anything; its negative is earlier than anything. */
   public static final long NEVER = 1L << 61;
 
-  /** For a network that duplicates and clocks that jump. */
-  public static final AuditSettings ANY_FAULTS = new AuditSettings(false, NEVER / 2, 1, 0);
-
   long tick(long nanos) {
     return Math.floorDiv(nanos, tickNanos);
   }

@@ -1,6 +1,6 @@
 /**
  * Judges promises P1 to P8 from nothing but what clients sent and got, sharing no logic with the
- * ledger and reading no clock. {@link io.tallyhall.bench.audit.History} is the simple way in.
+ * ledger and reading no clock. {@link io.tallyhall.bench.audit.Audit} is the way in.
  *
  * <p>A client cannot see when something took effect, only that it was between sending and hearing.
  * So every sum has a lower and an upper bound at each instant, and a violation is reported only

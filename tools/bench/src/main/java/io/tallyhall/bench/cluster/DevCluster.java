@@ -2,6 +2,7 @@ package io.tallyhall.bench.cluster;
 
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
@@ -77,7 +78,7 @@ final class DevCluster implements AutoCloseable {
 
   private static void discard(BufferedReader output) {
     try {
-      output.transferTo(java.io.Writer.nullWriter());
+      output.transferTo(Writer.nullWriter());
     } catch (IOException closed) {
       // The process is gone.
     }

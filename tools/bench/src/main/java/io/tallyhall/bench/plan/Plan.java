@@ -5,6 +5,8 @@ import io.tallyhall.bench.audit.Audit;
 import io.tallyhall.bench.workload.Event;
 import io.tallyhall.bench.workload.Group;
 import io.tallyhall.bench.workload.Workload;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -81,9 +83,9 @@ public final class Plan {
 
   /** Counts scale, rounded up. */
   public long scaled(long count) {
-    return java.math.BigDecimal.valueOf(scale)
-        .multiply(java.math.BigDecimal.valueOf(count))
-        .setScale(0, java.math.RoundingMode.CEILING)
+    return BigDecimal.valueOf(scale)
+        .multiply(BigDecimal.valueOf(count))
+        .setScale(0, RoundingMode.CEILING)
         .longValue();
   }
 

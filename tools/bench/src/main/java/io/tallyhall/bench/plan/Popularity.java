@@ -1,6 +1,7 @@
 package io.tallyhall.bench.plan;
 
 import io.tallyhall.bench.workload.Group;
+import it.unimi.dsi.fastutil.doubles.DoubleArrays;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -35,10 +36,7 @@ final class Popularity {
     expected = new double[group.count()];
     Random shuffler = new Random(seed);
     for (int i = 0; i < weights.length; i++) {
-      weights[i] =
-          i == 0
-              ? byRank
-              : it.unimi.dsi.fastutil.doubles.DoubleArrays.shuffle(byRank.clone(), shuffler);
+      weights[i] = i == 0 ? byRank : DoubleArrays.shuffle(byRank.clone(), shuffler);
       double arrivals =
           group.rate().arrivals(i * stretchS, Math.min(durationS, (i + 1) * stretchS));
       for (int workspace = 0; workspace < expected.length; workspace++) {

@@ -1,6 +1,7 @@
 package io.tallyhall.bench.stats;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -8,10 +9,10 @@ import java.util.TreeMap;
 /** One group's figures, kept by one thread and then added to the others'. */
 public final class GroupStats {
   /** By kind, then second of intended start. */
-  public final Map<Traffic, List<Calls>> bySecond = new java.util.EnumMap<>(Traffic.class);
+  public final Map<Traffic, List<Calls>> bySecond = new EnumMap<>(Traffic.class);
 
   /** Calls from the second in which the warm-up ends, but from before its end. */
-  public final Map<Traffic, Calls> lastOfWarmup = new java.util.EnumMap<>(Traffic.class);
+  public final Map<Traffic, Calls> lastOfWarmup = new EnumMap<>(Traffic.class);
 
   /** These three are by when they happened, not by intended start. */
   public Series decisions = new Series();

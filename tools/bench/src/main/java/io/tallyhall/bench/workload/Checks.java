@@ -1,5 +1,6 @@
 package io.tallyhall.bench.workload;
 
+import java.math.BigDecimal;
 import java.util.Arrays;
 
 /** The rules on a workload's values. A failure names the field. */
@@ -27,6 +28,6 @@ final class Checks {
   }
 
   private static String plain(double number) {
-    return java.math.BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
+    return BigDecimal.valueOf(number).stripTrailingZeros().toPlainString();
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tallyhall.api.Rules;
 import java.util.HexFormat;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** What a group's keys look like. A key follows from its number, so none needs to be stored. */
@@ -47,7 +48,7 @@ public record Keys(
         shape == Shape.UUID4
             ? (bits.nextLong() & ~0xf000L) | 0x4000
             : (epochMs << 16) | 0x7000 | (bits.nextLong() & 0xfff);
-    return new java.util.UUID(high, (bits.nextLong() >>> 2) | Long.MIN_VALUE).toString();
+    return new UUID(high, (bits.nextLong() >>> 2) | Long.MIN_VALUE).toString();
   }
 
   private static String head(Shape shape, @Nullable String prefix, @Nullable Integer padTo) {

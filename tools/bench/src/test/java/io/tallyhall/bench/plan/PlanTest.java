@@ -54,6 +54,7 @@ class PlanTest {
 
   private static Plan plan(String name, double scale, Part part) throws IOException {
     Workload workload = Workload.read(Path.of("../../workloads", name + ".json"));
-    return new Plan(workload, scale, part, "run", 0, 0, new Audit(AuditSettings.ANY_FAULTS));
+    return new Plan(
+        workload, scale, part, "run", 0, 0, new Audit(new AuditSettings(true, 0, 1, 0)));
   }
 }
