@@ -476,7 +476,9 @@ components:
     idempotency_key:
       name: Idempotency-Key
       in: header
-      description: The key, bare or quoted, if the body has none.
+      description: >-
+        The key, bare or quoted; if the body has one too, they must be equal. On a PUT or DELETE it
+        marks resends of one change, so that a late copy cannot undo a later change.
       schema: { type: string }
     workspace_filter:
       name: workspace
@@ -800,7 +802,7 @@ components:
     Undecided:
       type: object
       additionalProperties: false
-      required: [status, message]
+      required: [status, message, retry_after_ms]
       properties:
         status: { enum: [moving, busy, unknown] }
         message: { type: string }
