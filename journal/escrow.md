@@ -79,14 +79,35 @@ against 8) and for one request of 99% of the remainder (8.4 ms against 34).
 | Undecided | 0 | 317, 0, 0 | 0 |
 | CPU for a decision, µs | 156 to 166 | 162 to 167 | 130 to 135 |
 
-**At this rate escrow does not pay at the last drop.** One thread can still decide 80,000 a second, and it denies with one write where 32
+**At this rate escrow did not pay at the last drop.** One thread can still decide 80,000 a second, and it denies with one write where 32
 holders need two censuses. Escrow pays where one node is not enough: on four-core VMs the unsplit range was over capacity at this rate,
 while a split limit reached a million a second. Demand and equal shares cannot be told apart here, as should have been expected: keys
 are hashed, so equal ranges have equal demand. Demand stays for ranges of unequal width, and because it leaves a pool to draw on.
 
 The model's 15 ms assumed that every write takes 2 ms. A census takes as long as the slowest of 32, so it runs at the tail of the write
-latency and not its median. On three nodes, with the machine less full, the p99 after the first second of scarcity was 26 to 70 ms. Starting the next census
-without waiting for home's write removed a write from each round, and made no difference that the noise let us see.
+latency and not its median. Starting the next census without waiting for home's write removed a write from each round, and made no
+difference that the noise let us see.
 
-Not tried: sending a scarce workspace's requests to one range, and counting what a holder has itself admitted since its answer, which
-would let more requests be denied after one census.
+## Again, without the stalls
+
+Those seconds were mostly the stalls of [worst-second.md](worst-second.md), multiplied by retries. Without them the same protocol gave a worst
+second of 31 ms and no `busy`. Nearly every denial takes exactly two censuses of about 4.5 ms, after most of one spent waiting to be covered,
+and then its own write. So every delay in a turn is paid a dozen times. Escrow's entries now skip the limit on entries in flight, and a
+node with parked requests takes its shortest turns; with a rehearsal that runs out of budget too, a 16-second cut gave 25 ms in the worst second and 15 to 18 later.
+
+## Denials that would have fitted
+
+The audit can only bound from outside how many denials fitted at every instant, and its bound is 0. From inside, a holder can compare each denied amount
+with what remained at every census of its wait. `experiments/denial-policies.patch` counts that, and has two rival policies. One run each
+of the 16-second cut; the share is of a node's first 60,000 denials, while holds are still being freed quickly.
+
+| Policy | Fitted at every census | Worst second's p99 | `busy` | Unspent |
+|---|--:|--:|--:|--:|
+| Two-census proof, as built | 97% | 25 ms | 0 | 729,000 |
+| Also lend freed budget again at once, without waiting for a notice | 91 to 96% | 22 ms | 0 | 599,000 |
+| Deny only what does not fit at some one census | 0 | 9,699 ms | 5.4 million | 102,000 |
+
+We had expected the model's 27%. Commits free about 35 million units a second, so some 10,000 to 20,000 are always on their way to an older
+request, and any one request of 1,400 would fit in that. They would not fit together: the budget is spent within milliseconds, by others. Lending at once shrinks
+that stock but not below one request, since each of 32 holders keeps a remainder. The strict policy is exact and collapses. So the policy stays;
+a workspace that needs every denial to be exact at an instant should be kept on one range, where it is by construction.

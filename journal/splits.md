@@ -38,7 +38,9 @@ records at the split. Every audit was clean, with nothing undecided.
 
 A day's records are a thousand times as many, and a copy's pause grows with them.
 
-## The 10 ms target is missed
+## The first attempt at 10 ms
+
+The diagnosis in this section turned out to be mostly wrong; [worst-second.md](worst-second.md) has the causes.
 
 In those three runs the hot workspace's p99 was 405, 113 and 125 ms, and its worst second 1,277, 244
 and 317 ms. The VM's host kept its cores waiting for 270, 100 and 18 core-seconds, so the runs rank as

@@ -37,9 +37,28 @@ costs the decision thread nothing, but only workspaces with at least an average 
 Return times waste a fifth as many refusals. Neither drains before arrivals stop, because callers that time out get no hint at all,
 and the leader has little to spare. The queue of return times wraps after 5 s, which is a likely source of the later waves.
 
-## Still wrong
+## Refusing cheaply, and the queue that nobody sees
 
-- With refusing and deciding on the same four cores, goodput under about three times capacity fell as low as a third of its peak.
-  Decoding and hashing a request only to refuse it is too dear. Pausing reads would be cheaper, but moves the queue into sockets, where
-  a request's age cannot be seen; on four-core VMs a storm collapsed in just that way.
-- No run has had the nodes' CPU capped at a measured 1.5 times the offered load.
+Once the stalls of [worst-second.md](worst-second.md) were gone, the storm drained in 4.1 s instead of 9, and what was left could be told apart.
+These are single runs of an 18-second cut on 8 nodes, or of a 24-second cut on 6 nodes of one core each.
+
+| Finding | Evidence | Change | Result |
+|---|---|---|---|
+| An I/O thread read every socket dry before it answered anything | In a collapse, one node kept 4 GB alive and nothing was decided | 16 KB from a connection in a round | Memory bounded |
+| Neighbours queued behind the flood on the way to the decision thread | Their worst second was 86 ms | A second queue for floods | 7 to 9 ms |
+| A fixed limit of 131,000 waiting let in twice what could be decided in time | 30,000 to 98,000 timeouts a run | Room follows the caller's budget and the rate that the node has shown | 0 to 529 timeouts; callers with 20 ms drained in 2.8 s |
+| Refusing meant decoding, checking and hashing first | The profile | Only the workspace's name is read | Not enough alone: one-core nodes still collapsed |
+| Requests were stale when read, and were decided all the same | 21 million timeouts, and refusals falling to nothing | The time for which a socket has had more to read counts against the budget | Drained in 7.3 s at three quarters of the load; at the whole load it drains slowly, and does not collapse |
+
+The last row is the collapse that was seen on four-core VMs. A request carries no send time, and clocks cannot be trusted to 20 ms, but a socket that
+has not been empty for 200 ms bounds its age. The bound is loose: a caller that keeps a socket full for longer than its own budget is refused
+once, though its requests were young. That costs it a retry, and empties the socket.
+
+We first recognised lasting overload by a decision thread that never rested. It never fired, because a range limited by its log leaves the thread 79%
+busy. Refusals that last 400 ms are the signal now, and the queue then shrinks, since a standing one only adds cache misses.
+
+## What limits the drain
+
+Callers on one beat give a node 200 ms in every 500 to answer in. One thread decides 45,000 to 55,000 of the backlog in that window, and about
+30,000 in the first beats on a leader that has just taken over, so 265,000 take seven beats, and the aim is six. Deciding on after the callers'
+timeout would turn the next beat into cheap replays, but would charge for callers who may have left, so it was not built.

@@ -39,3 +39,7 @@ It costs 2.5 s of start-up, and is cut off after `--warm-up-seconds`. It does no
 files or HTTP, and is too short for the JVM to compile everything fully. It also costs memory: two
 minutes after starting on 22 cores an idle node had about 300 MB, against 180 to 210 MB measured
 without it on a more crowded machine.
+
+A log of class loads and deoptimizations under load later showed what it had missed: backlogs, refusals, the balancer's moves, and more than a few
+parked requests. With scenes for those it takes 2.1 s where it took 1.1, and the first three seconds of scarcity in a cut of `last-drop.json` went from
+30, 33 and 65 ms to 25, 24 and 23.
