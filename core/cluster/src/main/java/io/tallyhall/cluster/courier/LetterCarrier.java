@@ -14,6 +14,7 @@ import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.Courier;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 
@@ -45,8 +46,6 @@ public final class LetterCarrier implements Courier {
 
   private record Letter(long origin, int hops, Position to, byte[] text) {}
 
-  private record Correction(long node, long group) {}
-
   private final Environment environment;
   private final Peers peers;
   private final Calls calls;
@@ -54,7 +53,10 @@ public final class LetterCarrier implements Courier {
   private final RouteCache routes;
   private final RouteFinder finder;
   private final Queue<Letter> local = new ArrayDeque<>();
-  private final Set<Correction> lately = new HashSet<>();
+
+  /** Node and group. Not a record, whose first use as a key takes milliseconds, in mid-split. */
+  private final Set<List<Long>> lately = new HashSet<>();
+
   private Letterbox letterbox = (_, _) -> false;
   private int held;
 
@@ -155,7 +157,7 @@ public final class LetterCarrier implements Courier {
     if (owner == null || letter.origin() == peers.self() || book.member(letter.origin()) == null) {
       return;
     }
-    Correction correction = new Correction(letter.origin(), owner.group());
+    List<Long> correction = List.of(letter.origin(), owner.group());
     if (lately.add(correction)) {
       environment.timers().after(CORRECTION_GAP_MILLIS, () -> lately.remove(correction));
       calls.call(letter.origin(), CORRECT, routes.pageOf(owner.group()), 1_000, _ -> {});
