@@ -18,7 +18,8 @@ machine was 82% busy and the rest 33 to 52%: placement evens out requests, not w
 
 The retry storm collapsed. The leader was 75% busy and its callers saw few refusals, while their
 writes backed up. So the queue seems to have stood in the sockets, before admission could see it,
-and callers that give up after 200 ms never saw an answer. That was not confirmed, or fixed.
+and callers that give up after 200 ms never saw an answer. That was not confirmed. Admission now
+counts that time; see the last section.
 
 ## 20 small machines: the compiler
 
@@ -132,3 +133,55 @@ founding also starts the directory away from the first names, which tend to be t
 
 They stay. A tombstone tells an old disk of the voters that came after it, and a restored disk may be
 of any age, so no wait makes dropping one safe. A node has at most one for each range.
+
+## 17 servers again, and 600 nodes
+
+Commit `97f773f`, with peers' sockets on the decision thread, automatic pacing, admission that counts time
+in sockets, and touched heaps. The machines were not the same as before and may have been faster, and the
+old build was not run beside the new, so the gains below cannot all be credited to the code.
+
+| 17 servers of 4 cores | `6af9eb3` | `97f773f` |
+|---|---|---|
+| `fleet` at 152,000 decisions a second | p99 125 ms, 74 µs each | p99 13 ms, 78 µs each |
+| `hot-split`, the worst second's p99 | 2.8 s | 483 ms |
+| `last-drop`, the worst second's p99 | 272 ms | 58 ms |
+| `retry-storm`, undecided | 1,262,025 | 0 and 5,719 |
+
+**The storm no longer collapses, but an overloaded range still wastes its time.** In the second run the leader
+was behind before the stall. It made as few as 20,000 decisions in a second, where it had made 122,000, and
+10,000 to 60,000 for the nine seconds after the stall. Only then did it gain on the backlog.
+
+**Busy shares say little about capacity.** Doubling `fleet` took the median server from 52 to 53%, and
+four times the load on one limit took it from 49 to 57%. Frames fill, and packets a decision fall.
+
+**A fast onset still outruns spreading.** `peer-hot` rising by 44,000 a second each second had a p99 of at most
+44 ms. At 79,000 it had seconds, and after 6 s its 64 ranges were on only 9 servers. The first
+run also had a head start: 64 ranges within its first second.
+
+Two runs went wrong on the generators' side. In the first `hot-split`, Quillbyte already had 4 ranges at
+time zero. Only part 1 pins a shared workspace, and the other parts do not wait for that before they charge
+its history. Starting part 1 first gave one range; `bench` itself is not fixed. And in the first `peer-hot`
+part 1 missed the start while it touched its heap, so that run had four fifths of the load and no full audit.
+
+### 600 nodes
+
+What had only been simulated held: founders that started together formed, and the directory's leader
+stayed under a third of a core with 30 generators. This is a quarter of the size that broke. The dead nodes'
+ranges were repaired before the partition began, so counting their silence through a partition was not tested.
+
+**Ranges without a leader, though two voters ran.** About ten stayed so for 15 s after the power cut, and about
+ten for the whole partition, which cost the 2,468 undecided requests. `status` said that they waited for an
+election, and named one voter each. The eight that were traced through the logs all had, at some time, a replica
+on the same node, which was never the one named. Its machine was 100% busy in both stretches, a fifth of that stolen by
+its host, and in the partition its tunnel passed up to a third fewer packets than its programs' interface.
+So probably its messages came too late to keep a leader; a fault in elections is not ruled out. Its decision thread was not
+measured. Nothing moves replicas off a slow machine: placement evens out requests, not what they cost.
+
+**Healing cost more than the partition.** The partition ended just as its 30 s of silence ran out, so 680
+copies began as 201 nodes came back. The median server was 84% busy for half a minute, the median node went
+from 65 sockets to 156, and the busiest had 568. For 12 s `status` counted as few as 240 of 570 nodes as up,
+and at times called the directory unavailable. Which of the copies, the handshakes and the catching up
+mattered most is not known.
+
+The directory also changed its leader unasked, during the repairs after the power cut. A new leader counts
+every node as up for its first few seconds.
