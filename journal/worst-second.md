@@ -78,6 +78,13 @@ A run on all 32 cores was ten times worse than one on 28. The watchdog kept find
 after another. The VM's one disk queue sends all its interrupts, some 30,000 a second from eight logs, to core 31, and whichever thread
 lands there loses over half its time. The figures are taken off that core, and given for all 32 as well.
 
+## Gentler moves, not shown to help
+
+In full runs the seconds over 10 ms are the split's and the one in which some 50 replicas move, when 200 callers each connect to five more
+nodes. One move at a time for each node was tried in three full runs, and still had leaders on all nodes within 5 s. But the host had
+slowed by then (134 µs a decision against 96), so its worst seconds of 19 to 29 ms say nothing either way. It was taken back,
+since on real machines spreading is too slow already.
+
 ## Still there
 
 - All eight logs share one virtual disk, and stall together for 5 to 6 ms every few seconds. Syncing background files every 512 KB instead of 2 MB did not end it.

@@ -39,10 +39,7 @@ final class Balancer {
   private static final long PATIENCE_MILLIS = 500;
   private static final long STEP_GAP_MILLIS = 20;
   private static final long HANDOVER_MILLIS = 500;
-
-  /** Each move redirects callers, and may have all of them connect to another node. */
-  private static final int MOVES_AT_ONCE = 1;
-
+  private static final int MOVES_AT_ONCE = 3;
   private static final long EVEN = Long.MAX_VALUE;
 
   private record Plan(long taker, Offers.Offer offer, double gain) {}
