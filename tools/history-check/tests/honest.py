@@ -93,10 +93,13 @@ class Script:
         self.add(
             "extend", 7, "extend", answer("extended", expires_at=at(17)), key="h", ttl_ms=10_000
         )
+        row = {"key": "h", "amounts": tokens(20), "decided_at": at(6), "expires_at": at(17)}
+        self.add("list", 7.5, "holds", answer("ok", holds=[row], next_cursor=None))
         committed = answer("committed", amounts=tokens(25), usage=usage(100, 55))
         self.add("commit", 8, "commit", committed, key="h", amounts=tokens(25), include_usage=True)
         self._reserve("x", 9, 10, ttl=1)
         self.add("late commit", 13, "commit", answer("expired"), key="x")
+        self.add("late release", 13.5, "release", answer("released"), key="x")
         self._charge("denial", 14, "d", 46, denied(14))
         self.add("check", 15, "check", answer("allowed", decided_at=at(15)), amounts=tokens(45))
         self.add("read", 15.5, "usage", answer("ok", usage=usage(100, 55)))
@@ -118,6 +121,8 @@ class Script:
         self.add("batch", 24, "batch", answer("ok", answers=answers), requests=calls)
         self.add("delete", 25, "delete", _limit(200, 5), name="tokens", key="delete")
         self._charge("while deleted", 26, "f", 0, answer("no_limit"))
+        deleted = answer("ok", usage=usage(210, 60, deleted=True))
+        self.add("export", 26.5, "usage", deleted, include_deleted="true")
         self._put("put again", 27, 200, 6)
         self.add("get", 28, "get", _limit(200, 6), name="tokens")
 

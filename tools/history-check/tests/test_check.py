@@ -57,6 +57,14 @@ def seen_open_after_its_commit(script: Script) -> None:
     )
 
 
+def repeated(label: str, second: float, **fields: object) -> Doctor:
+    def doctor(script: Script) -> None:
+        first = script.calls[label]
+        script.add("copy", second, first.op, first.answer | fields, **first.request)
+
+    return doctor
+
+
 def read_during_the_cut(next_limit: int) -> Doctor:
     shown = answer("ok", usage=usage(110, 55, next_limit=next_limit))
     return lambda script: script.add("during cut", 18, "usage", shown)
@@ -101,6 +109,11 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
     ("batch", "answers swapped", lambda s: s.calls["batch"].answer["answers"].reverse()),
     ("batch", "an answer missing", lambda s: s.calls["batch"].answer["answers"].pop()),
     ("replays", "unmarked", both(amend("charge", replayed=True), amend("resend", replayed=False))),
+    ("marks", "a lone attempt marked", amend("commit", replayed=True)),
+    ("marks", "a lone grant marked", amend("grant", replayed=True)),
+    ("marks", "expired afresh twice", repeated("late commit", 14)),
+    ("marks", "a release of an expired hold marked", amend("late release", replayed=True)),
+    ("marks", "an extension marked", amend("extend", replayed=True)),
     (
         "mismatch",
         "taken for a replay",
@@ -123,10 +136,13 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
         "too soon",
         both(ask("reserve x", ttl_ms=9000), amend("lookup x", expires_at=at(18))),
     ),
+    ("holds", "an open one left out", amend("list", holds=[])),
+    ("holds", "a committed one listed", repeated("list", 12)),
     ("check", "it did not fit", ask("check", amounts=tokens(46))),
     ("include_usage", "read before deciding", amend("commit", usage=usage(100, 30, held=20))),
     ("changes", "a raise ignored", amend("after raise", usage=usage(110, 55, next_limit=200))),
     ("changes", "a late copy undoes a change", amend("get", limit=20, version=7)),
+    ("changes", "a late copy taken for new", repeated("create", 82, version=7)),
     ("changes", "a version goes back", amend("get", version=4)),
     ("cuts", "a cut ignored", amend("after cut", usage=usage(56, 55, next_limit=20))),
     ("cuts", "a cut not shown", amend("after cut", usage=usage(55, 55))),
@@ -141,6 +157,8 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
         both(amend("while deleted", status="allowed", decided_at=at(26)), charged("f", 26)),
     ),
     ("deletes", "no_limit on a live limit", amend("check", status="no_limit")),
+    ("deletes", "usage left out of an export", amend("export", usage=[])),
+    ("deletes", "listed unasked", lambda s: s.calls["export"].request.pop("include_deleted")),
     ("periods", "a wrong reset", amend("denial", resets_at=at(120))),
     ("final", "before the end", amend("read", usage=usage(100, 55, final=True))),
     ("final", "never", amend("invoice", usage=usage(210, 60))),

@@ -3,7 +3,7 @@
 from collections import defaultdict
 
 from ..history import Attempt, History
-from . import answers, budgets, changes, holds, keys, reads
+from . import answers, budgets, changes, holds, keys, listings, marks, reads
 from .faults import Timeline
 from .ledger import Ledgers
 from .report import Report
@@ -20,10 +20,12 @@ def check(history: History) -> Report:
         decided = keys.judge(attempts, timeline, report)
         for key in decided:
             holds.judge(key, report)
+        marks.judge(decided, attempts, report)
         limits = changes.judge(attempts, report)
         if not keys.all_closed(attempts):
             continue  # That is reported, and sums over some of the keys would only mislead.
         ledgers = Ledgers(limits, decided, timeline)
         budgets.judge(ledgers, decided, attempts, report)
         reads.judge(ledgers, decided, attempts, report)
+        listings.judge(decided, attempts, timeline, report)
     return report

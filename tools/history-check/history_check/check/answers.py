@@ -42,6 +42,7 @@ _POSSIBLE = {
     "check": ("allowed", "denied", "no_limit"),
     "batch": ("ok",),
     "usage": ("ok",),
+    "holds": ("ok",),
     "get": ("ok", "not_found"),
     "put": ("ok", "conflict"),
     "delete": ("ok", "conflict", "not_found"),

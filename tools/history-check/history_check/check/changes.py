@@ -11,6 +11,7 @@ from .sums import Highest
 
 _PERIOD_SECONDS = {"minute": 60, "hour": 3600, "day": 86_400}
 FOREVER = float("inf")
+_RECENT_CHANGES = 1024
 
 
 @dataclass(frozen=True)
@@ -86,10 +87,23 @@ def _changes(attempts: list[Attempt], report: Report) -> list[Change]:
         if first.op == "grant":
             once = sum(not a.answer.get("replayed") for a in done) <= 1
             report.expect(promise, once, "granted twice", *done)
+            _judge_grant_marks(own, first, report)
         changes.append(
             Change(first.op, first.request, first.answer, Span(own[0].sent, first.ended))
         )
     return sorted(changes, key=lambda change: change.span.earliest)
+
+
+def _judge_grant_marks(copies: list[Attempt], first: Attempt, report: Report) -> None:
+    causes = [a for a in copies if not a.answer.get("replayed")]
+    for attempt in copies:
+        if attempt.status == "granted":
+            report.count("marks")
+            if attempt.answer.get("replayed"):
+                right = any(cause.sent < attempt.ended for cause in causes)
+            else:
+                right = attempt.sent <= first.ended
+            report.expect("marks", right, "a grant is wrongly marked", attempt, *copies)
 
 
 def _judge_versions(attempts: list[Attempt], report: Report) -> None:
@@ -108,6 +122,8 @@ def _judge_versions(attempts: list[Attempt], report: Report) -> None:
             report.expect("changes", other.answer["limit"] == size, "two sizes", other, attempt)
             report.expect("changes", size == attempt.request.get("limit", size), "resized", attempt)
             report.expect("changes", version >= newest.before(began), "an old version", attempt)
+            if newest.before(attempt.sent) > version + _RECENT_CHANGES:
+                report.count("changes", f"resent after {_RECENT_CHANGES:,} others")
     _judge_sizes(attempts, sizes, report)
 
 

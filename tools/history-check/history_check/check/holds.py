@@ -1,7 +1,7 @@
 """The life of a reservation, and what settling any other key must answer."""
 
 from ..history import Attempt, seconds
-from .faults import CLOCK_SECONDS
+from .faults import CLOCK_SECONDS, Timeline
 from .keys import SETTLING, Key, Span
 from .report import Report
 
@@ -31,14 +31,26 @@ def causes(key: Key) -> list[Attempt]:
     return [a for a in key.attempts if a.op == call and (a.in_doubt or a.status == ending)]
 
 
+def seen_ended(key: Key) -> float:
+    """When an answer first showed that the hold was over."""
+    seen = [a.ended for a in key.attempts if _seen(a) in _ENDINGS or a.status == "released"]
+    return min(seen, default=float("inf"))
+
+
 def ended(key: Key) -> Span:
     """When the hold stopped counting. One that expired unseen has a second's grace."""
-    seen = [a.ended for a in key.attempts if _seen(a) in _ENDINGS or a.status == "released"]
-    latest = min(seen, default=float("inf"))
     if key.record["hold"] in _CALL_THAT_ENDS:
-        return Span(min(a.sent for a in causes(key) or key.attempts), latest)
+        return Span(min(a.sent for a in causes(key) or key.attempts), seen_ended(key))
     expiry = seconds(key.record["expires_at"])
     return Span(expiry - CLOCK_SECONDS, max(expiry, key.known_at) + EXPIRY_SECONDS)
+
+
+def freed(key: Key, timeline: Timeline) -> Span:
+    """As `ended`, with the second by which a wrong clock may delay an expiry."""
+    span = ended(key)
+    if key.record["hold"] == "expired" and timeline.skewed(span.latest, margin=5):
+        return Span(span.earliest, span.latest + CLOCK_SECONDS)
+    return span
 
 
 def judge(key: Key, report: Report) -> None:
@@ -73,7 +85,7 @@ def _judge_states(key: Key, report: Report) -> None:
         a.op in _CALL_THAT_ENDS.values() and a.status in ("moving", "busy") for a in key.attempts
     ):
         report.count("P6", "settlements dropped")
-    over = min(a.ended for a in key.attempts if _seen(a) in _ENDINGS or a.status == "released")
+    over = seen_ended(key)
     for attempt in key.attempts:
         seen = _seen(attempt)
         if (seen == "open" and attempt.sent > over) or (seen in _ENDINGS and seen != ending):

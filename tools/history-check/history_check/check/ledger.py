@@ -43,9 +43,7 @@ class Ledger:
             amount = key.record["amounts"][limit.meter]
             if "hold" in key.record:
                 committed = key.record.get("committed", {}).get(limit.meter, 0)
-                ended = holds.ended(key)
-                if key.record["hold"] == "expired" and timeline.skewed(ended.latest, margin=5):
-                    ended = Span(ended.earliest, ended.latest + CLOCK_SECONDS)
+                ended = holds.freed(key, timeline)
                 reservations.append((key.decided, ended, amount, committed))
             else:
                 charges.append((key.decided, amount))

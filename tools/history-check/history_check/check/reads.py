@@ -66,11 +66,31 @@ def _judge_presence(ledgers: Ledgers, attempt: Attempt, report: Report) -> None:
         given = "usage" in attempt.answer or "usage_error" in attempt.answer
         report.expect("include_usage", given, "no usage came back", attempt)
     if "usage" in attempt.answer:
-        listed = {row["name"] for row in attempt.answer["usage"]}
+        _judge_deleted(ledgers, attempt, report)
+        listed = {row["name"] for row in attempt.answer["usage"] if not row.get("deleted")}
         for name, limit in ledgers.limits.items():
             ops = {change.op for change in limit.during(Span(attempt.sent, attempt.ended))}
             right = ("put" if name in listed else "delete") in ops
             report.expect("deletes", right, f"{name} is wrongly listed or left out", attempt)
+
+
+def _judge_deleted(ledgers: Ledgers, attempt: Attempt, report: Report) -> None:
+    rows = attempt.answer["usage"]
+    names = {row["name"] for row in rows}
+    report.expect("deletes", len(names) == len(rows), "a limit is listed twice", attempt)
+    if "include_deleted" not in attempt.request:
+        unasked = any(row.get("deleted") for row in rows)
+        report.expect("deletes", not unasked, "a deleted limit is listed unasked", attempt)
+        return
+    for row in rows:
+        if row.get("deleted"):
+            report.count("deletes", "read while deleted")
+    span = Span(attempt.sent, attempt.ended)
+    for name in ledgers.limits.keys() - names:
+        ledger = ledgers.at(ledgers.limits[name], attempt.sent - CLOCK_SECONDS)
+        if attempt.ended + CLOCK_SECONDS < ledger.end:
+            unused = not ledger.least_taken(span)
+            report.expect("deletes", unused, f"{name} has usage, but is left out", attempt)
 
 
 def _judge_period(read: Read, end: float) -> None:
@@ -109,6 +129,8 @@ def _judge_limit(read: Read) -> None:
         read.within(
             promise, "limit", row["limit"], ledger.least_limit(span), ledger.most_limit(span)
         )
+    if row.get("deleted"):
+        return
     if ledger.end == FOREVER:
         # A lifetime's grants never lapse, so what a cut aims at includes them.
         aims = [size.asked for size in sizes]

@@ -17,6 +17,7 @@ _ROUTES = {
     "delete": ("DELETE", _LIMIT),
     "grant": ("POST", _LIMIT + "/grants"),
     "usage": ("GET", "/v1/workspaces/{workspace}/usage"),
+    "holds": ("GET", "/v1/workspaces/{workspace}/holds"),
     "admin/status": ("GET", "/v1/admin/status"),
     "admin/ranges": ("GET", "/v1/admin/ranges"),
     "metrics": ("GET", "/metrics"),

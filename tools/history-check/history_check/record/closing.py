@@ -3,11 +3,12 @@
 import time
 from collections.abc import Iterable
 
-from ..history import Attempt, instant
+from ..history import Attempt, Json, instant
 from .caller import PATIENCE_SECONDS, Caller
 from .workspaces import CONTESTED, WORKSPACES
 
 _BATCH = 500
+_RECENT_CHANGES = 1024
 
 
 def keys_of(attempts: Iterable[Attempt]) -> set[tuple[str, str]]:
@@ -19,8 +20,9 @@ def keys_of(attempts: Iterable[Attempt]) -> set[tuple[str, str]]:
     }
 
 
-def close(caller: Caller, keys: set[tuple[str, str]], began: float) -> None:
+def close(caller: Caller, keys: set[tuple[str, str]], first_puts: list[Json], began: float) -> None:
     _look_up(caller, sorted(keys))
+    _resend_late(caller, first_puts)
     _read_every_period(caller, began)
     _look_up(caller, _spend_the_rest(caller))
     _read_every_period(caller, began)
@@ -39,6 +41,17 @@ def _look_up(caller: Caller, keys: list[tuple[str, str]]) -> None:
         for call, answer in zip(batch, answers, strict=False):
             if answer["status"] in ("moving", "busy", "unknown"):
                 calls.append(call)
+
+
+def _resend_late(caller: Caller, first_puts: list[Json]) -> None:
+    """These must undo nothing, also where they are no longer among the recent changes."""
+    version = caller.insist("get", CONTESTED).answer.get("version", 0)
+    for size in range(version, _RECENT_CHANGES + 2):
+        put = CONTESTED | {"limit": size, "period": "lifetime", "key": f"filler {size}"}
+        if not caller.insist("put", put).answered:
+            break
+    for put in first_puts:
+        caller.insist("put", put)
 
 
 def _read_every_period(caller: Caller, began: float) -> None:

@@ -30,6 +30,7 @@ class Customer:
             self._batch: 4,
             self._check: 6,
             self._read: 10,
+            self._list: 1,
             self._revisit: 20,
             self._contest: 1,
         }
@@ -162,6 +163,9 @@ class Customer:
         self._caller.send(
             "usage", {"workspace": workspace.name} | (at if self._chance(0.3) else {}), 3
         )
+
+    def _list(self, workspace: Workspace) -> None:
+        self._caller.send("holds", {"workspace": workspace.name, "page_size": 1000}, 3)
 
     def _revisit(self, _: Workspace) -> None:
         if not self._earlier:

@@ -65,8 +65,10 @@ class _Session:
 
     def run(self) -> None:
         puts = [definition(w, limit, self._anchor) for w in WORKSPACES for limit in w.limits]
-        for put in (*puts, CONTESTED | {"limit": 0, "period": "lifetime"}):
-            self._caller.insist("put", put | {"key": f"first {put['name']}"})
+        puts.append(CONTESTED | {"limit": 0, "period": "lifetime"})
+        puts = [put | {"key": f"first {put['name']}"} for put in puts]
+        for put in puts:
+            self._caller.insist("put", put)
         with self._load(), contextlib.suppress(NotRecovered):
             self._strike_until(self._began + self._settings.seconds)
         # This ends every attempt that is still under way, and makes the closing reads cold.
@@ -75,7 +77,7 @@ class _Session:
         keys: set[tuple[str, str]] = set()
         for part in self._settings.folder.glob("load-*.part"):
             keys |= keys_of(history.parse(part.read_text().splitlines()).attempts)
-        close(Caller(self._caller.nodes, self._journal, closing=True), keys, self._began)
+        close(Caller(self._caller.nodes, self._journal, closing=True), keys, puts, self._began)
 
     @contextlib.contextmanager
     def _load(self) -> Iterator[None]:

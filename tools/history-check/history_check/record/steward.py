@@ -52,6 +52,8 @@ class Steward:
         condition = {"if_version": limit["version"]} if self._random.random() < 0.5 else {}
         if change == "delete":
             self._change("delete", self._path | condition)
+            export = {"workspace": self._path["workspace"], "include_deleted": "true"}
+            self._caller.send("usage", export)
             time.sleep(0.1)
             self._change("put", put)
         else:
