@@ -32,3 +32,22 @@ prints that count.
 
 With three of the planted bugs in one build, a short run reported 233 wrong denials, 72 broken
 finish-only answers and 120 lost keys.
+
+## Model-checked at `f2b9343`
+
+A model that had not written the product added checks for the `replayed` mark, the list of holds,
+`include_deleted` and a PUT resent after 1,024 others. It made each run once, on 7 cores of a 32-core VM.
+P1 to P9 held, and were at stake this often:
+
+| Run | P1 | P2 | P3 | P4 | P5 | P6 | P7 | P8 | P9 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 3 nodes, seed 1 | 16,684 | 94,314 | 18,907 | 11,422 | 21,915 | 10 | 30,473 | 47,428 | 61,337 |
+| 5 nodes, seed 7 | 15,377 | 70,828 | 16,135 | 8,288 | 15,520 | 709 | 25,003 | 33,549 | 59,484 |
+
+- **Both runs failed `marks`**, on 5 and 3 keys. The HTTP request that made the decision came back
+  `replayed`, which the API's description ruled out. A node resends a request in doubt for 2 s, and then
+  finds the record of its own first try. Each key counted once.
+- **Overload passed.** `bench workloads/variants/overload-faults.json --nodes 3` put P6 at stake in the
+  binary protocol: 4.5 million `busy` answers through two splits, a pause, a kill and a partition. Its audit
+  of 2,916,257 keys found no violation, wrong denial or unknown outcome; 1.3 million requests went
+  undecided. The nodes shared two cores, but the restarted one escaped `--launcher`.
