@@ -51,3 +51,7 @@ P1 to P9 held, and were at stake this often:
   binary protocol: 4.5 million `busy` answers through two splits, a pause, a kill and a partition. Its audit
   of 2,916,257 keys found no violation, wrong denial or unknown outcome; 1.3 million requests went
   undecided. The nodes shared two cores, but the restarted one escaped `--launcher`.
+
+The description was wrong there, not the product. A node that resends cannot know whether its own first try or an earlier caller made
+the record, and dropping the mark could give two callers an unmarked answer. The manual now says so. The check still forbids a lone
+marked answer, except from a request that met a fault, the five seconds after one, or a wait long enough for a node to resend.

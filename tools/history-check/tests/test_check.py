@@ -191,6 +191,12 @@ class CheckTest(unittest.TestCase):
         both(amend("refused", status="lost"), charged("c", 5))(script)
         assert not check(script.history()).broken
 
+    def test_a_lone_attempt_may_be_marked_only_while_leaders_change(self) -> None:
+        for name, second in (("commit", 8), ("grant", 16)):
+            script = Script()
+            both(amend(name, replayed=True), fault("kill", second - 1))(script)
+            assert not check(script.history()).broken
+
     def test_a_read_during_a_cut_may_show_either_size(self) -> None:
         for size in (100, 20):
             script = Script()

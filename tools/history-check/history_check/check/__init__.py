@@ -20,8 +20,8 @@ def check(history: History) -> Report:
         decided = keys.judge(attempts, timeline, report)
         for key in decided:
             holds.judge(key, report)
-        marks.judge(decided, attempts, report)
-        limits = changes.judge(attempts, report)
+        marks.judge(decided, attempts, timeline, report)
+        limits = changes.judge(attempts, timeline, report)
         if not keys.all_closed(attempts):
             continue  # That is reported, and sums over some of the keys would only mislead.
         ledgers = Ledgers(limits, decided, timeline)

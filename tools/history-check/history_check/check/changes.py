@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 
 from ..history import Attempt, Json, seconds
+from .faults import Timeline
 from .keys import Span
 from .report import Report
 from .sums import Highest
@@ -53,14 +54,14 @@ class Limit:
         ]
 
 
-def judge(attempts: list[Attempt], report: Report) -> list[Limit]:
+def judge(attempts: list[Attempt], timeline: Timeline, report: Report) -> list[Limit]:
     by_name: dict[str, list[Attempt]] = defaultdict(list)
     for attempt in attempts:
         if attempt.op in ("put", "delete", "grant", "get"):
             by_name[attempt.request["name"]].append(attempt)
     limits = []
     for name, own in by_name.items():
-        limit = Limit(name, _changes(own, report))
+        limit = Limit(name, _changes(own, timeline, report))
         _judge_versions(own, report)
         _judge_conditions(own, report)
         if limit.changes:
@@ -68,7 +69,7 @@ def judge(attempts: list[Attempt], report: Report) -> list[Limit]:
     return limits
 
 
-def _changes(attempts: list[Attempt], report: Report) -> list[Change]:
+def _changes(attempts: list[Attempt], timeline: Timeline, report: Report) -> list[Change]:
     by_key: dict[str, list[Attempt]] = defaultdict(list)
     for attempt in attempts:
         if attempt.op != "get" and not attempt.refused:
@@ -87,15 +88,17 @@ def _changes(attempts: list[Attempt], report: Report) -> list[Change]:
         if first.op == "grant":
             once = sum(not a.answer.get("replayed") for a in done) <= 1
             report.expect(promise, once, "granted twice", *done)
-            _judge_grant_marks(own, first, report)
+            _judge_grant_marks(own, first, timeline, report)
         changes.append(
             Change(first.op, first.request, first.answer, Span(own[0].sent, first.ended))
         )
     return sorted(changes, key=lambda change: change.span.earliest)
 
 
-def _judge_grant_marks(copies: list[Attempt], first: Attempt, report: Report) -> None:
-    causes = [a for a in copies if not a.answer.get("replayed")]
+def _judge_grant_marks(
+    copies: list[Attempt], first: Attempt, timeline: Timeline, report: Report
+) -> None:
+    causes = [a for a in copies if not a.answer.get("replayed") or timeline.may_have_been_resent(a)]
     for attempt in copies:
         if attempt.status == "granted":
             report.count("marks")

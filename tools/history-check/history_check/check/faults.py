@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 
-from ..history import Fault
+from ..history import Attempt, Fault
 from .report import Report
 
 CRASHES = ("kill", "kill_two", "kill_all")
@@ -10,6 +10,10 @@ RESHAPES = ("split", "stalled_split", "move")
 BAD_DISKS = ("old_disk", "empty_disk", "damaged_disk")
 CLOCK_SECONDS = 1.0
 """How far a stamp may be from a right clock."""
+_SETTLING_SECONDS = 5.0
+"""How long after a fault leaders go on moving."""
+_SILENCE_SECONDS = 0.4
+"""Less than a node waits before it takes a silent leader for gone."""
 
 
 class Timeline:
@@ -27,6 +31,13 @@ class Timeline:
 
     def skewed(self, time: float, margin: float = 0) -> bool:
         return any(began - margin <= time <= ended + margin for began, ended in self._skews)
+
+    def may_have_been_resent(self, attempt: Attempt) -> bool:
+        """A node that loses the leader in mid-request resends it, and may find its own record."""
+        return attempt.ended - attempt.sent > _SILENCE_SECONDS or any(
+            fault.began <= attempt.ended and attempt.sent <= fault.ended + _SETTLING_SECONDS
+            for fault in self._faults
+        )
 
     def judge(self, report: Report) -> None:
         for fault in self._faults:

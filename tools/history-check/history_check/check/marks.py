@@ -2,6 +2,7 @@
 
 from ..history import Attempt
 from . import holds
+from .faults import Timeline
 from .keys import Key
 from .report import Report
 
@@ -12,18 +13,18 @@ def _marked(attempt: Attempt) -> bool:
     return bool(attempt.answer.get("replayed"))
 
 
-def judge(keys: list[Key], attempts: list[Attempt], report: Report) -> None:
+def judge(keys: list[Key], attempts: list[Attempt], timeline: Timeline, report: Report) -> None:
     for attempt in attempts:
         if _marked(attempt) and (attempt.op == "check" or attempt.status not in _MAY_BE_MARKED):
             report.breach("marks", "this answer is never marked", [attempt])
     for key in keys:
         decisions = [a for a in key.opening if a.status == key.decision]
-        _judge_outcome(key, decisions, key.causes, key.known_at, report)
+        _judge_outcome(key, decisions, key.causes, key.known_at, timeline, report)
         ending = key.record.get("hold")
         if ending not in (None, "open"):
             endings = [a for a in key.attempts if a.status == ending]
             causes = None if ending == "expired" else holds.causes(key)
-            _judge_outcome(key, endings, causes, holds.seen_ended(key), report)
+            _judge_outcome(key, endings, causes, holds.seen_ended(key), timeline, report)
         for attempt in key.attempts:
             if attempt.status == "released" and ending != "released":
                 report.count("marks", "released with nothing to give back")
@@ -32,7 +33,12 @@ def judge(keys: list[Key], attempts: list[Attempt], report: Report) -> None:
 
 
 def _judge_outcome(
-    key: Key, answers: list[Attempt], causes: list[Attempt] | None, known_at: float, report: Report
+    key: Key,
+    answers: list[Attempt],
+    causes: list[Attempt] | None,
+    known_at: float,
+    timeline: Timeline,
+    report: Report,
 ) -> None:
     """`causes` is None for an outcome that needs no attempt."""
     firsts = [a for a in answers if not _marked(a)]
@@ -44,6 +50,7 @@ def _judge_outcome(
             if attempt.sent > known_at or (causes is not None and attempt not in causes):
                 key.breach(report, "marks", "unmarked, but not the outcome's cause", attempt)
         elif causes is not None and not any(
-            a.sent < attempt.ended and not _marked(a) for a in causes
+            a.sent < attempt.ended and (not _marked(a) or timeline.may_have_been_resent(a))
+            for a in causes
         ):
             key.breach(report, "marks", "marked, but no other attempt can have done it", attempt)
