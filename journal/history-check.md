@@ -53,5 +53,8 @@ P1 to P9 held, and were at stake this often:
   undecided. The nodes shared two cores, but the restarted one escaped `--launcher`.
 
 The description was wrong there, not the product. A node that resends cannot know whether its own first try or an earlier caller made
-the record, and dropping the mark could give two callers an unmarked answer. The manual now says so. The check still forbids a lone
-marked answer, except from a request that met a fault, the five seconds after one, or a wait long enough for a node to resend.
+the record, and dropping the mark could give two callers an unmarked answer. The manual now says so.
+
+The rule's first replacement excused a lone marked answer from any request that met a fault, the five seconds after one, or a wait long enough
+for a node to resend. A second model, asked whether that was as strict, found that it excused nearly every answer, since faults follow each other
+closely. So the excuse is now also capped, at three outcomes of a status plus 2%.

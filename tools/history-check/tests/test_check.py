@@ -197,6 +197,16 @@ class CheckTest(unittest.TestCase):
             both(amend(name, replayed=True), fault("kill", second - 1))(script)
             assert not check(script.history()).broken
 
+    def test_only_a_few_lone_attempts_may_be_marked(self) -> None:
+        for count, broken in ((3, False), (4, True)):
+            script = Script()
+            fault("kill", 15)(script)
+            grant = script.calls["grant"]
+            for n in range(count):
+                request = grant.request | {"key": f"lone {n}"}
+                script.add(f"lone {n}", 16, "grant", grant.answer | {"replayed": True}, **request)
+            assert ("marks" in check(script.history()).broken) == broken
+
     def test_a_read_during_a_cut_may_show_either_size(self) -> None:
         for size in (100, 20):
             script = Script()

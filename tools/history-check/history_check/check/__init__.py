@@ -13,6 +13,7 @@ def check(history: History) -> Report:
     report = Report()
     timeline = Timeline(history.faults)
     timeline.judge(report)
+    causes = marks.Causes(timeline)
     by_workspace: dict[str, list[Attempt]] = defaultdict(list)
     for attempt in sorted(answers.judge(history.attempts, report), key=lambda a: a.sent):
         by_workspace[attempt.request["workspace"]].append(attempt)
@@ -20,12 +21,13 @@ def check(history: History) -> Report:
         decided = keys.judge(attempts, timeline, report)
         for key in decided:
             holds.judge(key, report)
-        marks.judge(decided, attempts, timeline, report)
-        limits = changes.judge(attempts, timeline, report)
+        marks.judge(decided, attempts, causes, report)
+        limits = changes.judge(attempts, causes, report)
         if not keys.all_closed(attempts):
             continue  # That is reported, and sums over some of the keys would only mislead.
         ledgers = Ledgers(limits, decided, timeline)
         budgets.judge(ledgers, decided, attempts, report)
         reads.judge(ledgers, decided, attempts, report)
         listings.judge(decided, attempts, timeline, report)
+    causes.judge(report)
     return report

@@ -5,8 +5,8 @@ from dataclasses import dataclass
 from itertools import pairwise
 
 from ..history import Attempt, Json, seconds
-from .faults import Timeline
 from .keys import Span
+from .marks import Causes
 from .report import Report
 from .sums import Highest
 
@@ -54,14 +54,14 @@ class Limit:
         ]
 
 
-def judge(attempts: list[Attempt], timeline: Timeline, report: Report) -> list[Limit]:
+def judge(attempts: list[Attempt], found: Causes, report: Report) -> list[Limit]:
     by_name: dict[str, list[Attempt]] = defaultdict(list)
     for attempt in attempts:
         if attempt.op in ("put", "delete", "grant", "get"):
             by_name[attempt.request["name"]].append(attempt)
     limits = []
     for name, own in by_name.items():
-        limit = Limit(name, _changes(own, timeline, report))
+        limit = Limit(name, _changes(own, found, report))
         _judge_versions(own, report)
         _judge_conditions(own, report)
         if limit.changes:
@@ -69,7 +69,7 @@ def judge(attempts: list[Attempt], timeline: Timeline, report: Report) -> list[L
     return limits
 
 
-def _changes(attempts: list[Attempt], timeline: Timeline, report: Report) -> list[Change]:
+def _changes(attempts: list[Attempt], found: Causes, report: Report) -> list[Change]:
     by_key: dict[str, list[Attempt]] = defaultdict(list)
     for attempt in attempts:
         if attempt.op != "get" and not attempt.refused:
@@ -88,7 +88,7 @@ def _changes(attempts: list[Attempt], timeline: Timeline, report: Report) -> lis
         if first.op == "grant":
             once = sum(not a.answer.get("replayed") for a in done) <= 1
             report.expect(promise, once, "granted twice", *done)
-            _judge_grant_marks(own, first, timeline, report)
+            _judge_grant_marks(own, first, found, report)
         changes.append(
             Change(first.op, first.request, first.answer, Span(own[0].sent, first.ended))
         )
@@ -96,17 +96,15 @@ def _changes(attempts: list[Attempt], timeline: Timeline, report: Report) -> lis
 
 
 def _judge_grant_marks(
-    copies: list[Attempt], first: Attempt, timeline: Timeline, report: Report
+    copies: list[Attempt], first: Attempt, found: Causes, report: Report
 ) -> None:
-    causes = [a for a in copies if not a.answer.get("replayed") or timeline.may_have_been_resent(a)]
-    for attempt in copies:
-        if attempt.status == "granted":
-            report.count("marks")
-            if attempt.answer.get("replayed"):
-                right = any(cause.sent < attempt.ended for cause in causes)
-            else:
-                right = attempt.sent <= first.ended
-            report.expect("marks", right, "a grant is wrongly marked", attempt, *copies)
+    granted = [a for a in copies if a.status == "granted"]
+    unexplained = found.unexplained(granted, copies)
+    for attempt in granted:
+        report.count("marks")
+        late = not attempt.answer.get("replayed") and attempt.sent > first.ended
+        right = not late and attempt not in unexplained
+        report.expect("marks", right, "a grant is wrongly marked", attempt, *copies)
 
 
 def _judge_versions(attempts: list[Attempt], report: Report) -> None:

@@ -33,7 +33,7 @@ class Timeline:
         return any(began - margin <= time <= ended + margin for began, ended in self._skews)
 
     def may_have_been_resent(self, attempt: Attempt) -> bool:
-        """A node that loses the leader in mid-request resends it, and may find its own record."""
+        """A node resends a try that is in doubt, and may then find its own record."""
         return attempt.ended - attempt.sent > _SILENCE_SECONDS or any(
             fault.began <= attempt.ended and attempt.sent <= fault.ended + _SETTLING_SECONDS
             for fault in self._faults
