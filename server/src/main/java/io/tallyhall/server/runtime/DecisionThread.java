@@ -1,10 +1,10 @@
 package io.tallyhall.server.runtime;
 
-import java.lang.management.ManagementFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.server.net.Sockets;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;

@@ -17,10 +17,6 @@ final class TallyhallDriver {
   private static final int REHEARSAL_S = 6;
   private static final int RATE_PER_THREAD = 150_000;
 
-  /** A heap that grows during the run stalls the generator on page faults. */
-  private static final String GENERATOR_HEAP =
-      "-XX:InitialRAMPercentage=20 -XX:MaxRAMPercentage=20 -XX:+AlwaysPreTouch";
-
   private TallyhallDriver() {}
 
   static Trial run(Load load, long rate, int seconds, List<String> options)
@@ -49,7 +45,6 @@ final class TallyhallDriver {
     }
     ProcessBuilder bench =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
-    bench.environment().putIfAbsent("TALLYHALL_JAVA_OPTS", GENERATOR_HEAP);
     if (bench.start().waitFor() != 0) {
       throw new IOException("bench failed; see " + log);
     }

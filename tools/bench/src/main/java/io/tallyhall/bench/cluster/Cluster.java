@@ -186,7 +186,8 @@ public final class Cluster implements AutoCloseable {
               node.required("name").asText(),
               http,
               node.required("binary").asText(),
-              new NodeProcess(node, Files.getLastModifiedTime(file).toInstant())));
+              new NodeProcess(
+                  node, Files.getLastModifiedTime(file).toInstant(), options.launcher)));
     }
   }
 

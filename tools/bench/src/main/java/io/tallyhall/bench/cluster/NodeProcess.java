@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's process on this machine, which can be killed, frozen, and started again. */
@@ -18,8 +19,11 @@ public final class NodeProcess {
   private boolean startedHere;
   private long cpuNanosOfTheDead;
 
-  NodeProcess(JsonNode entry, Instant listedAt) {
-    command = entry.required("command").valueStream().map(JsonNode::asText).toList();
+  NodeProcess(JsonNode entry, Instant listedAt, List<String> launcher) {
+    command =
+        Stream.concat(
+                launcher.stream(), entry.required("command").valueStream().map(JsonNode::asText))
+            .toList();
     data = Path.of(entry.required("data").asText());
     log = Path.of(entry.required("log").asText());
     // A stale file must not get a stranger with the same pid killed.
