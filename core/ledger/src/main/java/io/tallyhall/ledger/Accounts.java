@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.Warmth;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.table.PagedMap;
 import java.util.ArrayList;
@@ -21,12 +22,8 @@ public final class Accounts {
   /** Accounts lately used, by some bits of hash: one step where the map takes five. */
   private @Nullable Account[] recent = new Account[1];
 
-  /** Never read: storing it keeps the compiler from removing the loads that warm the cache. */
-  @SuppressWarnings("UnusedVariable")
-  private long warmth;
-
   Accounts() {
-    this(new PagedMap<>());
+    this(new PagedMap<>(Account::slot));
   }
 
   private Accounts(PagedMap<Account> bySlot) {
@@ -65,7 +62,7 @@ public final class Accounts {
       Account account = recent[recentIndex(positions[i])];
       touched += account == null ? 0 : large ? account.warm(timeMs) : 1;
     }
-    warmth = touched;
+    Warmth.keep(touched);
   }
 
   Account get(Position position, int rank) {

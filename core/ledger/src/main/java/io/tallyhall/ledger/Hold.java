@@ -37,6 +37,10 @@ public record Hold(
     out.varint(decidedAtMs).varint(expiresAtMs);
   }
 
+  static Position positionOf(byte[] written) {
+    return Position.read(new ByteReader(written));
+  }
+
   static Hold read(ByteReader in) {
     return new Hold(
         Position.read(in),

@@ -16,7 +16,7 @@ public final class Holds {
   private final ByteWriter scratch = new ByteWriter();
 
   Holds() {
-    this(new PagedMap<>());
+    this(new PagedMap<>(Hold::positionOf));
   }
 
   private Holds(PagedMap<byte[]> encoded) {

@@ -12,6 +12,7 @@ import io.tallyhall.ledger.plan.Cost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one range, and what each command does to it. */
@@ -61,10 +62,28 @@ public final class Ledger {
     timeMs = Math.max(timeMs, stampMs);
   }
 
-  /** Only a hint: keys at these positions are about to be looked up or decided. */
+  /** Only a hint: keys at these positions are about to be looked up. */
   public void warm(Position[] positions, int count) {
     accounts.warm(positions, count, timeMs);
     holds.warm(positions, count);
+  }
+
+  /** Only a hint: the commands from {@code from} up to {@code to} are about to be applied. */
+  public void warm(int from, int to, IntFunction<@Nullable Command> commands) {
+    Position[] keys = new Position[to - from];
+    Position[] held = new Position[to - from];
+    int keyCount = 0;
+    int heldCount = 0;
+    for (int i = from; i < to; i++) {
+      if (commands.apply(i) instanceof Command.OnKey onKey) {
+        keys[keyCount++] = onKey.position();
+        if (!(onKey instanceof Command.Admit admit && admit.ttlMs() == 0)) {
+          held[heldCount++] = onKey.position();
+        }
+      }
+    }
+    accounts.warm(keys, keyCount, timeMs);
+    holds.warm(held, heldCount);
   }
 
   public Outcome apply(Command command) {

@@ -5,6 +5,7 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.Warmth;
 import io.tallyhall.client.LocalNode;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.range.leader.ReturnTimes;
@@ -122,6 +123,16 @@ public final class NodeLink implements LocalNode {
     }
   }
 
+  private void start(List<Attempt> batch) {
+    // In a short loop of its own, so that the cache misses on the other thread's requests overlap.
+    long touched = 0;
+    for (Attempt attempt : batch) {
+      touched += attempt.position.keyLow() + (attempt.request instanceof Request.Decide ? 1 : 0);
+    }
+    Warmth.keep(touched);
+    batch.forEach(Attempt::start);
+  }
+
   private void sendAnswered() {
     List<Answered> batch = answered;
     answered = new ArrayList<>();
@@ -159,7 +170,7 @@ public final class NodeLink implements LocalNode {
       if (!asked.isEmpty()) {
         List<Attempt> batch = asked;
         asked = new ArrayList<>();
-        Runnable start = () -> batch.forEach(Attempt::start);
+        Runnable start = () -> start(batch);
         node.thread().submit(new DecisionThread.Batch(batch.size(), askedNanos, isFlood, start));
       }
     }

@@ -3,22 +3,23 @@ package io.tallyhall.ledger.table;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Position;
-import java.util.Arrays;
-import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A few entries in no order. Keeping them sorted would shift half of them on every write; here a
- * search reads two cache lines of tags, and a write touches one slot or two.
+ * A few values in a hash table with linear probing. Keeping them sorted would shift half of them on
+ * every write; here the key alone says which cache lines a search needs.
  */
 final class Page<V> {
-  static final int ABSENT = -1;
+  static final int MOST_VALUES = 64;
 
-  /** Longs a slot: the three of its position, then its due time. */
-  private static final int STRIDE = 4;
+  private static final int SLOTS = 2 * MOST_VALUES;
+  private static final int MASK = SLOTS - 1;
+  private static final short EMPTY = 0;
 
-  private static final int DUE = 3;
+  record Entry<V>(Position key, V value, long due) {}
 
   /** The page may be changed in place only by the map that holds this token. */
   final Object owner;
@@ -26,144 +27,155 @@ final class Page<V> {
   /** No value here is due earlier. A frozen map never reads it. */
   long soonest = Long.MAX_VALUE;
 
-  private short[] tags = new short[2];
-  private long[] words = new long[2 * STRIDE];
-  private @Nullable Object[] values = new Object[2];
+  private final Function<V, Position> keyOf;
+
+  /** Some bits of each key, of which the lowest name the slot where its search begins. */
+  private final short[] tags;
+
+  private final long[] dues;
+  private final @Nullable Object[] values;
   private int size;
 
-  Page(Object owner) {
+  Page(Object owner, Function<V, Position> keyOf) {
+    this(owner, keyOf, new short[SLOTS], new long[SLOTS], new Object[SLOTS]);
+  }
+
+  private Page(
+      Object owner,
+      Function<V, Position> keyOf,
+      short[] tags,
+      long[] dues,
+      @Nullable Object[] values) {
     this.owner = owner;
+    this.keyOf = keyOf;
+    this.tags = tags;
+    this.dues = dues;
+    this.values = values;
   }
 
   int size() {
     return size;
   }
 
-  int slotOf(Position key) {
-    int slot = tagged(key, 0);
-    while (slot < size && !holds(slot, key)) {
-      slot = tagged(key, slot + 1);
-    }
-    return slot < size ? slot : ABSENT;
-  }
-
-  Position key(int slot) {
-    return new Position(words[slot * STRIDE], words[slot * STRIDE + 1], words[slot * STRIDE + 2]);
-  }
-
-  long due(int slot) {
-    return words[slot * STRIDE + DUE];
-  }
-
-  @SuppressWarnings("unchecked")
-  V value(int slot) {
-    return (V) requireNonNull(values[slot]);
+  @Nullable V get(Position key) {
+    int slot = slotOf(key);
+    return tags[slot] == EMPTY ? null : value(slot);
   }
 
   /** Returns whether the key is new. */
   boolean put(Position key, V value, long due) {
-    int found = slotOf(key);
-    int slot = found == ABSENT ? append(key) : found;
-    words[slot * STRIDE + DUE] = due;
+    int slot = slotOf(key);
+    boolean added = tags[slot] == EMPTY;
+    size += added ? 1 : 0;
+    tags[slot] = tagOf(key);
+    dues[slot] = due;
     values[slot] = value;
     soonest = Math.min(soonest, due);
-    return found == ABSENT;
+    return added;
   }
 
-  void remove(int slot) {
+  /** Returns whether the key was there. */
+  boolean remove(Position key) {
+    int hole = slotOf(key);
+    if (tags[hole] == EMPTY) {
+      return false;
+    }
+    // A search stops at a hole, so each value whose search would pass it moves into it.
+    for (int slot = (hole + 1) & MASK; tags[slot] != EMPTY; slot = (slot + 1) & MASK) {
+      if (((slot - tags[slot]) & MASK) >= ((slot - hole) & MASK)) {
+        tags[hole] = tags[slot];
+        dues[hole] = dues[slot];
+        values[hole] = values[slot];
+        hole = slot;
+      }
+    }
+    tags[hole] = EMPTY;
+    values[hole] = null;
     size--;
-    tags[slot] = tags[size];
-    System.arraycopy(words, size * STRIDE, words, slot * STRIDE, STRIDE);
-    values[slot] = values[size];
-    values[size] = null;
+    return true;
   }
 
-  /** The chosen slots, in the order of their keys. */
-  int[] inOrder(IntPredicate chosen) {
-    return IntStream.range(0, size)
-        .filter(chosen)
-        .boxed()
-        .sorted((one, other) -> compare(one * STRIDE, other * STRIDE))
-        .mapToInt(Integer::intValue)
-        .toArray();
+  /** Those that are due by {@code time}, in the order of their keys. */
+  List<Entry<V>> entriesDueBy(long time) {
+    List<Entry<V>> entries = new ArrayList<>();
+    for (int slot = 0; slot < SLOTS; slot++) {
+      if (tags[slot] != EMPTY && dues[slot] <= time) {
+        V value = requireNonNull(value(slot));
+        entries.add(new Entry<>(keyOf.apply(value), value, dues[slot]));
+      }
+    }
+    entries.sort((one, other) -> one.key().compareTo(other.key()));
+    return entries;
+  }
+
+  List<Entry<V>> entries() {
+    return entriesDueBy(Long.MAX_VALUE);
   }
 
   /** Makes {@link #soonest} exact, which removals do not. */
   void findSoonest() {
     soonest = Long.MAX_VALUE;
-    for (int slot = 0; slot < size; slot++) {
-      soonest = Math.min(soonest, due(slot));
+    for (int slot = 0; slot < SLOTS; slot++) {
+      soonest = Math.min(soonest, tags[slot] == EMPTY ? Long.MAX_VALUE : dues[slot]);
     }
   }
 
-  /** Moves the entries from {@code first} on to a new page. */
+  /** Moves the values from {@code first} on to a new page. */
   Page<V> cutAt(Position first, Object newOwner) {
-    Page<V> upper = new Page<>(newOwner);
-    for (int slot = size - 1; slot >= 0; slot--) {
-      if (key(slot).compareTo(first) >= 0) {
-        upper.put(key(slot), value(slot), due(slot));
-        remove(slot);
+    Page<V> upper = new Page<>(newOwner, keyOf);
+    for (Entry<V> entry : entries()) {
+      if (entry.key().compareTo(first) >= 0) {
+        upper.put(entry.key(), entry.value(), entry.due());
+        remove(entry.key());
       }
     }
     return upper;
   }
 
   Page<V> copy(Object newOwner) {
-    Page<V> copy = new Page<>(newOwner);
+    Page<V> copy = new Page<>(newOwner, keyOf, tags.clone(), dues.clone(), values.clone());
     copy.soonest = soonest;
-    copy.tags = tags.clone();
-    copy.words = words.clone();
-    copy.values = values.clone();
     copy.size = size;
     return copy;
   }
 
-  /** Loads the tags into the cache. Like the next two, it returns something meaningless. */
-  long warmTags() {
-    return (long) tags[0] + tags[tags.length - 1] + words.length + values.length;
+  /** Loads the slot where the key's search begins. The result means nothing. */
+  long warmSlot(Position key) {
+    int slot = tagOf(key) & MASK;
+    return (long) tags[slot] + (values[slot] == null ? 0 : 1);
   }
 
-  /** Loads the slot that the key probably has, or else the one that it would get. */
-  long warmSlot(int slot) {
-    int at = Math.min(slot, values.length - 1);
-    return words[at * STRIDE] + (values[at] == null ? 0 : 1);
-  }
-
-  /** The first slot from {@code from} on with the key's tag, or else {@link #size}. */
-  int tagged(Position key, int from) {
+  /** The value that probably has the key, found without reading any. */
+  @Nullable V guess(Position key) {
     short tag = tagOf(key);
-    int slot = from;
-    while (slot < size && tags[slot] != tag) {
-      slot++;
+    return value(tagged(tag, tag));
+  }
+
+  /** The slot that has the key, or else the empty one that it would get. */
+  private int slotOf(Position key) {
+    short tag = tagOf(key);
+    int slot = tagged(tag, tag);
+    while (tags[slot] != EMPTY && !keyOf.apply(requireNonNull(value(slot))).equals(key)) {
+      slot = tagged(tag, slot + 1);
     }
     return slot;
   }
 
-  private int append(Position key) {
-    if (size == values.length) {
-      tags = Arrays.copyOf(tags, 2 * size);
-      words = Arrays.copyOf(words, 2 * size * STRIDE);
-      values = Arrays.copyOf(values, 2 * size);
+  /** The first slot from {@code from} on that has the tag or is empty. */
+  private int tagged(short tag, int from) {
+    int slot = from & MASK;
+    while (tags[slot] != tag && tags[slot] != EMPTY) {
+      slot = (slot + 1) & MASK;
     }
-    tags[size] = tagOf(key);
-    words[size * STRIDE] = key.workspace();
-    words[size * STRIDE + 1] = key.keyHigh();
-    words[size * STRIDE + 2] = key.keyLow();
-    return size++;
+    return slot;
   }
 
-  private boolean holds(int slot, Position key) {
-    int at = slot * STRIDE;
-    return words[at] == key.workspace()
-        && words[at + 1] == key.keyHigh()
-        && words[at + 2] == key.keyLow();
-  }
-
-  private int compare(int one, int other) {
-    return Arrays.compareUnsigned(words, one, one + DUE, words, other, other + DUE);
+  @SuppressWarnings("unchecked")
+  private @Nullable V value(int slot) {
+    return (V) values[slot];
   }
 
   private static short tagOf(Position key) {
-    return (short) (key.workspace() ^ key.keyLow());
+    return (short) ((key.workspace() ^ key.keyLow()) | Short.MIN_VALUE);
   }
 }

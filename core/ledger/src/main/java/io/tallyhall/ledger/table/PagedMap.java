@@ -1,8 +1,9 @@
 package io.tallyhall.ledger.table;
 
 import io.tallyhall.api.Position;
-import java.util.Arrays;
-import java.util.function.IntPredicate;
+import io.tallyhall.api.bytes.Warmth;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * pages.
  */
 public final class PagedMap<V> {
-  private static final int PAGE_ENTRIES = 64;
-
   private static final int CACHED_PAGES = 8;
 
   /** By the lowest position that each may hold; the first is always at {@link Position#MIN}. */
@@ -25,13 +24,9 @@ public final class PagedMap<V> {
   private long soonest;
   private int size;
 
-  /** Never read: storing it keeps the compiler from removing the loads that warm the cache. */
-  @SuppressWarnings("UnusedVariable")
-  private long warmth;
-
-  public PagedMap() {
+  public PagedMap(Function<V, Position> keyOf) {
     this(new SortedRun<>(), Long.MAX_VALUE);
-    pages.insert(0, Position.MIN, new Page<>(token));
+    pages.insert(0, Position.MIN, new Page<>(token, keyOf));
   }
 
   private PagedMap(SortedRun<Page<V>> pages, long soonest) {
@@ -50,18 +45,17 @@ public final class PagedMap<V> {
   }
 
   public @Nullable V get(Position key) {
-    Page<V> page = pages.value(pages.floor(key));
-    int slot = page.slotOf(key);
-    return slot == Page.ABSENT ? null : page.value(slot);
+    return pages.value(pages.floor(key)).get(key);
   }
 
+  /** The key must be the value's own. */
   public void put(Position key, V value, long due) {
     int pageIndex = pages.floor(key);
     Page<V> page = writable(pageIndex);
     size += page.put(key, value, due) ? 1 : 0;
     soonest = Math.min(soonest, due);
-    if (page.size() == PAGE_ENTRIES) {
-      Position middle = page.key(page.inOrder(_ -> true)[PAGE_ENTRIES / 2]);
+    if (page.size() == Page.MOST_VALUES) {
+      Position middle = page.entries().get(Page.MOST_VALUES / 2).key();
       pages.insert(pageIndex + 1, middle, page.cutAt(middle, token));
     }
   }
@@ -69,47 +63,36 @@ public final class PagedMap<V> {
   public void remove(Position key) {
     int pageIndex = pages.floor(key);
     Page<V> page = writable(pageIndex);
-    int slot = page.slotOf(key);
-    if (slot != Page.ABSENT) {
-      page.remove(slot);
-      size--;
-    }
+    size -= page.remove(key) ? 1 : 0;
     if (page.size() == 0 && pageIndex > 0) {
       pages.remove(pageIndex);
     }
   }
 
   /**
-   * Loads what these keys will need into the cache. Reaching a value takes four dependent misses;
-   * taking each step for all the keys together lets theirs overlap.
+   * Loads what these keys will need into the cache. Reaching a value takes a chain of dependent
+   * misses; taking each step for all the keys together lets theirs overlap.
    */
   public void warm(Position[] keys, int count, ToLongFunction<V> warmValue) {
-    int[] at = new int[count];
-    Arrays.setAll(at, i -> pages.floor(keys[i]));
-    int[] slots = new int[count];
+    int[] at = pages.floors(keys, count);
     long touched = 0;
     for (int page : at) {
       touched += pages.value(page).size();
     }
-    for (int page : at) {
-      touched += pages.value(page).warmTags();
-    }
-    Arrays.setAll(slots, i -> pages.value(at[i]).tagged(keys[i], 0));
     for (int i = 0; i < count; i++) {
-      touched += pages.value(at[i]).warmSlot(slots[i]);
+      touched += pages.value(at[i]).warmSlot(keys[i]);
     }
     for (int i = 0; i < count; i++) {
-      Page<V> page = pages.value(at[i]);
-      touched += slots[i] < page.size() ? warmValue.applyAsLong(page.value(slots[i])) : 0;
+      V value = pages.value(at[i]).guess(keys[i]);
+      touched += value == null ? 0 : warmValue.applyAsLong(value);
     }
-    warmth = touched;
+    Warmth.keep(touched);
   }
 
   /** Visits values in order from {@code first}, for as long as the visitor returns true. */
   public void scan(Position first, Predicate<V> visitor) {
     for (int p = pages.floor(first); p < pages.size(); p++) {
-      Page<V> page = pages.value(p);
-      if (!visit(page, slot -> page.key(slot).compareTo(first) >= 0, visitor)) {
+      if (!visit(pages.value(p).entries(), first, visitor)) {
         return;
       }
     }
@@ -126,7 +109,7 @@ public final class PagedMap<V> {
       if (page.soonest <= time) {
         page.findSoonest();
       }
-      if (page.soonest <= time && !visit(page, slot -> page.due(slot) <= time, visitor)) {
+      if (page.soonest <= time && !visit(page.entriesDueBy(time), Position.MIN, visitor)) {
         return;
       }
       soonestOfAll = Math.min(soonestOfAll, page.soonest);
@@ -153,9 +136,10 @@ public final class PagedMap<V> {
     return upper;
   }
 
-  private static <V> boolean visit(Page<V> page, IntPredicate chosen, Predicate<V> visitor) {
-    for (int slot : page.inOrder(chosen)) {
-      if (!visitor.test(page.value(slot))) {
+  private static <V> boolean visit(
+      List<Page.Entry<V>> entries, Position first, Predicate<V> visitor) {
+    for (Page.Entry<V> entry : entries) {
+      if (entry.key().compareTo(first) >= 0 && !visitor.test(entry.value())) {
         return false;
       }
     }

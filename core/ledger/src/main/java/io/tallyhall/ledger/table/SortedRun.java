@@ -9,10 +9,14 @@ import org.jspecify.annotations.Nullable;
 /** Values sorted by position in flat arrays, so that a search follows no pointers. */
 final class SortedRun<V> {
   private static final int WORDS = 3;
+  private static final int HINTS = 256;
 
   private long[] keys;
   private @Nullable Object[] values;
   private int size;
+
+  /** Results of {@link #floors}, by some bits of key. They may be stale, so each is checked. */
+  private int[] hints = new int[1];
 
   SortedRun() {
     this(new long[2 * WORDS], new Object[2], 0);
@@ -30,14 +34,30 @@ final class SortedRun<V> {
 
   /** The index of the last entry at or before the key, of which there must be one. */
   int floor(Position key) {
+    int hint = hints[hintOf(key)];
+    if (hint < size && passes(hint, key) == 0 && (hint + 1 == size || passes(hint + 1, key) != 0)) {
+      return hint;
+    }
     int low = 0;
-    for (int left = size; left > 1; ) {
-      int half = left >>> 1;
-      // Arithmetic, because a branch on a hash is mispredicted every other time.
-      low += half & ((compareAt((low + half) * WORDS, key) - 1) >> 31);
-      left -= half;
+    for (int left = size; left > 1; left -= left >>> 1) {
+      low = narrow(low, left, key);
     }
     return low;
+  }
+
+  /** The same for many keys, whose cache misses overlap. It speeds up their next {@link #floor}. */
+  int[] floors(Position[] wanted, int count) {
+    int[] lows = new int[count];
+    for (int left = size; left > 1; left -= left >>> 1) {
+      for (int i = 0; i < count; i++) {
+        lows[i] = narrow(lows[i], left, wanted[i]);
+      }
+    }
+    hints = hints.length == HINTS ? hints : new int[HINTS];
+    for (int i = 0; i < count; i++) {
+      hints[hintOf(wanted[i])] = lows[i];
+    }
+    return lows;
   }
 
   @SuppressWarnings("unchecked")
@@ -89,12 +109,28 @@ final class SortedRun<V> {
     System.arraycopy(values, from, values, to, size - from);
   }
 
-  private int compareAt(int word, Position key) {
-    if (keys[word] != key.workspace()) {
-      return Long.compareUnsigned(keys[word], key.workspace());
-    }
-    return keys[word + 1] != key.keyHigh()
-        ? Long.compareUnsigned(keys[word + 1], key.keyHigh())
-        : Long.compareUnsigned(keys[word + 2], key.keyLow());
+  private int hintOf(Position key) {
+    return (int) key.keyHigh() & (hints.length - 1);
+  }
+
+  /** One step of a binary search among {@code left} entries from {@code low} on. */
+  private int narrow(int low, int left, Position key) {
+    int half = left >>> 1;
+    return low + (half & (passes(low + half, key) - 1));
+  }
+
+  /**
+   * 1 if that entry lies after the key, else 0. By subtraction, because a branch on a hash is
+   * mispredicted every other time.
+   */
+  private int passes(int index, Position key) {
+    int word = index * WORDS;
+    long borrowed = borrow(key.keyLow(), keys[word + 2], 0);
+    borrowed = borrow(key.keyHigh(), keys[word + 1], borrowed);
+    return (int) borrow(key.workspace(), keys[word], borrowed);
+  }
+
+  private static long borrow(long from, long taken, long borrowed) {
+    return ((~from & taken) | (~(from ^ taken) & (from - taken - borrowed))) >>> 63;
   }
 }

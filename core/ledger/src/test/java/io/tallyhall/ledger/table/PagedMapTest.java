@@ -13,17 +13,24 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PagedMapTest {
+  private record Item(Position key, long due) {}
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
   void behavesLikeATreeMapThroughFreezesAndCuts(int seed) {
     Random random = new Random(seed);
-    PagedMap<Long> map = new PagedMap<>();
-    TreeMap<Position, Long> plain = new TreeMap<>();
-    Map<PagedMap<Long>, List<Long>> setAside = new LinkedHashMap<>();
+    PagedMap<Item> map = new PagedMap<>(Item::key);
+    TreeMap<Position, Item> plain = new TreeMap<>();
+    Map<PagedMap<Item>, List<Item>> setAside = new LinkedHashMap<>();
     for (int step = 0; step < 40_000; step++) {
       Position key =
           new Position(random.nextInt(5) - 2, random.nextInt(400) - 200, random.nextInt(2));
-      map.warm(new Position[] {key}, 1, Long::longValue);
+      // Odd seeds give a page a few tags, which all its keys share, and even ones many.
+      key =
+          seed % 2 == 1
+              ? key
+              : new Position(key.workspace(), key.keyHigh(), key.hashCode() * 0x9e3779b97f4a7c15L);
+      map.warm(new Position[] {key}, 1, Item::due);
       assertThat(map.get(key)).isEqualTo(plain.get(key));
       assertThat(map.size()).isEqualTo(plain.size());
       int choice = random.nextInt(2_000);
@@ -34,22 +41,23 @@ class PagedMapTest {
         plain.tailMap(key).clear();
       } else if (choice < 20) {
         long time = random.nextInt(1_000);
-        List<Long> due = new ArrayList<>();
+        List<Item> due = new ArrayList<>();
         map.scanDue(time, due::add);
-        assertThat(due).isEqualTo(plain.values().stream().filter(value -> value <= time).toList());
+        assertThat(due)
+            .isEqualTo(plain.values().stream().filter(item -> item.due() <= time).toList());
       } else if (choice < (step / 10_000 % 2 == 0 ? 600 : 1_950)) {
         map.remove(key);
         plain.remove(key);
       } else {
-        long value = random.nextInt(20_000);
-        map.put(key, value, value);
-        plain.put(key, value);
+        Item item = new Item(key, random.nextInt(20_000));
+        map.put(key, item, item.due());
+        plain.put(key, item);
       }
     }
     setAside.put(map, List.copyOf(plain.values()));
     setAside.forEach(
         (view, expected) -> {
-          List<Long> values = new ArrayList<>();
+          List<Item> values = new ArrayList<>();
           view.scan(Position.MIN, values::add);
           assertThat(values).isEqualTo(expected);
         });

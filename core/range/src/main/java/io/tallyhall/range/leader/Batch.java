@@ -1,6 +1,5 @@
 package io.tallyhall.range.leader;
 
-import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
@@ -10,7 +9,6 @@ import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.Outcome;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one log entry: a format, a stamp, then the commands. */
@@ -44,7 +42,7 @@ public final class Batch {
     ledger.advanceTo(stampMs);
     for (int i = 0; i < items.size(); i++) {
       if (i % GROUP == 0) {
-        warm(ledger, Math.min(GROUP, items.size() - i), i, at -> items.get(at).command());
+        ledger.warm(i, Math.min(i + GROUP, items.size()), at -> items.get(at).command());
       }
       Item item = items.get(i);
       item.step()
@@ -66,20 +64,8 @@ public final class Batch {
       while (group.size() < GROUP && in.remaining() > 0) {
         group.add(CommandCodec.read(in));
       }
-      warm(ledger, group.size(), 0, group::get);
+      ledger.warm(0, group.size(), group::get);
       group.forEach(ledger::apply);
     }
-  }
-
-  private static void warm(
-      Ledger ledger, int count, int from, IntFunction<@Nullable Command> commands) {
-    Position[] positions = new Position[count];
-    int keys = 0;
-    for (int i = from; i < from + count; i++) {
-      if (commands.apply(i) instanceof Command.OnKey onKey) {
-        positions[keys++] = onKey.position();
-      }
-    }
-    ledger.warm(positions, keys);
   }
 }

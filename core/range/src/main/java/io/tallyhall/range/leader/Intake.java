@@ -2,6 +2,7 @@ package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.Warmth;
 import java.util.function.Consumer;
 
 /**
@@ -20,10 +21,6 @@ public final class Intake {
   private final Position[] positions = new Position[GROUP];
   private final Runnable startGroup = this::startGroup;
   private int grouped;
-
-  /** Never read: storing it keeps the compiler from removing the loads that warm the cache. */
-  @SuppressWarnings("UnusedVariable")
-  private long warmth;
 
   private long turn = -1;
   private int startedInTurn;
@@ -98,10 +95,10 @@ public final class Intake {
     for (int i = 0; i < count; i++) {
       positions[i] = group[i].position();
       if (group[i].request() instanceof Request.Decide decide && !decide.amounts().isEmpty()) {
-        warmth +=
+        Warmth.keep(
             decide.workspace().charAt(0)
                 + decide.amounts().meter(0).charAt(0)
-                + decide.amounts().value(0);
+                + decide.amounts().value(0));
       }
     }
     term.node().records().warm(positions, count);

@@ -1,5 +1,6 @@
 package io.tallyhall.storage.records;
 
+import io.tallyhall.api.bytes.Warmth;
 import io.tallyhall.platform.Memory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -48,8 +49,8 @@ final class Filter {
     return touched;
   }
 
-  long addAll(long[] hashes, int count) {
-    long touched = warm(hashes, count);
+  void addAll(long[] hashes, int count) {
+    Warmth.keep(warm(hashes, count));
     for (int i = 0; i < count; i++) {
       long line = lineOf(hashes[i]);
       long choices = Row.mix(hashes[i]);
@@ -58,7 +59,6 @@ final class Filter {
         choices >>>= BITS_PER_WORD_CHOICE;
       }
     }
-    return touched;
   }
 
   /** 1 if the key's first three bits are set, else 0. No branch here waits for memory. */

@@ -1,6 +1,7 @@
 package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.Warmth;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
@@ -215,9 +216,11 @@ final class RecentRecords {
       for (int i = 0; i < count; i++) {
         table.read(order[from + i], rows[i]);
       }
+      long touched = 0;
       for (int i = 0; i < count; i++) {
-        rows[i].warmPayload();
+        touched += rows[i].payload[rows[i].payloadOffset];
       }
+      Warmth.keep(touched);
       for (int i = 0; i < count; i++) {
         if (isIn(windowMs, rows[i].endedAtMs) && writer.accepts(rows[i])) {
           writer.add(rows[i]);

@@ -23,7 +23,7 @@ final class RecordFileWriter {
   private final Filter filter;
   private final Blocks.Writer blocks;
   private final ByteWriter index = new ByteWriter();
-  private final long[] hashes = new long[HASH_BATCH + 1];
+  private final long[] hashes = new long[HASH_BATCH];
   private final Row last = new Row();
   private int hashCount;
   private long records;
@@ -127,8 +127,7 @@ final class RecordFileWriter {
   }
 
   private void addHashes() {
-    // Storing the result keeps the compiler from removing the loads that warm the cache.
-    hashes[HASH_BATCH] = filter.addAll(hashes, hashCount);
+    filter.addAll(hashes, hashCount);
     hashCount = 0;
   }
 }

@@ -2,6 +2,7 @@ package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.Warmth;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
@@ -43,10 +44,6 @@ public final class RecordStore implements KeyRecords {
   private final RecentRecords recent;
   private final Finder finder;
   private final long[] warmHashes = new long[64];
-
-  /** Never read: storing it keeps the compiler from removing the loads that warm the cache. */
-  @SuppressWarnings("UnusedVariable")
-  private long warmth;
 
   private final Merger merger;
   private long freeBytes;
@@ -96,9 +93,9 @@ public final class RecordStore implements KeyRecords {
     for (int i = 0; i < warmed; i++) {
       warmHashes[i] = Row.hash(positions[i]);
     }
-    warmth += recent.warm(warmHashes, warmed);
+    Warmth.keep(recent.warm(warmHashes, warmed));
     for (Filter filter : catalog.filters()) {
-      warmth += filter.warm(warmHashes, warmed);
+      Warmth.keep(filter.warm(warmHashes, warmed));
     }
   }
 

@@ -18,9 +18,6 @@ class Row {
   int payloadOffset;
   int payloadLength;
 
-  /** Never read: storing it keeps the compiler from removing the load that warms the cache. */
-  byte warmth;
-
   /** The start of the window that a record of this time is filed in. */
   static long windowOf(long endedAtMs) {
     return endedAtMs - Math.floorMod(endedAtMs, WINDOW_MS);
@@ -55,10 +52,6 @@ class Row {
 
   final boolean isWithin(Bounds bounds) {
     return compareTo(bounds.first()) >= 0 && compareTo(bounds.last()) <= 0;
-  }
-
-  final void warmPayload() {
-    warmth = payload[payloadOffset];
   }
 
   final Position position() {

@@ -1,6 +1,7 @@
 package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.Warmth;
 import io.tallyhall.storage.KeyRecords;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +34,7 @@ final class Table {
   private final long scatter;
 
   /** Rows are indexed a batch at a time, so that the cache misses overlap. */
-  private final long[] unindexedHashes = new long[INDEX_BATCH + 1];
+  private final long[] unindexedHashes = new long[INDEX_BATCH];
 
   private int size;
   private int indexed;
@@ -130,8 +131,7 @@ final class Table {
   private void index() {
     int count = size - indexed;
 
-    // Storing the sum keeps the compiler from removing the loads that warm the cache.
-    unindexedHashes[INDEX_BATCH] = warm(unindexedHashes, count);
+    Warmth.keep(warm(unindexedHashes, count));
     for (int i = 0; i < count; i++) {
       int slot = firstSlot(unindexedHashes[i]);
       while (slots[slot] != 0) {

@@ -1,0 +1,15 @@
+package io.tallyhall.api.bytes;
+
+/** Java has no prefetch, so the cache is warmed by loads, which the compiler must not remove. */
+public final class Warmth {
+  private static final long UNLIKELY = 0x6a09e667f3bcc908L;
+
+  private Warmth() {}
+
+  /** Makes the sum of some loads seem to matter. */
+  public static void keep(long touched) {
+    if (touched == UNLIKELY) {
+      Thread.onSpinWait();
+    }
+  }
+}
