@@ -20,6 +20,7 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   final List<String> letters = new ArrayList<>();
   final List<Bounds> stalls = new ArrayList<>();
   boolean full;
+  boolean overloaded;
 
   /** By how much callers that time out and resend inflate what this node measures. */
   double surge = 1;
@@ -131,6 +132,11 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   @Override
   public Optional<Position> midpoint(Bounds bounds) {
     return demand.midpoint(bounds, true);
+  }
+
+  @Override
+  public boolean isOverloaded() {
+    return overloaded;
   }
 
   @Override

@@ -54,6 +54,11 @@ class PlacementTest {
   }
 
   @Test
+  void onlyOverloadedNodesCopyInAHurry() {
+    assertThat(millisToSpread(true)).isLessThan(millisToSpread(false) - 1_000);
+  }
+
+  @Test
   void unannouncedHotWorkspacesGetRangesOfTheirOwnWithinFiveSeconds() {
     TestCluster cluster = TestCluster.ready(8);
     cluster.demand.setSkewed(2_000, 20_000);
@@ -234,6 +239,25 @@ class PlacementTest {
         .allMatch(
             range ->
                 range.replicas().stream().map(n -> cluster.node(n).zone).distinct().count() == 3);
+  }
+
+  /** Until the three nodes that had all 96 replicas of a split have given away 40. */
+  private static long millisToSpread(boolean overloaded) {
+    TestCluster cluster = TestCluster.ready(8);
+    cluster.running().forEach(node -> node.ranges.overloaded = overloaded);
+    cluster.admin(
+        cluster.node("n1"), new AdminRequest.Split("hot", 32, true, 0), AdminReply.Ranges.class);
+    List<String> first = cluster.ranges("hot").getFirst().replicas();
+    cluster.demand.set("hot", 80_000, 0);
+    return cluster.await(
+        "the replicas have spread",
+        20_000,
+        () ->
+            cluster.ranges("hot").stream()
+                    .flatMap(range -> range.replicas().stream())
+                    .filter(name -> !first.contains(name))
+                    .count()
+                >= 40);
   }
 
   private static void assertEven(TestCluster cluster) {

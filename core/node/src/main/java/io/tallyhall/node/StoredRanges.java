@@ -30,4 +30,9 @@ record StoredRanges(RangeService ranges, RecordStore records) implements LocalRa
   public boolean hasRoom() {
     return records.hasRoom();
   }
+
+  @Override
+  public boolean isOverloaded() {
+    return ranges.isOverloaded();
+  }
 }

@@ -116,6 +116,11 @@ public final class RangeService {
     return parkedTicksLeft > 0;
   }
 
+  /** Whether a range has lately had more requests than it could decide. */
+  public boolean isOverloaded() {
+    return surroundings.isOverloaded();
+  }
+
   /** Proposes what has gathered in this turn. */
   public void flush() {
     surroundings.endTurn();

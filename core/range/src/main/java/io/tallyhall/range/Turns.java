@@ -17,6 +17,7 @@ abstract class Turns implements Surroundings {
   private static final int STARTS_PER_TURN = 512;
 
   private static final int MIN_STARTS_PER_RANGE = 16;
+  private static final long OVERLOAD_MEMORY_NANOS = 2_000_000_000;
 
   private final Environment node;
   private final AgreedClock agreedClock;
@@ -31,6 +32,7 @@ abstract class Turns implements Surroundings {
   private long turn;
   private long nanos;
   private long millis;
+  private long overloadedUntilNanos = Long.MIN_VALUE;
 
   Turns(Environment node, AgreedClock agreedClock) {
     this.node = node;
@@ -69,6 +71,15 @@ abstract class Turns implements Surroundings {
     boolean granted = starts < STARTS_PER_TURN || startedInTurn < startsPerRange;
     starts += granted ? 1 : 0;
     return granted;
+  }
+
+  @Override
+  public void noteOverload() {
+    overloadedUntilNanos = nanos() + OVERLOAD_MEMORY_NANOS;
+  }
+
+  boolean isOverloaded() {
+    return node.clock().nanos() < overloadedUntilNanos;
   }
 
   @Override

@@ -17,4 +17,7 @@ public interface LocalRanges {
   Optional<Position> midpoint(Bounds bounds);
 
   boolean hasRoom();
+
+  /** Whether a range has lately had more requests than it could decide. */
+  boolean isOverloaded();
 }

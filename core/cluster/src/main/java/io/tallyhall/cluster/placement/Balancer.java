@@ -1,6 +1,7 @@
 package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.Neighbourhood.Neighbour;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.replication.ReplicaHost;
@@ -35,6 +36,9 @@ final class Balancer {
   /** Once at work it goes on to this part of the tolerance, so noise does not start it again. */
   private static final double THOROUGH = 0.7;
 
+  /** Copies slow every node that they touch, so only an overloaded node starts them faster. */
+  private static final long COPY_GAP_MILLIS = 200;
+
   private static final long THOROUGH_MILLIS = 3_000;
   private static final long PATIENCE_MILLIS = 500;
   private static final long STEP_GAP_MILLIS = 20;
@@ -46,15 +50,18 @@ final class Balancer {
 
   private final Wiring node;
   private final Tools tools;
+  private final LocalRanges ranges;
   private final Set<Long> handedOver = new HashSet<>();
   private double peakMeanLed;
   private int knownMembers;
   private long tickedMillis;
   private long unevenSinceMillis = EVEN;
   private long thoroughUntilMillis = Long.MIN_VALUE;
+  private long nextCopyMillis = Long.MIN_VALUE;
   private boolean active;
 
-  Balancer(Wiring node, Tools tools) {
+  Balancer(Wiring node, Tools tools, LocalRanges ranges) {
+    this.ranges = ranges;
     this.node = node;
     this.tools = tools;
     this.tickedMillis = node.nowMillis();
@@ -159,7 +166,10 @@ final class Balancer {
     Offers.Offer offer = plan.offer();
     Runnable next = () -> node.after(STEP_GAP_MILLIS, this::step);
     if (offer.replica()) {
-      tools.moveAway(plan.taker(), offer, next);
+      if (node.nowMillis() >= nextCopyMillis || ranges.isOverloaded()) {
+        nextCopyMillis = node.nowMillis() + COPY_GAP_MILLIS;
+        tools.moveAway(plan.taker(), offer, next);
+      }
       return;
     }
     tools

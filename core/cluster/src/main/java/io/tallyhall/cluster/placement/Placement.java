@@ -51,7 +51,7 @@ public final class Placement {
             new MoveSteps(node, host, ranges, liveness, handover, replicas),
             new Splitter(node, host, ranges, handover));
     this.repairer = new Repairer(node, tools, replicas);
-    this.balancer = new Balancer(node, tools);
+    this.balancer = new Balancer(node, tools, ranges);
     this.splitPolicy = new SplitPolicy(node, tools, ranges, settings);
   }
 

@@ -31,8 +31,10 @@ public final class Intake {
     this.start = start;
     backlog =
         new Backlog(
-            call ->
-                term.refuseAsBusy(call, "busy: the range has more requests than it can decide"));
+            call -> {
+              term.node().noteOverload();
+              term.refuseAsBusy(call, "busy: the range has more requests than it can decide");
+            });
     term.whenRoomReturns(this::drainSoon);
   }
 

@@ -38,6 +38,9 @@ public interface Surroundings {
   /** A request has begun to wait for a census. */
   void noteParked();
 
+  /** A call has been refused because a range could not get to it in time. */
+  void noteOverload();
+
   /** Counts the node's turns. */
   long turn();
 
