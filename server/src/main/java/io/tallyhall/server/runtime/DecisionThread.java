@@ -5,6 +5,7 @@ import io.netty.channel.ManualIoEventLoop;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.server.net.Sockets;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -21,7 +22,7 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 /**
  * The one thread that owns a node's logic, and its peers' sockets. Each turn it runs what peers and
  * workers sent, then a bounded helping of clients' requests, then the logic's own turn, and then
- * hands the results over. It sleeps until there is input or the logic is due.
+ * hands the results over. It waits until there is input or the logic is due.
  */
 public final class DecisionThread implements Executor {
 
@@ -46,6 +47,9 @@ public final class DecisionThread implements Executor {
 
   private final Clock clock;
   private final Pace pace;
+  private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+  private final Vigil vigil =
+      new Vigil(Runtime.getRuntime().availableProcessors(), threads::getCurrentThreadCpuTime);
   private final ManualIoEventLoop sockets = Sockets.manualLoop();
   private final Queue<Runnable> urgent = new MpscUnboundedArrayQueue<>(1_024);
   private final Queue<Batch> batches = new MpscUnboundedArrayQueue<>(1_024);
@@ -54,6 +58,8 @@ public final class DecisionThread implements Executor {
   private final AtomicLong waitingFrameBytes = new AtomicLong();
   private final AtomicBoolean asleep = new AtomicBoolean();
   private final Queue<Runnable> handovers = new ArrayDeque<>();
+  private long spunNanos;
+  private long busyNanos;
 
   public DecisionThread(Clock clock, Pace pace) {
     this.clock = clock;
@@ -115,9 +121,11 @@ public final class DecisionThread implements Executor {
     return waitingRequests.get();
   }
 
-  /** From this thread only: its CPU time. */
+  /** From this thread only: its CPU time, apart from spinning. */
   public long busyNanos() {
-    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    // Spinning is timed by the wall clock, so a thread that lost its core counts too much of it.
+    busyNanos = Math.max(busyNanos, threads.getCurrentThreadCpuTime() - spunNanos);
+    return busyNanos;
   }
 
   Pace pace() {
@@ -128,17 +136,22 @@ public final class DecisionThread implements Executor {
     while (true) {
       long startNanos = clock.nanos();
       runUrgent();
-      int taken = runRequests(batches, startNanos, 0);
-      waitingRequests.addAndGet(-runRequests(floods, startNanos, taken));
+      int taken = runRequests(floods, startNanos, runRequests(batches, startNanos, 0));
+      waitingRequests.addAndGet(-taken);
       long dueNanos = turn.getAsLong();
       sockets.runNonBlockingTasks(0);
       while (!handovers.isEmpty()) {
         handovers.remove().run();
       }
       long endNanos = clock.nanos();
-      // Unannounced, so that nobody pays for a wake-up.
-      LockSupport.parkNanos(pace.endTurn(startNanos, endNanos, peers.getAsInt()) - endNanos);
-      readSockets(dueNanos - clock.nanos());
+      long nextNanos = pace.endTurn(startNanos, endNanos, peers.getAsInt());
+      if (vigil.endTurn(startNanos, endNanos, taken)) {
+        spin(endNanos, nextNanos, Math.min(dueNanos, vigil.endOfWindowNanos()));
+      } else {
+        // Unannounced, so that nobody pays for a wake-up.
+        LockSupport.parkNanos(nextNanos - endNanos);
+        readSockets(dueNanos - clock.nanos());
+      }
     }
   }
 
@@ -167,13 +180,27 @@ public final class DecisionThread implements Executor {
   /** Announces the sleep before the last look at the queues, so no producer's wake-up is lost. */
   private void readSockets(long waitNanos) {
     asleep.set(true);
-    if (waitNanos > 0 && urgent.isEmpty() && batches.isEmpty() && floods.isEmpty()) {
+    if (waitNanos > 0 && !hasInput()) {
       sockets.run(Math.min(waitNanos, LONGEST_SLEEP_NANOS));
       asleep.set(false);
     } else {
       asleep.set(false);
       sockets.runNow();
     }
+  }
+
+  /** Reads the sockets from {@code nextNanos} on, until there is something to do. */
+  private void spin(long fromNanos, long nextNanos, long dueNanos) {
+    long nowNanos = fromNanos;
+    while (nowNanos < nextNanos || (sockets.runNow() == 0 && !hasInput() && nowNanos < dueNanos)) {
+      Thread.onSpinWait();
+      nowNanos = clock.nanos();
+    }
+    spunNanos += nowNanos - fromNanos;
+  }
+
+  private boolean hasInput() {
+    return !urgent.isEmpty() || !batches.isEmpty() || !floods.isEmpty();
   }
 
   private void wake() {
