@@ -128,6 +128,8 @@ public final class PagedMap<V> {
     int pageIndex = pages.floor(first);
     Page<V> straddling = writable(pageIndex);
     PagedMap<V> upper = new PagedMap<>(pages.cutAt(pageIndex + 1), soonest);
+    // The two share no page, so what this map may change in place, that one may too.
+    upper.token = token;
     upper.pages.insert(0, Position.MIN, straddling.cutAt(first, upper.token));
     for (int p = 0; p < upper.pages.size(); p++) {
       upper.size += upper.pages.value(p).size();
