@@ -30,14 +30,16 @@ public final class HeapTarget {
   /** Roughly a thousand requests a second. Below it, a small heap matters more. */
   private static final double BUSY_BYTES_PER_SECOND = 6 << 20;
 
-  /** Enough for all that one decision thread can do. */
-  private static final long BUSY_HEAP_BYTES = 1 << 30;
+  /** Enough for all that one decision thread can do, while it sends and takes snapshots. */
+  private static final long BUSY_HEAP_BYTES = 2L << 30;
 
   /** The collector passes its target while it runs, and must find the rest touched too. */
-  private static final double TARGET_SHARE = 0.8;
+  private static final double TARGET_SHARE = 0.6;
+
+  /** Each growth disturbs the other threads, so a small one is not worth making. */
+  private static final double LEAST_GROWTH = 1.25;
 
   private static final double SMOOTHING = 0.1;
-  private static final double SHRINK = 0.997;
   private static final int BALLAST_BYTES = 128 << 10;
 
   private final HotSpotDiagnosticMXBean options =
@@ -47,14 +49,11 @@ public final class HeapTarget {
       ManagementFactory.getMemoryPoolMXBeans().stream()
           .filter(pool -> pool.getType() == MemoryType.HEAP)
           .toList();
-  private final double initialBytes =
-      (double) ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getInit();
   private final double maxBytes = (double) Runtime.getRuntime().maxMemory();
   private volatile boolean serving;
   private long allocatedBytes = threads.getTotalThreadAllocatedBytes();
   private long adjustedNanos = System.nanoTime();
   private double servingBytesPerSecond;
-  private double keptBytes;
   private double grownBytes;
 
   /** Never read: storing it keeps the compiler from removing the allocation. */
@@ -89,22 +88,20 @@ public final class HeapTarget {
         pools.stream().mapToLong(pool -> pool.getCollectionUsage().getUsed()).sum();
     double needed =
         1.5 * survivingBytes + Math.max(MIN_HEADROOM_BYTES, NEEDED_SECONDS * bytesPerSecond);
-    boolean busy = servingBytesPerSecond > BUSY_BYTES_PER_SECOND;
-    double ahead = busy ? AHEAD_SECONDS * servingBytesPerSecond : 0;
-    double wanted = Math.min(needed + ahead, Math.min(BUSY_HEAP_BYTES, maxBytes / 2));
-    grownBytes *= SHRINK;
+    double ahead = AHEAD_SECONDS * servingBytesPerSecond;
+    double wanted = Math.min(needed + ahead, Math.min(BUSY_HEAP_BYTES, maxBytes / 3));
     // Not by the heap's size alone, or a collector that does not grow would be asked for ever.
-    if (busy && Math.max(grownBytes, heapBytes()) < TARGET_SHARE * wanted) {
+    if (servingBytesPerSecond > BUSY_BYTES_PER_SECOND
+        && wanted > LEAST_GROWTH * Math.max(grownBytes, heapBytes())) {
       growTo(wanted);
     }
-    keptBytes = Math.min(heapBytes(), Math.max(SHRINK * keptBytes, needed + ahead));
-    aimAt(Math.max(needed, TARGET_SHARE * Math.max(initialBytes, keptBytes)));
+    aimAt(Math.max(needed, TARGET_SHARE * heapBytes()));
   }
 
   /** Garbage is the only way to ask a running JVM for more heap. */
   private void growTo(double bytes) {
     grownBytes = bytes;
-    aimAt(bytes / TARGET_SHARE);
+    aimAt(LEAST_GROWTH * bytes);
     for (long made = 0; made < bytes && heapBytes() < bytes; made += BALLAST_BYTES) {
       ballast = new byte[BALLAST_BYTES];
     }
