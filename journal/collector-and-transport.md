@@ -48,8 +48,7 @@ second to one and a half times what survived, plus two seconds of the recent pea
 
 Growing has a price. In the record store's soak the decision thread stalled for 11 to 27 ms with no
 long safepoint, and a fixed, pre-touched heap ended that. The default still grows, for the sake of
-small and idle nodes; the manual tells operators to fix the size, and the target never goes below
-`-Xms`. A busy node now also grows its heap ahead of need; see [worst-second.md](worst-second.md).
+small and idle nodes; the manual tells operators of the busiest to fix the size. A busy node now also grows its heap ahead of need; see [worst-second.md](worst-second.md).
 
 ## An idle node misses its aim
 

@@ -94,6 +94,7 @@ Those seconds were mostly the stalls of [worst-second.md](worst-second.md), mult
 second of 31 ms and no `busy`. Nearly every denial takes exactly two censuses of about 4.5 ms, after most of one spent waiting to be covered,
 and then its own write. So every delay in a turn is paid a dozen times. Escrow's entries now skip the limit on entries in flight, and a
 node with parked requests takes its shortest turns; with a rehearsal that runs out of budget too, a 16-second cut gave 25 ms in the worst second and 15 to 18 later.
+One counter gained as much, and still wins at this rate: 5.2 ms in its worst second, at 75 µs a decision against 104.
 
 ## Denials that would have fitted
 

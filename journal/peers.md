@@ -9,7 +9,7 @@ measurement of 178,000 a second at 12 µs for Valkey and 223,000 at 25 µs for P
 | The same for Valkey | Nothing, on the quiet machine |
 | More connections than eight | At most a sixth more, at two and a half to five times the p99 |
 
-Both aims are missed by far: docs/peers.md has 0.9 and 0.6 times PostgreSQL's peak, at about Valkey's CPU. The comparison sets our
+Both aims were missed by far, at 0.9 and 0.6 times PostgreSQL's peak, at about Valkey's CPU. The comparison sets our
 rate at 10 ms against their rate at any wait; at equal waits we lead tenfold or more. Tallyhall's CPU per decision was still falling with
 the rate (18 µs at 250,000, 12 to 14 at 500,000), which suggests a cost per turn that small batches do not spread. At 500,000 it kept up, but
 with stalls that were not traced.
@@ -30,3 +30,28 @@ waiting for a delayed ACK. `strace` showed that Valkey 9.1.0 sets `TCP_NODELAY` 
 | PostgreSQL: connections chosen by the rate | On `hot`, one connection had half the p99 of two, which queue for the row's lock. On `fleet`, eight held 136,000 and 151,000 in two rounds of three |
 
 The bar is now five times 454,000 a second, and a third of 4.5 µs. Valkey's p99 still passes 10 ms at a sixth to a quarter of its peak; that was not traced.
+
+## Where we stand, and why
+
+The stalls at 500,000 a second were the generator's heap ([worst-second.md](worst-second.md)). Without them, and with load that rises over 5 s, three nodes held 1,000,000 a second on `hot`
+at 9.5 ms and 5.5 µs and peaked at 1,320,000; on `fleet` they held 600,000 and peaked at 800,000. Those were single runs in the host's fast hours. The figures in docs/peers.md are lower for three reasons.
+
+- **The host was slower**, by about a third.
+- **The workload files begin at their full rate**, on a limit that has one range. It splits within two seconds, but by then a million requests are retrying, and near capacity
+  they never drain. The peers have nothing to split.
+- **Hot threads now spin**, which costs about a fifth more CPU at these rates.
+
+Five times is out of reach of this design on three nodes. Each node applies every decision on one thread, so 2,150,000 a second leaves that thread 0.47 µs for each, and at our best peak it took 0.75, mostly in cache misses
+on filters and on requests that another core decoded. The cure is several decision threads in a node, or more nodes: 17 servers carried 1,600,000 on one limit. A third of Valkey's CPU would be 0.5 µs on each replica, which is what
+storing the record alone takes us; Valkey keeps its keys in a hash in memory.
+
+Against the `baseline` commit, alternating on three nodes (`f91530f` and `49fd7d6`):
+
+| | Baseline | Later |
+|---|--:|--:|
+| `peer-hot.json` at 250,000 a second: p99, ms | collapsed, 119, 26 | 37, 31, 7 |
+| ...CPU a decision, µs | 19.5, 13.9, 14.7 | 19.2, 19.1, 17.6 |
+| A cut of `hot-split.json`: worst second, ms | 2,294; 1,909; 313 | 375, 44, 31 |
+| ...CPU a decision, µs | 84, 84, 95 | 83, 82, 83 |
+
+So the gain is in the tail and in the peak. At a moderate rate a decision costs more CPU than it did.

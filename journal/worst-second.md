@@ -69,7 +69,7 @@ a second code path. What remains is one packet each way for each request of 264 
 ## Cache misses
 
 A miss costs about 300 ns on this machine, and holds took a third of the hot thread: five objects each, in sorted pages that shifted half
-their entries on every write. They are now one array each, in unsorted pages with a line of tags, and are fetched 32 at a time so that the misses
+their entries on every write. They are now one array each, in unsorted pages, and are fetched 32 at a time so that the misses
 overlap. Shifting the Raft logs' lists twice a second took up to 5 ms under ZGC's barriers, so they drop whole chunks.
 
 ## The disk's interrupts
@@ -78,15 +78,60 @@ A run on all 32 cores was ten times worse than one on 28. The watchdog kept find
 after another. The VM's one disk queue sends all its interrupts, some 30,000 a second from eight logs, to core 31, and whichever thread
 lands there loses over half its time. The figures are taken off that core, and given for all 32 as well.
 
-## Gentler moves, not shown to help
+## A thread that keeps changing core
 
-In full runs the seconds over 10 ms are the split's and the one in which some 50 replicas move, when 200 callers each connect to five more
-nodes. One move at a time for each node was tried in three full runs, and still had leaders on all nodes within 5 s. But the host had
-slowed by then (134 µs a decision against 96), so its worst seconds of 19 to 29 ms say nothing either way. It was taken back,
-since on real machines spreading is too slow already.
+On a slow day (115 to 140 µs a decision) the worst second was 100 to 400 ms again, and before the split. A count of the hot thread's turns for each tenth of a
+second showed why: it was 85% busy, and a backlog made each request dearer, not cheaper, so one hiccup took half a second to clear. Its profile was cache misses everywhere.
+
+| Guess | Trial | Result |
+|---|---|---|
+| Misses in the TLB, since ZGC's heap has small pages | `MADV_COLLAPSE` on the heap in mid-run, and then on the code | 75% busy became 72%. Not built |
+| The same | Generational Shenandoah with huge pages | Worse, at 140 µs against 124 |
+| The table of holds, a quarter of the profile | Pages became hash tables, the search for a page lost its branches, and charges no longer warm it | Warming it fell from 17% of the thread to 11%. The thread was as busy as before, within the noise |
+| The thread loses its cache altogether | Even a range's one account missed. `/proc` showed 430 moves to another core each second, so it was pinned in mid-run, three times | 73 to 77% busy became 56 to 66% each time |
+
+Two cures were run against no change, twice each in turn, on a 26-second cut:
+
+| | Before the split, ms | The split's second, ms | The moves, ms | CPU a decision, µs |
+|---|--:|--:|--:|--:|
+| No change | 5 to 15 | 45, 40 | 23, 23 | 124, 124 |
+| Every node's thread pinned to a core | 5 to 10 | 17, 20 | 32, 53 | 104, 104 |
+| **The hot thread spins, and so never gives up its core** | 4 to 14 | 10, 17 | 33, 26 | 120, 126 |
+| Every node's thread spins | 2 to 11 | 11, 20 | 20, 37 | 150, 160 |
+
+Pinning saves most CPU, but a pinned thread queues behind whatever is on its core, which showed during the moves. It would also need Linux, and care that two nodes
+never choose one core. Spinning is portable and nearly free where the thread is hot, so `Vigil` does it only there. It is not free everywhere: `peer-hot.json` at
+400,000 a second, where all three nodes qualify, went from 13.0, 14.2 and 11.9 µs to 15.8, 16.2 and 14.7, for a like p99. The worst second ranks above CPU, so it stays.
+
+## Gentler moves
+
+Some 55 replicas moved within a second and a half. One move at a time for each node was tried first, while the host's speed was changing, and showed nothing. A small
+copy is over in milliseconds, so it is the rate of starts that matters. With a quarter of a second between a node's starts, alternating runs gave the moves' worst second as 18, 18 and
+15 ms against 32, 66 and 46, and leaders reached all nodes just as soon. On real machines spreading is too slow when load sets in fast, so a node that is refusing requests ignores the gap.
+
+## History and holds
+
+With 20 times the history the worst second was 262 to 365 ms. Each chunk of a snapshot is copied six times on its way, so allocation jumped to a gigabyte a second, the collector
+passed its target by half, and the decision thread grew the heap after all. The room ahead is now 2 GB, the target is 60% of it and not 80%, and it is never given back, since it
+would have to be taken again under load. That gave 54 ms, in the split's second.
+
+There the children copied every page of holds on its first write, as after a checkpoint, though no frozen view shared them. They now inherit the parent's right to write. The JVM was also making
+classes in mid-turn for method handles and JSON fields on their 127th use, at up to 10 ms each; two properties in `node.options` stop nearly all of that.
+
+## All of the last three sections, against none
+
+Commits `06b24b4` and `a614d71` in turn, on another VM, with a 24-second cut. Its host was busy during the first two pairs.
+
+| | Before | After |
+|---|--:|--:|
+| The worst second, ms | 71, 98, 30 | 29, 52, 13 |
+| The neighbours' worst second, ms | 57, 47, 20 | 14, 15, 10 |
+| CPU a decision, µs | 140, 120, 133 | 134, 137, 133 |
+
+A build just before the first, in the host's fast hours (96 to 99 µs), had given 11.6, 12.2 and 16.8 ms on the full workload. So the host moves this figure as much as this work did.
 
 ## Still there
 
 - All eight logs share one virtual disk, and stall together for 5 to 6 ms every few seconds. Syncing background files every 512 KB instead of 2 MB did not end it.
-- With 20 times the history, or 800,000 holds, single seconds during the moves are several times slower.
-- The hot thread is about 60% busy before the split, so a slowdown by half builds a queue at once.
+- After the split, eight nodes and the generator nearly fill the machine, and the generator's own lag reaches 5 to 9 ms during the moves.
+- A snapshot's chunks still pass through the decision thread.
