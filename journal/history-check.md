@@ -58,3 +58,35 @@ the record, and dropping the mark could give two callers an unmarked answer. The
 The rule's first replacement excused a lone marked answer from any request that met a fault, the five seconds after one, or a wait long enough
 for a node to resend. A second model, asked whether that was as strict, found that it excused nearly every answer, since faults follow each other
 closely. So the excuse is now also capped, at three outcomes of a status plus 2%.
+
+## Model-checked at `a614d71`
+
+A model that had not written the product made each run once, side by side on a 32-core VM. Both history
+checks, on 8 cores each, passed every row. P1 to P9 were at stake this often:
+
+| Run | P1 | P2 | P3 | P4 | P5 | P6 | P7 | P8 | P9 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 3 nodes, seed 1 | 27,015 | 192,641 | 43,407 | 22,625 | 35,751 | 2,317 | 59,369 | 116,572 | 199,616 |
+| 5 nodes, seed 7 | 25,800 | 147,348 | 36,159 | 17,274 | 29,485 | 452 | 48,023 | 84,613 | 146,195 |
+
+No audit found a violation or a wrong denial, but `chaos` failed:
+
+| Run | Cores | Keys audited | Undecided | Result |
+|---|---|--:|--:|---|
+| `chaos --seconds 240`, seed 303144 | 8 | 336,052 | 0 | **Failed as incomplete** |
+| `bench workloads/variants/overload-faults.json --nodes 3` | 2 for the nodes | 2,916,257 | 2,163,369 | Passed, with 7.3 million `busy` answers |
+| `bench workloads/crash-at-peak.json --scale 0.1 --nodes 5` | 16 | 13,058,559 | 0 | Passed |
+| The same with `--nodes 3` | 16 | 13,058,559 | 0 | Passed; decision threads spun in 9 of 24 samples |
+
+- **`chaos` did not finish one move.** The range split meanwhile, and its id stayed with a part outside the
+  workspace. The tool's `ShardMove` then falls back to its first look at the replicas, which explains why it kept
+  asking for a move to a node that already had one. The 409 that it got is the right answer.
+- **The simulation** passes seeds 1 to 4,000, and catches all 27 planted bugs, the last by seed 2,054.
+- **`marks` catches a mark that is always wrong, but not a rare one.** In copies of the 5-node history, marking every first
+  `allowed`, `denied`, `voided`, `committed`, `released` or `granted` fails, as does marking 3% of `allowed`. Marking 1% of
+  `allowed` (560 answers, each given within 10 ms) passes, although the two runs needed the excuse only 3 and 7 times.
+  Marking every `expired` passes too, since a hold may expire by itself.
+- **The ledger's `PagedMap`** agreed with a `TreeMap` over 12 million random steps, with colliding keys, stale hints,
+  2,414 cuts and 15,640 frozen views. Reading the product's changes since `06b24b4` found no way to lose data or answer wrongly.
+- **No test was found for four bounds:** 64 meters in a request, 64 limits at once, 512 ever, and 10,000 grants in a period.
+  Each held when tried once on one node.
