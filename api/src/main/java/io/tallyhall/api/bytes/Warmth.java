@@ -1,5 +1,7 @@
 package io.tallyhall.api.bytes;
 
+import java.lang.invoke.VarHandle;
+
 /** Java has no prefetch, so the cache is warmed by loads, which the compiler must not remove. */
 public final class Warmth {
   private static final long UNLIKELY = 0x6a09e667f3bcc908L;
@@ -9,7 +11,7 @@ public final class Warmth {
   /** Makes the sum of some loads seem to matter. */
   public static void keep(long touched) {
     if (touched == UNLIKELY) {
-      Thread.onSpinWait();
+      VarHandle.fullFence();
     }
   }
 }
