@@ -88,7 +88,15 @@ public final class Cluster implements AutoCloseable {
   }
 
   public List<Range> ranges(String workspace) throws IOException, InterruptedException {
-    return get("/v1/admin/ranges?workspace=" + URLEncoder.encode(workspace, StandardCharsets.UTF_8))
+    return listRanges("?workspace=" + URLEncoder.encode(workspace, StandardCharsets.UTF_8));
+  }
+
+  public List<Range> allRanges() throws IOException, InterruptedException {
+    return listRanges("");
+  }
+
+  private List<Range> listRanges(String query) throws IOException, InterruptedException {
+    return get("/v1/admin/ranges" + query)
         .required("ranges")
         .valueStream()
         .map(

@@ -23,16 +23,13 @@ final class ShardMove {
   private record Step(String from, String to, boolean leaderOnly) {}
 
   private final Cluster cluster;
-  private final String workspace;
   private final Range origin;
   private final double stallS;
   private final List<String> preferred;
   private volatile String destination;
 
-  ShardMove(Cluster cluster, String workspace, Range origin, double stallS, long seed)
-      throws IOException {
+  ShardMove(Cluster cluster, Range origin, double stallS, long seed) throws IOException {
     this.cluster = cluster;
-    this.workspace = workspace;
     this.origin = origin;
     this.stallS = stallS;
     preferred =
@@ -113,8 +110,9 @@ final class ShardMove {
         .flatMap(from -> target.map(to -> new Step(from, to, false)));
   }
 
+  /** Among all ranges, since a split may have left this one outside the workspace. */
   private Range look() throws IOException, InterruptedException {
-    return cluster.ranges(workspace).stream()
+    return cluster.allRanges().stream()
         .filter(it -> it.id() == origin.id())
         .findFirst()
         .orElse(origin);

@@ -69,11 +69,7 @@ final class Shards {
   ShardMove move(Event.Move event) throws IOException, InterruptedException {
     ShardMove move =
         new ShardMove(
-            cluster,
-            hottest(event.group(), event.atS()),
-            busiest(event.group(), event.atS()),
-            event.stallS(),
-            random.nextLong());
+            cluster, busiest(event.group(), event.atS()), event.stallS(), random.nextLong());
     moves.put(event.group(), move);
     return move;
   }
