@@ -11,6 +11,8 @@ from .report import Report
 _MAY_BE_MARKED = ("allowed", "denied", "voided", "committed", "granted", "expired", "released")
 _EXCUSED_OUTCOMES = 3
 _EXCUSED_SHARE = 0.02
+_MOST_FOR_SHARE = 50
+"""Only what is in flight at a fault can be resent, and that does not grow with the rate."""
 
 
 class Causes:
@@ -41,7 +43,8 @@ class Causes:
     def judge(self, report: Report) -> None:
         for status, excused in self._excused.items():
             report.details["marks"][f"{status} after a node's own resend"] = len(excused)
-            seldom = len(excused) <= _EXCUSED_OUTCOMES + _EXCUSED_SHARE * self._outcomes[status]
+            share = min(_MOST_FOR_SHARE, _EXCUSED_SHARE * self._outcomes[status])
+            seldom = len(excused) <= _EXCUSED_OUTCOMES + share
             report.expect("marks", seldom, "too many lone attempts are marked", *excused)
 
 
