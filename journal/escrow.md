@@ -96,6 +96,10 @@ and then its own write. So every delay in a turn is paid a dozen times. Escrow's
 node with parked requests takes its shortest turns; with a rehearsal that runs out of budget too, a 16-second cut gave 25 ms in the worst second and 15 to 18 later.
 One counter gained as much, and still wins at this rate: 5.2 ms in its worst second, at 75 µs a decision against 104.
 
+The collapse is still there, only further away. Commits `06b24b4` and `a614d71`, in turn on a VM whose host was overcommitted, gave worst seconds of over 15 s, 105 ms and 6.4 s, against 14.9 s, over 15 s and 4.4 s. The
+host's load changed too much between runs to rank them. Holders park a bounded number of requests, so once a proof takes 100 ms they pass hardly more than arrives, and refusing the rest takes the CPU that would shorten it.
+That is a reading of the code, not a trace.
+
 ## Denials that would have fitted
 
 The audit can only bound from outside how many denials fitted at every instant, and its bound is 0. From inside, a holder can compare each denied amount

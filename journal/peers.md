@@ -45,13 +45,13 @@ Five times is out of reach of this design on three nodes. Each node applies ever
 on filters and on requests that another core decoded. The cure is several decision threads in a node, or more nodes: 17 servers carried 1,600,000 on one limit. A third of Valkey's CPU would be 0.5 µs on each replica, which is what
 storing the record alone takes us; Valkey keeps its keys in a hash in memory.
 
-Against the `baseline` commit, alternating on three nodes (`f91530f` and `49fd7d6`):
+Against the `baseline` commit, alternating on three nodes (`f91530f` and the code of `a614d71`):
 
 | | Baseline | Later |
 |---|--:|--:|
-| `peer-hot.json` at 250,000 a second: p99, ms | collapsed, 119, 26 | 37, 31, 7 |
-| ...CPU a decision, µs | 19.5, 13.9, 14.7 | 19.2, 19.1, 17.6 |
-| A cut of `hot-split.json`: worst second, ms | 2,294; 1,909; 313 | 375, 44, 31 |
-| ...CPU a decision, µs | 84, 84, 95 | 83, 82, 83 |
+| `peer-hot.json` at 250,000 a second: p99, ms | 9,830; 18; 19 | 7.1, 7.0, 6.8 |
+| ...CPU a decision, µs | 17.5, 13.8, 14.2 | 18.9, 19.3, 19.3 |
+| A 16-second cut of `hot-split.json`: worst second, ms | 3,031; 758; 422 | 25, 35, 17 |
+| ...CPU a decision, µs | 98, 96, 97 | 87, 84, 86 |
 
-So the gain is in the tail and in the peak. At a moderate rate a decision costs more CPU than it did.
+So the gain is in the tail and in the peak. With a few fat callers at a moderate rate, a decision costs a third more CPU than it did.
