@@ -90,3 +90,24 @@ No audit found a violation or a wrong denial, but `chaos` failed:
   2,414 cuts and 15,640 frozen views. Reading the product's changes since `06b24b4` found no way to lose data or answer wrongly.
 - **No test was found for four bounds:** 64 meters in a request, 64 limits at once, 512 ever, and 10,000 grants in a period.
   Each held when tried once on one node.
+
+## Model-checked at `acc31bf`
+
+Two changes answer those findings. `ShardMove` now looks for its range among all ranges, not only the workspace's. The 2% in the
+`marks` excuse now stops at 50, so at most 53 outcomes of a status are excused. A model that had not written them found that neither
+loosens a check, and made each run once, side by side on 8 cores each of a busy 32-core VM. Both history checks passed every row:
+
+| Run | P1 | P2 | P3 | P4 | P5 | P6 | P7 | P8 | P9 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 3 nodes, seed 1 | 23,036 | 155,826 | 33,936 | 18,466 | 29,763 | 30 | 47,626 | 90,505 | 154,739 |
+| 5 nodes, seed 7 | 21,742 | 118,049 | 28,263 | 13,913 | 24,058 | 1,100 | 39,282 | 65,011 | 80,982 |
+
+- **`chaos --seconds 240 --seed 303144` passed** as complete: 336,052 keys, none undecided, no violation or wrong denial.
+  Its timing differed, with the hot workspace already in four ranges at the first move, so it does not prove the fix.
+- **The stale step was forced instead**, by splitting a workspace between `ShardMove`'s first look and its run. The old tool
+  failed with the same 409 in two of three tries, and the new one finished all three.
+- **`marks` now catches 1% of a common answer, but still not of a rare one.** The two histories from `a614d71` still pass. In copies of
+  the 5-node one, marking 1% of first `allowed` (560 answers), `denied` (717), `committed` (79) or `released` (165) fails.
+  Marking 1% of `voided` (53) or `granted` (4) passes. The two new runs needed the excuse 2 and 4 times.
+- **The simulation** passes seeds 1 to 1,000.
+- **Neither change came with a test.** The checker's own test of the cap covers only the first three outcomes.
