@@ -41,8 +41,11 @@ at 9.5 ms and 5.5 µs and peaked at 1,320,000; on `fleet` they held 600,000 and 
   they never drain. The peers have nothing to split.
 - **Hot threads now spin**, which costs about a fifth more CPU at these rates.
 
-Five times is out of reach of this design on three nodes. Each node applies every decision on one thread, so 2,150,000 a second leaves that thread 0.47 µs for each, and at our best peak it took 0.75, mostly in cache misses
-on filters and on requests that another core decoded. The cure is several decision threads in a node, or more nodes: 17 servers carried 1,600,000 on one limit. A third of Valkey's CPU would be 0.5 µs on each replica, which is what
+A later round with all three in turn found the peers at their best too: PostgreSQL peaked at 579,000 and Valkey at 458,000, at 3.8 µs, where the rounds before had given at most 430,000 and 339,000 on `hot`.
+So figures from different hours had flattered us: 1.4 times PostgreSQL's peak became 1.1.
+
+Five times is out of reach of this design on three nodes. Each node applies every decision on one thread, so 2,900,000 a second leaves that thread 0.35 µs for each, and at our best peak it took 0.75, mostly in cache misses
+on filters and on requests that another core decoded. The cure is several decision threads in a node, or more nodes: 17 servers carried 1,600,000 on one limit. A third of Valkey's CPU would be 0.4 µs on each replica, which is what
 storing the record alone takes us; Valkey keeps its keys in a hash in memory.
 
 Against the `baseline` commit, alternating on three nodes (`f91530f` and the code of `a614d71`):
