@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Repeats a request, unchanged, until it is decided or its time is up.
  *
- * <p>A call ends as {@code moving} or {@code busy} only if every attempt was turned away. Once one
- * attempt is in doubt, no later refusal speaks for it, and an undecided call ends as {@code
- * unknown}.
+ * <p>A call ends as {@code moving}, {@code busy} or one of the {@link Refusals} only if every
+ * attempt was turned away. While one attempt is in doubt, no other's refusal speaks for it, and an
+ * undecided call ends as {@code unknown}.
  *
  * <p>A range that says {@code moving} gets a gate: calls to it wait here while one of them probes.
  * When the probe gets through, each answer lets two more go, so the range sees a ramp, not a wave.
@@ -32,6 +32,14 @@ public final class Resender {
   private static final long ATTEMPT_BUDGET_MS = 2_000;
 
   private static final int MAX_BACKOFF_DOUBLINGS = 5;
+
+  /** Hears how a forwarded call ends. */
+  public interface Listener {
+    /**
+     * @param resent another attempt of the call is in doubt, so it may be what this answer replays
+     */
+    void ended(Answer answer, boolean resent);
+  }
 
   private final Router router;
   private final Scheduler scheduler;
@@ -66,13 +74,13 @@ public final class Resender {
         request instanceof Request.Decide decide && decide.firstSentAtMs() == 0
             ? decide.firstSentAt(scheduler.wallMillis())
             : request;
-    forward(stamped, position, timeoutMs, done);
+    forward(stamped, position, timeoutMs, (answer, resent) -> done.accept(answer));
   }
 
   /** Someone else's request: this machine's clock has no say in its {@code first_sent_at}. */
-  public void forward(Request request, Position position, long timeoutMs, Consumer<Answer> done) {
+  public void forward(Request request, Position position, long timeoutMs, Listener done) {
     if (calls >= maxCalls) {
-      done.accept(tooManyCalls(maxCalls));
+      done.ended(tooManyCalls(maxCalls), false);
       return;
     }
     calls++;
@@ -87,8 +95,13 @@ public final class Resender {
   public void finish(Request.Decide request, long timeoutMs, Consumer<Answer> done) {
     calls++;
     long deadline = scheduler.nanos() + MILLISECONDS.toNanos(timeoutMs);
-    Call call = new Call(request.asFinishOnly(), request.position(), deadline, done);
-    call.inDoubt = true;
+    Call call =
+        new Call(
+            request.asFinishOnly(),
+            request.position(),
+            deadline,
+            (answer, resent) -> done.accept(answer));
+    call.lostAnAnswer = true;
     dispatch(call, timeoutMs);
   }
 
@@ -149,14 +162,20 @@ public final class Resender {
     final Request request;
     final Position position;
     final long deadlineNanos;
-    final Consumer<Answer> done;
+    final Listener done;
     Answer.@Nullable Retry lastRefusal;
+
+    /** A refusal that resending will not help, kept until the other attempts have answered. */
+    @Nullable Answer rejection;
+
+    int awaitedAnswers;
+    boolean lostAnAnswer;
     boolean tried;
-    boolean inDoubt;
+    boolean resentInDoubt;
     boolean ended;
     int pauses;
 
-    Call(Request request, Position position, long deadlineNanos, Consumer<Answer> done) {
+    Call(Request request, Position position, long deadlineNanos, Listener done) {
       this.request = request;
       this.position = position;
       this.deadlineNanos = deadlineNanos;
@@ -172,12 +191,18 @@ public final class Resender {
       if (!ended) {
         ended = true;
         calls--;
-        done.accept(answer);
+        done.ended(answer, inDoubt());
       }
     }
 
+    boolean inDoubt() {
+      return lostAnAnswer || awaitedAnswers > 0;
+    }
+
     void giveUp() {
-      if (inDoubt) {
+      if (rejection != null) {
+        end(inDoubt() ? Refusals.inDoubtDespite(rejection) : rejection);
+      } else if (inDoubt()) {
         end(Router.unknown("an attempt was under way, and no decision came in time"));
       } else {
         end(lastRefusal != null ? lastRefusal : Router.busy("time ran out before it was sent"));
@@ -199,23 +224,38 @@ public final class Resender {
     void start(long remainingMs) {
       resends += call.tried ? 1 : 0;
       call.tried = true;
+      call.awaitedAnswers++;
       router.attempt(call.request, call.position, Math.min(remainingMs, ATTEMPT_BUDGET_MS), this);
     }
 
     @Override
     public void overdue() {
-      answered(Router.unknown("the answer is overdue"));
+      goOnAfter(Router.unknown("the answer is overdue"));
       replaced = true;
     }
 
     @Override
     public void answered(Answer answer) {
-      if (!(answer instanceof Answer.Retry retry)) {
-        boolean shutOut =
-            answer.status() == Status.UNAUTHORIZED || answer.status() == Status.FORBIDDEN;
-        call.end(shutOut && call.inDoubt ? Router.unknown("the token stopped working") : answer);
-      } else if (!replaced && !call.ended) {
-        resend(retry);
+      call.awaitedAnswers--;
+      call.lostAnAnswer |= answer.status() == Status.UNKNOWN;
+      if (Refusals.speaksForOneAttempt(call.request, answer)) {
+        call.rejection = answer;
+      } else if (!(answer instanceof Answer.Retry)) {
+        call.end(answer);
+      }
+      if (call.rejection != null && (call.lostAnAnswer || call.awaitedAnswers == 0)) {
+        call.giveUp();
+      }
+      goOnAfter(answer);
+    }
+
+    private void goOnAfter(Answer answer) {
+      if (!replaced && !call.ended) {
+        if (call.rejection == null) {
+          resend((Answer.Retry) answer);
+        } else {
+          scheduler.after(call.deadlineNanos - scheduler.nanos(), call::giveUp);
+        }
       }
       if (from != null && !replaced) {
         from.heard(answer);
@@ -224,8 +264,8 @@ public final class Resender {
 
     private void resend(Answer.Retry retry) {
       if (retry.status() == Status.UNKNOWN) {
-        dispatchAfter(call, call.inDoubt ? pauseNanos(retry, call.pauses++) : 0);
-        call.inDoubt = true;
+        dispatchAfter(call, call.resentInDoubt ? pauseNanos(retry, call.pauses++) : 0);
+        call.resentInDoubt = true;
         return;
       }
       call.turnedAway(retry);

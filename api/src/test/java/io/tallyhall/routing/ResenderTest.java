@@ -9,6 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
@@ -20,12 +23,26 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ResenderTest {
   private static final Answer UNKNOWN = new Answer.Retry(Status.UNKNOWN, "unknown", 0, null);
+  private static final Answer NO_LIMIT = new Answer.Refused(Status.NO_LIMIT, "");
+  private static final List<Status> REFUSALS =
+      List.of(
+          Status.NO_LIMIT,
+          Status.NOT_FOUND,
+          Status.TOO_OLD,
+          Status.MISMATCH,
+          Status.INVALID,
+          Status.UNAUTHORIZED,
+          Status.FORBIDDEN);
 
   private final Stage stage = Stage.ledByA();
 
@@ -69,6 +86,88 @@ class ResenderTest {
     stage.answerNext(UNKNOWN);
     stage.keepAnswering(new Answer.Refused(Status.UNAUTHORIZED, ""), 10);
     assertThat(stage.statuses()).containsExactly(Status.UNKNOWN);
+  }
+
+  static Stream<Arguments> changesAndRefusals() {
+    Amounts amounts = Amounts.of("tokens", 1);
+    return Stream.of(
+            Request.Decide.charge("w", "k", amounts),
+            Request.Decide.reserve("w", "k", amounts, 1_000),
+            Request.Decide.commit("w", "k", amounts),
+            Request.Decide.release("w", "k"),
+            Request.Decide.extend("w", "k", 1_000),
+            new Request.Grant("w", "tokens", "k", 1),
+            new Request.PutLimit("w", "tokens", LimitSpec.of("tokens", PeriodKind.DAY), 1, 1L, 7),
+            new Request.DeleteLimit("w", "tokens", null, 7))
+        .flatMap(
+            request ->
+                Stream.concat(
+                        REFUSALS.stream().map(status -> new Answer.Refused(status, "the cause")),
+                        request instanceof Request.Decide
+                            ? Stream.empty()
+                            : Stream.of(new Answer.Conflict("the cause", null)))
+                    .map(refusal -> Arguments.of(request, refusal)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("changesAndRefusals")
+  void aRefusalIsReportedOnlyWithNoAttemptInDoubt(Request request, Answer refusal) {
+    assertThat(outcome(request, busy(1), refusal)).isEqualTo(refusal);
+    assertThat(outcome(request, UNKNOWN, refusal))
+        .isInstanceOfSatisfying(
+            Answer.Retry.class,
+            retry -> {
+              assertThat(retry.status()).isEqualTo(Status.UNKNOWN);
+              assertThat(retry.message())
+                  .containsIgnoringCase("(" + refusal.status() + ": the cause)");
+            });
+  }
+
+  @Test
+  void aReadAndAKeysConflictAreReportedAfterAnAttemptInDoubt() {
+    Answer conflict = new Answer.Conflict("", HoldState.COMMITTED);
+    assertThat(outcome(Request.Decide.release("w", "k"), UNKNOWN, conflict)).isEqualTo(conflict);
+    assertThat(outcome(Request.Decide.lookup("w", "k"), UNKNOWN, NO_LIMIT)).isEqualTo(NO_LIMIT);
+    assertThat(outcome(new Request.ListLimits("w"), UNKNOWN, NO_LIMIT)).isEqualTo(NO_LIMIT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRefusalWaitsForTheOtherAttemptsAnswer(boolean ofTheOverdueOne) {
+    for (Answer other : List.of(ALLOWED, NO_LIMIT, busy(1), UNKNOWN)) {
+      Stage slow = Stage.ledByA();
+      slow.call("k", 5_000);
+      slow.pass(2_100);
+      slow.answer(ofTheOverdueOne ? slow.sent.removeFirst() : slow.sent.removeLast(), NO_LIMIT);
+      assertThat(slow.answers).isEmpty();
+      slow.answerNext(other);
+      assertThat(slow.statuses())
+          .containsExactly(other.status() == Status.BUSY ? Status.NO_LIMIT : other.status());
+    }
+  }
+
+  @Test
+  void aRefusalBesideAnAttemptThatNeverAnswersEndsUnknownOnTime() {
+    stage.call("k", 3_000);
+    stage.sent.remove();
+    stage.pass(2_100);
+    stage.answerNext(NO_LIMIT);
+    stage.pass(900);
+    assertThat(stage.sent).isEmpty();
+    assertThat(stage.statuses()).containsExactly(Status.UNKNOWN);
+  }
+
+  @Test
+  void aForwardedCallSaysWhetherAnotherAttemptIsInDoubt() {
+    List<Boolean> flags = new ArrayList<>();
+    Request request = Stage.charge("k");
+    for (Answer first : List.of(ALLOWED, busy(1), UNKNOWN)) {
+      stage.resender.forward(
+          request, request.position(), 100, (answer, resent) -> flags.add(resent));
+      stage.answerNext(first);
+      stage.keepAnswering(ALLOWED, 10);
+    }
+    assertThat(flags).containsExactly(false, false, true);
   }
 
   @Test
@@ -205,13 +304,22 @@ class ResenderTest {
       assertThat(ended).as("seed %d", seed).hasSize(400);
       assertThat(maybeCharged.stream().map(ended::get))
           .as("seed %d", seed)
-          .doesNotContain(Status.MOVING, Status.BUSY);
+          .doesNotContain(Status.MOVING, Status.BUSY, Status.NO_LIMIT);
     }
+  }
+
+  private static Answer outcome(Request request, Answer first, Answer later) {
+    Stage stage = Stage.ledByA();
+    stage.resender.send(request, 100, stage.answers::add);
+    stage.answerNext(first);
+    stage.keepAnswering(later, 10);
+    assertThat(stage.answers).hasSize(1);
+    return stage.answers.get(0);
   }
 
   private static void misbehave(Stage stage, Random random, Set<String> maybeCharged) {
     Stage.Sent sent = stage.sent.remove();
-    int choice = random.nextInt(10);
+    int choice = random.nextInt(11);
     if (choice < 4) {
       maybeCharged.add(((Request.Decide) sent.request()).key());
     }
@@ -221,6 +329,7 @@ class ResenderTest {
       case 2 -> stage.router.broken(sent.address());
       case 3 -> {}
       case 4, 5 -> stage.answer(sent, busy(random.nextInt(50)));
+      case 10 -> stage.answer(sent, NO_LIMIT);
       default ->
           stage.answer(
               sent,

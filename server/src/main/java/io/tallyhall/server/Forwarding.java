@@ -33,7 +33,9 @@ final class Forwarding implements Forwarder {
     if (partition.cutsServers()) {
       link.attempt(request, request.position(), TIMEOUT_MS, answer);
     } else {
-      client.resender().forward(request, request.position(), TIMEOUT_MS, answer);
+      client
+          .resender()
+          .forward(request, request.position(), TIMEOUT_MS, (given, _) -> answer.accept(given));
     }
   }
 }

@@ -25,8 +25,15 @@ import org.jspecify.annotations.Nullable;
 public final class History {
   private final Map<String, List<Exchange>> attemptsByWorkspace = new TreeMap<>();
   private final List<Exchange> calls = new ArrayList<>();
+  private final Map<Exchange, Exchange> callsByAttempt = new LinkedHashMap<>();
 
-  public void addAttempt(Exchange attempt) {
+  /** An attempt that was made for {@code call}. */
+  public void addAttempt(Exchange attempt, Exchange call) {
+    addAttempt(attempt);
+    callsByAttempt.put(attempt, call);
+  }
+
+  void addAttempt(Exchange attempt) {
     if (attempt.request() instanceof Request.OnWorkspace request) {
       attemptsByWorkspace.computeIfAbsent(request.workspace(), _ -> new ArrayList<>()).add(attempt);
     }
@@ -38,6 +45,7 @@ public final class History {
 
   /** Throws a {@link Violation} for the first broken promise. */
   public void check() {
+    callsByAttempt.forEach((attempt, call) -> CallCheck.check(call, attempt));
     Map<String, List<Exchange>> callsByKey = group(calls, History::decisionKey);
     for (List<Exchange> attempts : attemptsByWorkspace.values()) {
       Collection<LimitStory> limits = limits(attempts);

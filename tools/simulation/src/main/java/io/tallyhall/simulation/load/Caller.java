@@ -22,6 +22,7 @@ import io.tallyhall.simulation.world.World;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,11 @@ public final class Caller implements Transport, Scheduler {
   private final Router router;
   private final Resender resender;
   private final Map<String, Connection> connections = new HashMap<>();
+
+  /** The router hands a call's own position object to {@link #send} with each attempt. */
+  private final IdentityHashMap<Position, Exchange> callsByPosition = new IdentityHashMap<>();
+
+  private final Map<Long, Exchange> callsByAttemptId = new HashMap<>();
   private int unanswered;
 
   public Caller(World world, Cluster cluster, History history) {
@@ -56,8 +62,11 @@ public final class Caller implements Transport, Scheduler {
   public void call(Request request, long timeoutMs, Consumer<Answer> done) {
     Exchange call = new Exchange(request, world.stamp());
     history.addCall(call);
+    Position position = request.position();
+    callsByPosition.put(position, call);
     resender.send(
         request,
+        position,
         timeoutMs,
         answer -> {
           call.finish(answer, world.stamp());
@@ -72,6 +81,9 @@ public final class Caller implements Transport, Scheduler {
   @Override
   public void send(String address, long id, long budgetMs, Request request, Position position) {
     Connection connection = connections.computeIfAbsent(address, Connection::new);
+    if (!(request instanceof Request.FindRoutes)) {
+      callsByAttemptId.put(id, requireNonNull(callsByPosition.get(position)));
+    }
     byte[] body = frame(writer -> writer.request(id, budgetMs, request));
     cluster.wires().carry(() -> connection.arrive(body));
   }
@@ -135,7 +147,10 @@ public final class Caller implements Transport, Scheduler {
       server.input(
           node -> {
             Exchange attempt = new Exchange(request, world.stamp());
-            history.addAttempt(attempt);
+            Exchange call = callsByAttemptId.remove(id);
+            if (call != null) {
+              history.addAttempt(attempt, call);
+            }
             underWay.add(attempt);
             unanswered++;
             world.trace(() -> machine.name() + " gets " + request);

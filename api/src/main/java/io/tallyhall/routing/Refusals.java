@@ -1,0 +1,46 @@
+package io.tallyhall.routing;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import java.util.Locale;
+
+/** Which answers are true of one attempt only, and so cannot end a call with another in doubt. */
+final class Refusals {
+  private Refusals() {}
+
+  /**
+   * Whether the answer says that nothing changed, although another copy of the request could still
+   * change something: its limit or its hold may appear before that copy arrives. A key's {@code
+   * conflict} is not one, since it comes from a record that binds every copy.
+   */
+  static boolean speaksForOneAttempt(Request request, Answer answer) {
+    if (answer instanceof Answer.Conflict) {
+      return !(request instanceof Request.Decide);
+    }
+    return answer instanceof Answer.Refused && !onlyReads(request);
+  }
+
+  /** What a caller is told in place of such an answer. */
+  static Answer.Retry inDoubtDespite(Answer refusal) {
+    String message =
+        refusal instanceof Answer.Conflict conflict
+            ? conflict.message()
+            : ((Answer.Refused) refusal).message();
+    return Router.unknown(
+        "an earlier attempt may still take effect, though a later one was refused (%s: %s)"
+            .formatted(refusal.status().name().toLowerCase(Locale.ROOT), message));
+  }
+
+  private static boolean onlyReads(Request request) {
+    if (request instanceof Request.Decide decide) {
+      return decide.op() == Op.CHECK || decide.op() == Op.LOOKUP;
+    }
+    return request instanceof Request.ReadUsage
+        || request instanceof Request.ListLimits
+        || request instanceof Request.ListHolds
+        || request instanceof Request.ReadAllotments
+        || request instanceof Request.ListWorkspaces
+        || request instanceof Request.FindRoutes;
+  }
+}
