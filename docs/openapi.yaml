@@ -67,6 +67,23 @@ paths:
         "410": { $ref: "#/components/responses/Closed" }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/record:
+    post:
+      operationId: record
+      tags: [decisions]
+      summary: Report work that is done already; never denied
+      parameters:
+        - $ref: "#/components/parameters/idempotency_key"
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Record" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Committed" } } }
+        "410": { $ref: "#/components/responses/Closed" }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
   /v1/release:
     post:
       operationId: release
@@ -176,7 +193,7 @@ paths:
     put:
       operationId: putLimit
       tags: [limits]
-      summary: Create a limit or change its size
+      summary: Create, resize or replace a limit
       parameters:
         - $ref: "#/components/parameters/workspace"
         - $ref: "#/components/parameters/name"
@@ -234,6 +251,20 @@ paths:
         "200":
           description: OK
           content: { application/json: { schema: { $ref: "#/components/schemas/Granted" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/workspaces/{workspace}/grants:
+    get:
+      operationId: findGrants
+      tags: [limits]
+      summary: Find the grants made under a key
+      parameters:
+        - $ref: "#/components/parameters/workspace"
+        - $ref: "#/components/parameters/key"
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Grants" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
   /v1/workspaces/{workspace}/usage:
@@ -478,8 +509,14 @@ components:
       in: header
       description: >-
         The key, bare or quoted; if the body has one too, they must be equal. On a PUT or DELETE it
-        marks resends of one change, so that a late copy cannot undo a later change.
+        marks resends of one change, so that a late copy cannot undo a later change; other content
+        for that limit is a `mismatch`.
       schema: { type: string }
+    key:
+      name: key
+      in: query
+      required: true
+      schema: { $ref: "#/components/schemas/Text" }
     workspace_filter:
       name: workspace
       in: query
@@ -493,7 +530,7 @@ components:
     include_deleted:
       name: include_deleted
       in: query
-      description: Also the deleted limits that have usage or open holds in the period.
+      description: Also the deleted limits that have usage, overage or open holds in the period.
       schema: { type: boolean }
     if_version:
       name: if_version
@@ -532,6 +569,11 @@ components:
       minLength: 1
       maxLength: 255
       description: 1 to 255 bytes of UTF-8 without control characters, compared byte for byte.
+    Echo: { type: string, description: "As in the request, so that a caller can tell that the answer is its own." }
+    Owner:
+      type: string
+      maxLength: 64
+      description: Up to 64 bytes. While the hold is open, a reserve with another owner gets `conflict`.
     Name: { type: string, pattern: "^[a-z0-9][a-z0-9_.-]{0,63}$" }
     Amount: { type: integer, format: int64, minimum: 0, maximum: 9007199254740991 }
     Amounts:
@@ -579,6 +621,7 @@ components:
         key: { $ref: "#/components/schemas/Text" }
         amounts: { $ref: "#/components/schemas/Amounts" }
         ttl_ms: { $ref: "#/components/schemas/Ttl" }
+        owner: { $ref: "#/components/schemas/Owner" }
         finish_only: { type: boolean, description: "Never charge: give the decision, or void the key." }
         include_usage: { type: boolean }
         first_sent_at: { $ref: "#/components/schemas/Instant" }
@@ -587,6 +630,17 @@ components:
       description: Give every reserved meter, or no `amounts` for the whole hold.
       additionalProperties: false
       required: [workspace]
+      properties:
+        workspace: { $ref: "#/components/schemas/Text" }
+        key: { $ref: "#/components/schemas/Text" }
+        amounts: { $ref: "#/components/schemas/Amounts" }
+        include_usage: { type: boolean }
+        first_sent_at: { $ref: "#/components/schemas/Instant" }
+    Record:
+      type: object
+      description: Each limit takes what fits it, and counts the rest as its `overage`.
+      additionalProperties: false
+      required: [workspace, amounts]
       properties:
         workspace: { $ref: "#/components/schemas/Text" }
         key: { $ref: "#/components/schemas/Text" }
@@ -627,11 +681,12 @@ components:
       additionalProperties: false
       required: [op, workspace]
       properties:
-        op: { enum: [charge, reserve, commit, release, extend, check, lookup] }
+        op: { enum: [charge, reserve, commit, record, release, extend, check, lookup] }
         workspace: { $ref: "#/components/schemas/Text" }
         key: { $ref: "#/components/schemas/Text" }
         amounts: { $ref: "#/components/schemas/Amounts" }
         ttl_ms: { $ref: "#/components/schemas/Ttl" }
+        owner: { $ref: "#/components/schemas/Owner" }
         finish_only: { type: boolean }
         include_usage: { type: boolean }
         first_sent_at: { $ref: "#/components/schemas/Instant" }
@@ -643,7 +698,9 @@ components:
         requests: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/BatchItem" } }
     PutLimit:
       type: object
-      description: The meter defaults to the name, and the zone to UTC. Only `limit` can change.
+      description: >-
+        The meter defaults to the name, and the zone to the anchor's offset or else UTC. Without
+        `replace`, only `limit` can change.
       additionalProperties: false
       required: [limit, period]
       properties:
@@ -653,6 +710,7 @@ components:
         time_zone: { type: string }
         anchor: { $ref: "#/components/schemas/Instant" }
         if_version: { $ref: "#/components/schemas/Amount" }
+        replace: { type: boolean, description: "Lets the meter, period, zone or anchor change, in one step." }
     Grant:
       type: object
       additionalProperties: false
@@ -718,6 +776,8 @@ components:
       required: [status, decided_at]
       properties:
         status: { enum: [allowed] }
+        workspace: { $ref: "#/components/schemas/Echo" }
+        key: { $ref: "#/components/schemas/Echo" }
         decided_at: { $ref: "#/components/schemas/Instant" }
         hold: { $ref: "#/components/schemas/HoldState" }
         expires_at: { $ref: "#/components/schemas/Instant" }
@@ -730,6 +790,8 @@ components:
       required: [status, decided_at, limit, resets_at]
       properties:
         status: { enum: [denied] }
+        workspace: { $ref: "#/components/schemas/Echo" }
+        key: { $ref: "#/components/schemas/Echo" }
         decided_at: { $ref: "#/components/schemas/Instant" }
         limit: { $ref: "#/components/schemas/Name" }
         resets_at: { $ref: "#/components/schemas/End" }
@@ -742,6 +804,8 @@ components:
       required: [status, amounts]
       properties:
         status: { enum: [committed] }
+        workspace: { $ref: "#/components/schemas/Echo" }
+        key: { $ref: "#/components/schemas/Echo" }
         amounts: { $ref: "#/components/schemas/Amounts" }
         shortfall: { $ref: "#/components/schemas/Amounts" }
         replayed: { type: boolean }
@@ -753,6 +817,8 @@ components:
       required: [status]
       properties:
         status: { enum: [released] }
+        workspace: { $ref: "#/components/schemas/Echo" }
+        key: { $ref: "#/components/schemas/Echo" }
         replayed: { type: boolean }
         usage: { $ref: "#/components/schemas/UsageList" }
         usage_error: { $ref: "#/components/schemas/UsageError" }
@@ -762,6 +828,8 @@ components:
       required: [status, expires_at]
       properties:
         status: { enum: [extended] }
+        workspace: { $ref: "#/components/schemas/Echo" }
+        key: { $ref: "#/components/schemas/Echo" }
         expires_at: { $ref: "#/components/schemas/Instant" }
         usage: { $ref: "#/components/schemas/UsageList" }
         usage_error: { $ref: "#/components/schemas/UsageError" }
@@ -771,6 +839,8 @@ components:
       required: [status]
       properties:
         status: { enum: [voided, expired, too_old] }
+        workspace: { $ref: "#/components/schemas/Echo" }
+        key: { $ref: "#/components/schemas/Echo" }
         message: { type: string }
         replayed: { type: boolean }
         usage: { $ref: "#/components/schemas/UsageList" }
@@ -781,12 +851,16 @@ components:
       required: [status, decision, amounts, decided_at]
       properties:
         status: { enum: [found] }
+        workspace: { $ref: "#/components/schemas/Echo" }
+        key: { $ref: "#/components/schemas/Echo" }
         decision: { enum: [allowed, denied, voided] }
         amounts: { $ref: "#/components/schemas/Amounts" }
         decided_at: { $ref: "#/components/schemas/Instant" }
         hold: { $ref: "#/components/schemas/HoldState" }
         expires_at: { $ref: "#/components/schemas/Instant" }
         committed: { $ref: "#/components/schemas/Amounts" }
+        shortfall: { $ref: "#/components/schemas/Amounts" }
+        limit: { $ref: "#/components/schemas/Name" }
         usage: { $ref: "#/components/schemas/UsageList" }
         usage_error: { $ref: "#/components/schemas/UsageError" }
     Refused:
@@ -795,6 +869,8 @@ components:
       required: [status, message]
       properties:
         status: { enum: [invalid, unauthorized, forbidden, no_limit, not_found, conflict, mismatch, too_old] }
+        workspace: { $ref: "#/components/schemas/Echo" }
+        key: { $ref: "#/components/schemas/Echo" }
         message: { type: string }
         hold: { $ref: "#/components/schemas/HoldState" }
         usage: { $ref: "#/components/schemas/UsageList" }
@@ -805,6 +881,8 @@ components:
       required: [status, message, retry_after_ms]
       properties:
         status: { enum: [moving, busy, unknown] }
+        workspace: { $ref: "#/components/schemas/Echo" }
+        key: { $ref: "#/components/schemas/Echo" }
         message: { type: string }
         retry_after_ms: { type: integer }
     BatchAnswers:
@@ -864,13 +942,31 @@ components:
       required: [status, amount, period_start]
       properties:
         status: { enum: [granted] }
+        workspace: { $ref: "#/components/schemas/Echo" }
+        key: { $ref: "#/components/schemas/Echo" }
         amount: { $ref: "#/components/schemas/Amount" }
         period_start: { $ref: "#/components/schemas/Instant" }
         replayed: { type: boolean }
+    PastGrant:
+      type: object
+      additionalProperties: false
+      required: [name, key, amount, period_start]
+      properties:
+        name: { $ref: "#/components/schemas/Name" }
+        key: { $ref: "#/components/schemas/Text" }
+        amount: { $ref: "#/components/schemas/Amount" }
+        period_start: { $ref: "#/components/schemas/Instant" }
+    Grants:
+      type: object
+      additionalProperties: false
+      required: [status, grants]
+      properties:
+        status: { enum: [ok] }
+        grants: { type: array, items: { $ref: "#/components/schemas/PastGrant" } }
     Usage:
       type: object
       additionalProperties: false
-      required: [name, meter, limit, used, held, remaining, period_start, period_end, final]
+      required: [name, meter, limit, used, held, remaining, overage, period_start, period_end, final]
       properties:
         name: { $ref: "#/components/schemas/Name" }
         meter: { $ref: "#/components/schemas/Name" }
@@ -878,6 +974,7 @@ components:
         used: { $ref: "#/components/schemas/Amount" }
         held: { $ref: "#/components/schemas/Amount" }
         remaining: { $ref: "#/components/schemas/Amount" }
+        overage: { $ref: "#/components/schemas/Amount" }
         next_limit: { $ref: "#/components/schemas/Amount" }
         period_start: { $ref: "#/components/schemas/Instant" }
         period_end: { $ref: "#/components/schemas/End" }

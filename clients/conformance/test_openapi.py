@@ -73,6 +73,7 @@ def visit_limits(tour: Tour) -> None:
     tour.call("putLimit", "ok", limit)
     tour.call("putLimit", "conflict", limit | {"if_version": 999})
     tour.call("grant", "granted", {"key": "g", "amount": 1})
+    assert tour.call("findGrants", "ok", key="g")["grants"]
     tour.call("listLimits", "ok")
     tour.call("readUsage", "ok")
     tour.call("readUsage", "invalid", at="yesterday")
@@ -92,10 +93,11 @@ def visit_decisions(tour: Tour) -> None:
     tour.decide("charge", "voided", key="c", amounts=one, finish_only=True)
     tour.decide("charge", "no_limit", key="d", amounts={"typo": 1})
     tour.decide("charge", "too_old", key="e", amounts=one, first_sent_at="2001-01-01T00:00:00Z")
-    tour.decide("reserve", "allowed", key="h", amounts=one, ttl_ms=60_000)
+    tour.decide("reserve", "allowed", key="h", amounts=one, ttl_ms=60_000, owner="me")
     tour.decide("extend", "extended", key="h", ttl_ms=90_000)
     assert tour.call("listHolds", "ok")["holds"]
     tour.decide("commit", "committed", key="h", amounts={"tokens": 999})
+    tour.decide("record", "mismatch", key="h", amounts=one)
     tour.decide("release", "conflict", key="h")
     tour.decide("release", "released", key="unseen")
     tour.decide("lookup", "found", key="h")

@@ -30,7 +30,9 @@ public sealed interface Answer {
     }
   }
 
-  /** {@code amounts} were charged; {@code shortfall} names only the meters that fell short. */
+  /**
+   * {@code amounts} fitted every limit; {@code shortfall} is the rest, on the meters that have any.
+   */
   record Committed(Amounts amounts, Amounts shortfall, boolean replayed) implements Answer {
     @Override
     public Status status() {
@@ -50,7 +52,10 @@ public sealed interface Answer {
     }
   }
 
-  /** A hold was settled the other way or never granted, or a limit is not as the change needs. */
+  /**
+   * A hold was settled the other way, never granted, or is open under another owner; or a limit is
+   * not as the change needs.
+   */
   record Conflict(String message, @Nullable HoldState hold) implements Answer {
     @Override
     public Status status() {
@@ -63,15 +68,28 @@ public sealed interface Answer {
    *
    * @param decision {@code ALLOWED}, {@code DENIED} or {@code VOIDED}
    * @param amounts what was asked for
-   * @param committed what a commit charged, or empty
+   * @param committed what a commit or a record charged, or empty
+   * @param shortfall as in {@link Committed}
+   * @param limit the name of the limit that denied it
    */
   record Found(
       Status decision,
       Amounts amounts,
       long decidedAtMs,
       @Nullable HoldView hold,
-      Amounts committed)
+      Amounts committed,
+      Amounts shortfall,
+      @Nullable String limit)
       implements Answer {
+    public Found(
+        Status decision,
+        Amounts amounts,
+        long decidedAtMs,
+        @Nullable HoldView hold,
+        Amounts committed) {
+      this(decision, amounts, decidedAtMs, hold, committed, Amounts.NONE, null);
+    }
+
     @Override
     public Status status() {
       return Status.FOUND;
@@ -118,6 +136,10 @@ public sealed interface Answer {
   record Limit(String name, LimitSpec spec, long size, long version) implements Ok {}
 
   record Limits(List<Limit> limits) implements Ok {}
+
+  record Grant(String name, String key, long amount, long periodStartMs) {}
+
+  record Grants(List<Grant> grants) implements Ok {}
 
   record OpenHold(String key, Amounts amounts, long decidedAtMs, long expiresAtMs) {}
 

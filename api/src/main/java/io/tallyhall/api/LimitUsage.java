@@ -5,8 +5,10 @@ package io.tallyhall.api;
  *
  * @param nextLimit the next period's limit, which may equal {@code limit}
  * @param periodEndMs {@link Answer#NEVER} for a lifetime limit
- * @param closed whether {@code used} can no longer change; {@code final} in JSON
+ * @param closed whether {@code used} and {@code overage} can no longer change; {@code final} in
+ *     JSON
  * @param deleted true only in the answer to a read that asked for deleted limits
+ * @param overage work reported in this period that did not fit this limit
  */
 public record LimitUsage(
     String name,
@@ -18,8 +20,23 @@ public record LimitUsage(
     long periodStartMs,
     long periodEndMs,
     boolean closed,
-    boolean deleted) {
-  /** Of a live limit. */
+    boolean deleted,
+    long overage) {
+  public LimitUsage(
+      String name,
+      String meter,
+      long limit,
+      long used,
+      long held,
+      long nextLimit,
+      long periodStartMs,
+      long periodEndMs,
+      boolean closed,
+      boolean deleted) {
+    this(name, meter, limit, used, held, nextLimit, periodStartMs, periodEndMs, closed, deleted, 0);
+  }
+
+  /** Of a live limit with no overage. */
   public LimitUsage(
       String name,
       String meter,

@@ -8,7 +8,8 @@ public enum Op {
   RELEASE,
   EXTEND,
   CHECK,
-  LOOKUP;
+  LOOKUP,
+  RECORD;
 
   /** Whether the call asks for budget under a new key. */
   public boolean admits() {

@@ -1,5 +1,6 @@
 package io.tallyhall.api;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +22,13 @@ public sealed interface Request {
   }
 
   /**
-   * One of the seven decision calls.
+   * One of the decision calls.
    *
    * @param key empty for a check
    * @param amounts empty where the call takes none, or to commit the whole hold
    * @param ttlMs 0 unless reserving or extending
    * @param firstSentAtMs 0 if not known
+   * @param owner who may resend a reserve while its hold is open; empty by default
    */
   record Decide(
       Op op,
@@ -35,8 +37,20 @@ public sealed interface Request {
       Amounts amounts,
       long ttlMs,
       boolean finishOnly,
-      long firstSentAtMs)
+      long firstSentAtMs,
+      String owner)
       implements OnWorkspace {
+    public Decide(
+        Op op,
+        String workspace,
+        String key,
+        Amounts amounts,
+        long ttlMs,
+        boolean finishOnly,
+        long firstSentAtMs) {
+      this(op, workspace, key, amounts, ttlMs, finishOnly, firstSentAtMs, "");
+    }
+
     public Decide {
       Rules.checkWorkspace(workspace);
       if (op == Op.CHECK) {
@@ -44,7 +58,7 @@ public sealed interface Request {
       } else {
         Rules.checkText("key", key);
       }
-      if (op.admits() || op == Op.CHECK) {
+      if (op.admits() || op == Op.CHECK || op == Op.RECORD) {
         Rules.check(!amounts.isEmpty(), "amounts must name at least one meter");
       } else if (op != Op.COMMIT) {
         Rules.check(amounts.isEmpty(), "amounts does not belong in this call");
@@ -55,6 +69,10 @@ public sealed interface Request {
         Rules.check(ttlMs == 0, "ttl_ms belongs only in reserve and extend");
       }
       Rules.check(op.admits() || !finishOnly, "finish_only belongs only in charge and reserve");
+      if (!owner.isEmpty()) {
+        Rules.check(op == Op.RESERVE, "owner belongs only in reserve");
+        Rules.checkOwner(owner);
+      }
     }
 
     public static Decide charge(String workspace, String key, Amounts amounts) {
@@ -85,12 +103,21 @@ public sealed interface Request {
       return new Decide(Op.LOOKUP, workspace, key, Amounts.NONE, 0, false, 0);
     }
 
+    /** Work that is done already: each limit takes what fits, and counts the rest as overage. */
+    public static Decide record(String workspace, String key, Amounts amounts) {
+      return new Decide(Op.RECORD, workspace, key, amounts, 0, false, 0);
+    }
+
+    public Decide ownedBy(String newOwner) {
+      return new Decide(op, workspace, key, amounts, ttlMs, finishOnly, firstSentAtMs, newOwner);
+    }
+
     public Decide asFinishOnly() {
-      return new Decide(op, workspace, key, amounts, ttlMs, true, firstSentAtMs);
+      return new Decide(op, workspace, key, amounts, ttlMs, true, firstSentAtMs, owner);
     }
 
     public Decide firstSentAt(long epochMs) {
-      return new Decide(op, workspace, key, amounts, ttlMs, finishOnly, epochMs);
+      return new Decide(op, workspace, key, amounts, ttlMs, finishOnly, epochMs, owner);
     }
 
     @Override
@@ -116,11 +143,23 @@ public sealed interface Request {
     }
   }
 
+  /** A PUT or DELETE of a limit. */
+  sealed interface LimitChange extends OnWorkspace {
+    String name();
+
+    /** The same in every resend, so that a late copy cannot undo a later change. 0 for none. */
+    long changeId();
+
+    /** The caller's idempotency key, or empty. On one limit it stands for one {@code changeId}. */
+    String key();
+  }
+
   /**
-   * Creates or resizes a limit; answered by {@link Answer.Limit}.
+   * Creates, resizes or replaces a limit; answered by {@link Answer.Limit}.
    *
    * @param ifVersion the version that the limit must have; 0 if it must not exist
-   * @param changeId random, and the same in every resend, so a late copy cannot undo a later change
+   * @param changeId random, unless {@link #withKey} derives it
+   * @param replace whether a limit of this name with another spec is deleted in the same step
    */
   record PutLimit(
       String workspace,
@@ -128,23 +167,69 @@ public sealed interface Request {
       LimitSpec spec,
       long size,
       @Nullable Long ifVersion,
-      long changeId)
-      implements OnWorkspace {
+      long changeId,
+      boolean replace,
+      String key)
+      implements LimitChange {
+    public PutLimit(
+        String workspace,
+        String name,
+        LimitSpec spec,
+        long size,
+        @Nullable Long ifVersion,
+        long changeId) {
+      this(workspace, name, spec, size, ifVersion, changeId, false, "");
+    }
+
     public PutLimit {
       Rules.checkWorkspace(workspace);
       Rules.checkName("name", name);
       Rules.checkAmount("limit", size);
       Rules.checkAmount("if_version", ifVersion == null ? 0 : ifVersion);
+      checkChangeKey(key, changeId);
+    }
+
+    public PutLimit replacing() {
+      PutLimit put = new PutLimit(workspace, name, spec, size, ifVersion, changeId, true, "");
+      return key.isEmpty() ? put : put.withKey(key);
+    }
+
+    /** Under an idempotency key: any request with the same key and content is a copy of it. */
+    public PutLimit withKey(String newKey) {
+      long id =
+          changeIdOf(
+              newKey,
+              name,
+              replace ? "REPLACE" : "PUT",
+              ifVersion,
+              size,
+              spec.meter(),
+              spec.period(),
+              spec.timeZone(),
+              spec.anchorMs());
+      return new PutLimit(workspace, name, spec, size, ifVersion, id, replace, newKey);
     }
   }
 
   /** Answered by the {@link Answer.Limit} that was deleted. Fields are as in {@link PutLimit}. */
-  record DeleteLimit(String workspace, String name, @Nullable Long ifVersion, long changeId)
-      implements OnWorkspace {
+  record DeleteLimit(
+      String workspace, String name, @Nullable Long ifVersion, long changeId, String key)
+      implements LimitChange {
+    public DeleteLimit(String workspace, String name, @Nullable Long ifVersion, long changeId) {
+      this(workspace, name, ifVersion, changeId, "");
+    }
+
     public DeleteLimit {
       Rules.checkWorkspace(workspace);
       Rules.checkName("name", name);
       Rules.checkAmount("if_version", ifVersion == null ? 0 : ifVersion);
+      checkChangeKey(key, changeId);
+    }
+
+    /** As {@link PutLimit#withKey}. */
+    public DeleteLimit withKey(String newKey) {
+      return new DeleteLimit(
+          workspace, name, ifVersion, changeIdOf(newKey, name, "DELETE", ifVersion), newKey);
     }
   }
 
@@ -162,6 +247,14 @@ public sealed interface Request {
       Rules.checkName("name", name);
       Rules.checkText("key", key);
       Rules.checkAmount("amount", amount);
+    }
+  }
+
+  /** The remembered grants with this key, on any limit; answered by {@link Answer.Grants}. */
+  record FindGrants(String workspace, String key) implements OnWorkspace {
+    public FindGrants {
+      Rules.checkWorkspace(workspace);
+      Rules.checkText("key", key);
     }
   }
 
@@ -197,4 +290,17 @@ public sealed interface Request {
    * What any node knows of the ranges from {@code position} on; answered by {@link Answer.Routes}.
    */
   record FindRoutes(Position position) implements Request {}
+
+  /** Stored changes are known by this hash, so what goes into it is part of the disk format. */
+  private static long changeIdOf(String key, String name, @Nullable Object... content) {
+    Rules.checkText("key", key);
+    return Position.of(key, name + Arrays.toString(content)).keyLow();
+  }
+
+  private static void checkChangeKey(String key, long changeId) {
+    if (!key.isEmpty()) {
+      Rules.checkText("key", key);
+      Rules.check(changeId != 0, "a change with a key needs a change_id");
+    }
+  }
 }

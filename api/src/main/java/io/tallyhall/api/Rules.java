@@ -1,11 +1,13 @@
 package io.tallyhall.api;
 
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** The bounds on every field of a request, checked wherever a request is made or decoded. */
 public final class Rules {
   public static final long MAX_AMOUNT = (1L << 53) - 1;
   public static final int MAX_TEXT_BYTES = 255;
+  public static final int MAX_OWNER_BYTES = 64;
   public static final int MAX_NAME_LENGTH = 64;
   public static final int MAX_METERS_PER_REQUEST = 64;
   public static final int MAX_PAGE = 1_000;
@@ -37,6 +39,12 @@ public final class Rules {
       i += Character.charCount(point);
     }
     checkRange(field, bytes, 1, MAX_TEXT_BYTES, " bytes long");
+  }
+
+  static void checkOwner(String owner) {
+    byte[] bytes = owner.getBytes(StandardCharsets.UTF_8);
+    check(new String(bytes, StandardCharsets.UTF_8).equals(owner), "owner must be valid UTF-8");
+    checkRange("owner", bytes.length, 0, MAX_OWNER_BYTES, " bytes long");
   }
 
   /** Limits and meters. */

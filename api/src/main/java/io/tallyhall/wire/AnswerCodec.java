@@ -14,7 +14,10 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import org.jspecify.annotations.Nullable;
 
-/** An answer as a tag and its fields. */
+/**
+ * An answer as a tag and its fields. A later version's fields come last, and an earlier version is
+ * not sent them.
+ */
 public final class AnswerCodec {
   private static final Status[] STATUSES = Status.values();
   private static final HoldState[] HOLD_STATES = HoldState.values();
@@ -35,10 +38,15 @@ public final class AnswerCodec {
   private static final int WORKSPACES = 14;
   private static final int ALLOTMENTS = 15;
   private static final int ROUTES = 16;
+  private static final int GRANTS = 17;
 
   private AnswerCodec() {}
 
   public static void write(Answer answer, ByteWriter out) {
+    write(answer, Hello.VERSION, out);
+  }
+
+  static void write(Answer answer, int version, ByteWriter out) {
     if (answer instanceof Answer.Allowed a) {
       out.u8(ALLOWED).varint(a.decidedAtMs());
       Fields.writeOptional(a.hold(), out, AnswerCodec::writeHold);
@@ -61,6 +69,10 @@ public final class AnswerCodec {
       a.amounts().write(out.u8(FOUND).u8(a.decision().ordinal()));
       Fields.writeOptional(a.hold(), out.varint(a.decidedAtMs()), AnswerCodec::writeHold);
       a.committed().write(out);
+      if (version >= 2) {
+        a.shortfall().write(out);
+        Fields.writeOptional(a.limit(), out, Fields::writeString);
+      }
     } else if (answer instanceof Answer.Retry a) {
       out.u8(RETRY).u8(a.status().ordinal()).string(a.message()).varint(a.retryAfterMs());
       Fields.writeOptional(a.route(), out, AnswerCodec::writeRoute);
@@ -69,13 +81,13 @@ public final class AnswerCodec {
     } else if (answer instanceof Answer.Granted a) {
       out.u8(GRANTED).varint(a.amount()).varint(a.periodStartMs()).bool(a.replayed());
     } else {
-      writeRead(answer, out);
+      writeRead(answer, version, out);
     }
   }
 
-  private static void writeRead(Answer answer, ByteWriter out) {
+  private static void writeRead(Answer answer, int version, ByteWriter out) {
     if (answer instanceof Answer.Usage a) {
-      out.u8(USAGE).list(a.limits(), AnswerCodec::writeUsage);
+      out.u8(USAGE).list(a.limits(), (usage, to) -> writeUsage(usage, version, to));
     } else if (answer instanceof Answer.Limit a) {
       writeLimit(a, out.u8(LIMIT));
     } else if (answer instanceof Answer.Limits a) {
@@ -92,6 +104,8 @@ public final class AnswerCodec {
       Fields.writeOptional(a.next(), out, Position::write);
     } else if (answer instanceof Answer.Routes a) {
       out.u8(ROUTES).list(a.routes(), AnswerCodec::writeRoute);
+    } else if (answer instanceof Answer.Grants a) {
+      out.u8(GRANTS).list(a.grants(), AnswerCodec::writeGrant);
     } else {
       throw new AssertionError("no encoding for " + answer);
     }
@@ -99,6 +113,10 @@ public final class AnswerCodec {
 
   /** Throws {@link MalformedException} or {@link InvalidRequestException} on bad bytes. */
   public static Answer read(ByteReader in) {
+    return read(Hello.VERSION, in);
+  }
+
+  static Answer read(int version, ByteReader in) {
     int tag = in.u8();
     return switch (tag) {
       case ALLOWED -> new Answer.Allowed(in.varint(), readHold(in), in.bool());
@@ -109,7 +127,13 @@ public final class AnswerCodec {
       case CONFLICT -> new Answer.Conflict(in.string(), in.bool() ? in.oneOf(HOLD_STATES) : null);
       case FOUND ->
           new Answer.Found(
-              in.oneOf(STATUSES), Amounts.read(in), in.varint(), readHold(in), Amounts.read(in));
+              in.oneOf(STATUSES),
+              Amounts.read(in),
+              in.varint(),
+              readHold(in),
+              Amounts.read(in),
+              version >= 2 ? Amounts.read(in) : Amounts.NONE,
+              version >= 2 ? Fields.readOptional(in, ByteReader::string) : null);
       case RETRY ->
           new Answer.Retry(
               in.oneOf(STATUSES),
@@ -118,7 +142,7 @@ public final class AnswerCodec {
               Fields.readOptional(in, AnswerCodec::readRoute));
       case REFUSED -> new Answer.Refused(in.oneOf(STATUSES), in.string());
       case GRANTED -> new Answer.Granted(in.varint(), in.varint(), in.bool());
-      case USAGE -> new Answer.Usage(in.list(AnswerCodec::readUsage));
+      case USAGE -> new Answer.Usage(in.list(from -> readUsage(version, from)));
       case LIMIT -> readLimit(in);
       case LIMITS -> new Answer.Limits(in.list(AnswerCodec::readLimit));
       case HOLDS -> new Answer.Holds(in.list(AnswerCodec::readOpenHold), readNext(in));
@@ -129,6 +153,7 @@ public final class AnswerCodec {
               in.list(from -> new Answer.Share(from.string(), from.varint(), from.varint())),
               readNext(in));
       case ROUTES -> new Answer.Routes(in.list(AnswerCodec::readRoute));
+      case GRANTS -> new Answer.Grants(in.list(AnswerCodec::readGrant));
       default -> throw new MalformedException("no answer has the tag " + tag);
     };
   }
@@ -159,14 +184,28 @@ public final class AnswerCodec {
     return new Answer.Limit(in.string(), LimitSpec.read(in), in.varint(), in.varint());
   }
 
-  private static void writeUsage(LimitUsage usage, ByteWriter out) {
+  private static void writeGrant(Answer.Grant grant, ByteWriter out) {
+    out.string(grant.name())
+        .string(grant.key())
+        .varint(grant.amount())
+        .varint(grant.periodStartMs());
+  }
+
+  private static Answer.Grant readGrant(ByteReader in) {
+    return new Answer.Grant(in.string(), in.string(), in.varint(), in.varint());
+  }
+
+  private static void writeUsage(LimitUsage usage, int version, ByteWriter out) {
     out.string(usage.name()).string(usage.meter());
     out.varint(usage.limit()).varint(usage.used()).varint(usage.held()).varint(usage.nextLimit());
     out.varint(usage.periodStartMs()).varint(usage.periodEndMs()).bool(usage.closed());
     out.bool(usage.deleted());
+    if (version >= 2) {
+      out.varint(usage.overage());
+    }
   }
 
-  private static LimitUsage readUsage(ByteReader in) {
+  private static LimitUsage readUsage(int version, ByteReader in) {
     return new LimitUsage(
         in.string(),
         in.string(),
@@ -177,7 +216,8 @@ public final class AnswerCodec {
         in.varint(),
         in.varint(),
         in.bool(),
-        in.bool());
+        in.bool(),
+        version >= 2 ? in.varint() : 0);
   }
 
   private static void writeRoute(Route route, ByteWriter out) {

@@ -11,6 +11,7 @@ public final class FrameWriter {
 
   private static final int NO_FRAME = -1;
 
+  private final int version;
   private final ByteWriter scratch = new ByteWriter();
   private ByteWriter out = new ByteWriter();
   private int frameStart = NO_FRAME;
@@ -20,15 +21,24 @@ public final class FrameWriter {
     void write(byte[] bytes, int offset, int length);
   }
 
+  /** For the newest version. */
+  public FrameWriter() {
+    this(Hello.VERSION);
+  }
+
+  public FrameWriter(int version) {
+    this.version = version;
+  }
+
   public void request(long id, long budgetMs, Request request) {
     scratch.clear();
-    RequestCodec.write(request, scratch);
+    RequestCodec.write(request, version, scratch);
     frame().varint(id).varint(budgetMs).varint(scratch.size());
     out.raw(scratch.array(), 0, scratch.size());
   }
 
   public void answer(long id, Answer answer) {
-    AnswerCodec.write(answer, frame().varint(id));
+    AnswerCodec.write(answer, version, frame().varint(id));
   }
 
   public boolean isEmpty() {

@@ -12,7 +12,7 @@ import java.nio.ByteBuffer;
 /**
  * Reads frames. A frame is a big-endian 4-byte length and then a body of that many bytes; these
  * methods take the body. A {@link MalformedException} from them means the connection must be
- * closed.
+ * closed. Without a version, they read the newest.
  */
 public final class Frames {
   public static final int LENGTH_BYTES = 4;
@@ -45,6 +45,11 @@ public final class Frames {
   private Frames() {}
 
   public static void readRequests(byte[] body, int offset, int length, RequestHandler handler) {
+    readRequests(Hello.VERSION, body, offset, length, handler);
+  }
+
+  public static void readRequests(
+      int version, byte[] body, int offset, int length, RequestHandler handler) {
     int end = offset + length;
     for (int at = offset; at < end; ) {
       ByteReader header = new ByteReader(body, at, end - at);
@@ -62,7 +67,7 @@ public final class Frames {
         if (handler.answersUnread(id, budgetMs, new ByteReader(body, start, size))) {
           continue;
         }
-        request = RequestCodec.readWhole(new ByteReader(body, start, size));
+        request = RequestCodec.readWhole(version, new ByteReader(body, start, size));
       } catch (InvalidRequestException | MalformedException e) {
         handler.invalid(id, new Answer.Refused(Status.INVALID, String.valueOf(e.getMessage())));
         continue;
@@ -72,12 +77,17 @@ public final class Frames {
   }
 
   public static void readAnswers(byte[] body, int offset, int length, AnswerHandler handler) {
+    readAnswers(Hello.VERSION, body, offset, length, handler);
+  }
+
+  public static void readAnswers(
+      int version, byte[] body, int offset, int length, AnswerHandler handler) {
     ByteReader in = new ByteReader(body, offset, length);
     while (in.remaining() > 0) {
       long id = in.varint();
       Answer answer;
       try {
-        answer = AnswerCodec.read(in);
+        answer = AnswerCodec.read(version, in);
       } catch (InvalidRequestException e) {
         throw new MalformedException("an answer breaks a rule: " + e.getMessage());
       }

@@ -5,12 +5,14 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 
 /**
- * The first frame each way. A node always sends its own, and closes if the versions differ.
+ * The first frame each way. The client names the newest version that it speaks, and the node the
+ * version that both will use.
  *
  * @param token a bearer token, or empty; always empty from a node
  */
 public record Hello(int version, String token) {
-  public static final int VERSION = 1;
+  public static final int OLDEST_VERSION = 1;
+  public static final int VERSION = 2;
   public static final int MAX_TOKEN_LENGTH = 1_024;
 
   /** "TALLYHAL" in ASCII. */
@@ -18,6 +20,11 @@ public record Hello(int version, String token) {
 
   public static Hello of(String token) {
     return new Hello(VERSION, token);
+  }
+
+  /** A node's reply to this hello. If it names a later version, the node closes after it. */
+  public Hello reply() {
+    return new Hello(Math.max(OLDEST_VERSION, Math.min(version, VERSION)), "");
   }
 
   /** The whole frame, length included. */
@@ -30,7 +37,7 @@ public record Hello(int version, String token) {
   }
 
   /**
-   * Reads a frame's body. Of another version's hello, only the version is read.
+   * Reads a frame's body. Whatever a later version adds after the token is ignored.
    *
    * @throws MalformedException if it is not a hello
    */
@@ -40,7 +47,7 @@ public record Hello(int version, String token) {
       throw new MalformedException("this is not Tallyhall's binary protocol");
     }
     int version = in.upTo(Integer.MAX_VALUE);
-    String token = version == VERSION ? in.string() : "";
+    String token = in.string();
     if (token.length() > MAX_TOKEN_LENGTH) {
       throw new MalformedException("the token is longer than " + MAX_TOKEN_LENGTH);
     }

@@ -13,7 +13,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A request as a tag and its fields. Tags below 7 are the {@link Op} of a decision. */
+/**
+ * A request as a tag and its fields. Tags below 16 are for the {@link Op} of a decision. A later
+ * version's fields come last, and a request that needs them is never written without them.
+ */
 public final class RequestCodec {
   private static final Op[] OPS = Op.values();
   private static final int READ_USAGE = 16;
@@ -25,14 +28,23 @@ public final class RequestCodec {
   private static final int READ_ALLOTMENTS = 22;
   private static final int LIST_WORKSPACES = 23;
   private static final int FIND_ROUTES = 24;
+  private static final int FIND_GRANTS = 25;
 
   private RequestCodec() {}
 
   public static void write(Request request, ByteWriter out) {
+    write(request, Hello.VERSION, out);
+  }
+
+  static void write(Request request, int version, ByteWriter out) {
+    checkVersion(request, version);
     if (request instanceof Request.Decide r) {
       out.u8(r.op().ordinal()).string(r.workspace()).string(r.key());
       r.amounts().write(out);
       out.varint(r.ttlMs()).bool(r.finishOnly()).varint(r.firstSentAtMs());
+      if (version >= 2 && r.op() == Op.RESERVE) {
+        out.string(r.owner());
+      }
     } else if (request instanceof Request.ReadUsage r) {
       out.u8(READ_USAGE).string(r.workspace());
       Fields.writeOptional(r.atMs(), out, Fields::writeNumber);
@@ -41,10 +53,16 @@ public final class RequestCodec {
       r.spec().write(out.u8(PUT_LIMIT).string(r.workspace()).string(r.name()));
       Fields.writeOptional(r.ifVersion(), out.varint(r.size()), Fields::writeNumber);
       out.fixed64(r.changeId());
+      if (version >= 2) {
+        out.bool(r.replace()).string(r.key());
+      }
     } else if (request instanceof Request.DeleteLimit r) {
       out.u8(DELETE_LIMIT).string(r.workspace()).string(r.name());
       Fields.writeOptional(r.ifVersion(), out, Fields::writeNumber);
       out.fixed64(r.changeId());
+      if (version >= 2) {
+        out.string(r.key());
+      }
     } else if (request instanceof Request.ListLimits r) {
       out.u8(LIST_LIMITS).string(r.workspace());
     } else if (request instanceof Request.Grant r) {
@@ -59,6 +77,8 @@ public final class RequestCodec {
       out.varint(r.max());
     } else if (request instanceof Request.FindRoutes r) {
       r.position().write(out.u8(FIND_ROUTES));
+    } else if (request instanceof Request.FindGrants r) {
+      out.u8(FIND_GRANTS).string(r.workspace()).string(r.key());
     } else {
       throw new AssertionError("no encoding for " + request);
     }
@@ -66,10 +86,21 @@ public final class RequestCodec {
 
   /** Throws {@link MalformedException} or {@link InvalidRequestException} on bad bytes. */
   public static Request read(ByteReader in) {
+    return read(Hello.VERSION, in);
+  }
+
+  private static Request read(int version, ByteReader in) {
     int tag = in.u8();
     if (tag < OPS.length) {
       return new Request.Decide(
-          OPS[tag], text(in), text(in), Amounts.read(in), in.varint(), in.bool(), in.varint());
+          OPS[tag],
+          text(in),
+          text(in),
+          Amounts.read(in),
+          in.varint(),
+          in.bool(),
+          in.varint(),
+          version >= 2 && OPS[tag] == Op.RESERVE ? text(in) : "");
     }
     return switch (tag) {
       case READ_USAGE -> new Request.ReadUsage(text(in), optionalNumber(in), in.bool());
@@ -80,9 +111,16 @@ public final class RequestCodec {
               LimitSpec.read(in),
               in.varint(),
               optionalNumber(in),
-              in.fixed64());
+              in.fixed64(),
+              version >= 2 && in.bool(),
+              version >= 2 ? text(in) : "");
       case DELETE_LIMIT ->
-          new Request.DeleteLimit(text(in), in.string(), optionalNumber(in), in.fixed64());
+          new Request.DeleteLimit(
+              text(in),
+              in.string(),
+              optionalNumber(in),
+              in.fixed64(),
+              version >= 2 ? text(in) : "");
       case LIST_LIMITS -> new Request.ListLimits(text(in));
       case GRANT -> new Request.Grant(text(in), in.string(), text(in), in.varint());
       case LIST_HOLDS ->
@@ -91,6 +129,7 @@ public final class RequestCodec {
       case LIST_WORKSPACES ->
           new Request.ListWorkspaces(Position.read(in), in.upTo(Integer.MAX_VALUE));
       case FIND_ROUTES -> new Request.FindRoutes(Position.read(in));
+      case FIND_GRANTS -> new Request.FindGrants(text(in), text(in));
       default -> throw new MalformedException("no request has the tag " + tag);
     };
   }
@@ -102,12 +141,27 @@ public final class RequestCodec {
   }
 
   /** Bytes left over would be a field that this version does not know, and must not ignore. */
-  static Request readWhole(ByteReader in) {
-    Request request = read(in);
+  static Request readWhole(int version, ByteReader in) {
+    Request request = read(version, in);
+    checkVersion(request, version);
     if (in.remaining() > 0) {
       throw new MalformedException("the request has bytes after its last field");
     }
     return request;
+  }
+
+  private static void checkVersion(Request request, int version) {
+    if (version < 2 && needsVersionTwo(request)) {
+      throw new InvalidRequestException("this request needs version 2 of the binary protocol");
+    }
+  }
+
+  private static boolean needsVersionTwo(Request request) {
+    return (request instanceof Request.Decide decide
+            && (decide.op() == Op.RECORD || !decide.owner().isEmpty()))
+        || (request instanceof Request.PutLimit put && put.replace())
+        || (request instanceof Request.LimitChange change && !change.key().isEmpty())
+        || request instanceof Request.FindGrants;
   }
 
   private static @Nullable Long optionalNumber(ByteReader in) {
@@ -119,7 +173,7 @@ public final class RequestCodec {
     byte[] bytes = in.bytes();
     String text = new String(bytes, StandardCharsets.UTF_8);
     if (text.indexOf(0xfffd) >= 0 && !Arrays.equals(bytes, text.getBytes(StandardCharsets.UTF_8))) {
-      throw new InvalidRequestException("workspace and key must be valid UTF-8");
+      throw new InvalidRequestException("workspace, key and owner must be valid UTF-8");
     }
     return text;
   }

@@ -16,6 +16,8 @@ import io.tallyhall.api.Route;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.MalformedException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -41,7 +43,8 @@ class FramesTest {
   private static final Answer.HoldView HOLD = new Answer.HoldView(HoldState.EXPIRED, 77);
   private static final Answer.Limit LIMIT = new Answer.Limit("monthly", SPEC, 5, 6);
 
-  private static final List<Request> REQUESTS =
+  /** In the order of protocol-1.txt, as are the answers. */
+  private static final List<Request> VERSION_ONE_REQUESTS =
       List.of(
           Request.Decide.charge("wö", "k\uFFFD", AMOUNTS).asFinishOnly().firstSentAt(99),
           Request.Decide.reserve("w", "k", AMOUNTS, 500),
@@ -61,7 +64,7 @@ class FramesTest {
           new Request.ListWorkspaces(POSITION, 1_000),
           new Request.FindRoutes(Position.MAX));
 
-  private static final List<Answer> ANSWERS =
+  private static final List<Answer> VERSION_ONE_ANSWERS =
       List.of(
           new Answer.Allowed(1, null, false),
           new Answer.Allowed(1, HOLD, true),
@@ -81,6 +84,32 @@ class FramesTest {
           new Answer.Workspaces(List.of("w", "x"), null),
           new Answer.Allotments(9, List.of(new Answer.Share("a", 1, 2)), POSITION),
           new Answer.Routes(List.of(ROUTE)));
+
+  private static final List<Request> VERSION_TWO_REQUESTS =
+      List.of(
+          Request.Decide.record("w", "k", AMOUNTS),
+          Request.Decide.reserve("w", "k", AMOUNTS, 500).ownedBy("wörker\n1"),
+          new Request.PutLimit("w", "monthly", SPEC, 5, 0L, -8).replacing(),
+          new Request.PutLimit("w", "monthly", SPEC, 5, 0L, -8).withKey("k"),
+          new Request.DeleteLimit("w", "monthly", null, 8).withKey("k"),
+          new Request.FindGrants("w", "k"));
+
+  private static final Answer FOUND_IN_FULL =
+      new Answer.Found(Status.ALLOWED, AMOUNTS, 3, HOLD, Amounts.NONE, AMOUNTS, "monthly");
+  private static final Answer USAGE_WITH_OVERAGE =
+      new Answer.Usage(List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 7)));
+
+  private static final List<Request> REQUESTS =
+      Stream.concat(VERSION_ONE_REQUESTS.stream(), VERSION_TWO_REQUESTS.stream()).toList();
+
+  private static final List<Answer> ANSWERS =
+      Stream.concat(
+              VERSION_ONE_ANSWERS.stream(),
+              Stream.of(
+                  FOUND_IN_FULL,
+                  USAGE_WITH_OVERAGE,
+                  new Answer.Grants(List.of(new Answer.Grant("monthly", "k", 4, -2)))))
+          .toList();
 
   /** Requests, and answers to the invalid ones, by id. */
   private static final class Received extends TreeMap<Long, Object>
@@ -121,8 +150,43 @@ class FramesTest {
     Request charge = Request.Decide.charge("w", "k", Amounts.of("t", 300));
     assertThat(HexFormat.of().formatHex(requestBodies(List.of(charge)).get(0)))
         .isEqualTo("00" + "64" + "0d" + "00" + "0177" + "016b" + "010174ac02" + "000000");
-    assertThat(HexFormat.of().formatHex(Hello.of("t").toFrame()))
+    assertThat(HexFormat.of().formatHex(new Hello(1, "t").toFrame()))
         .isEqualTo("0000000b" + "54414c4c5948414c" + "01" + "0174");
+  }
+
+  @Test
+  void requestsRecordedFromAVersionOneClientAreUnderstood() throws IOException {
+    List<Object> read = new ArrayList<>();
+    for (byte[] body : recorded("request")) {
+      read.add(readVersionOne(body));
+    }
+    assertThat(read).isEqualTo(VERSION_ONE_REQUESTS);
+  }
+
+  @Test
+  void aVersionOneClientIsAnsweredInTheRecordedBytes() throws IOException {
+    assertThat(VERSION_ONE_ANSWERS.stream().map(FramesTest::inVersionOne))
+        .containsExactlyElementsOf(recorded("answer"));
+    assertThat(inVersionOne(FOUND_IN_FULL)).isIn(recorded("answer"));
+    assertThat(inVersionOne(USAGE_WITH_OVERAGE)).isIn(recorded("answer"));
+  }
+
+  @Test
+  void versionOneRefusesWhatItCannotCarry() {
+    for (Request request : VERSION_TWO_REQUESTS) {
+      assertThatThrownBy(() -> new FrameWriter(1).request(0, 100, request))
+          .hasMessageContaining("needs version 2");
+      assertThat(readVersionOne(requestBodies(List.of(request)).get(0)).toString())
+          .contains("INVALID");
+    }
+  }
+
+  @Test
+  void aChangeUnderAKeyKeepsTheIdThatVersionOneStored() {
+    assertThat(new Request.PutLimit("w", "monthly", SPEC, 5, 0L, 1).withKey("k").changeId())
+        .isEqualTo(1262668127158999331L);
+    assertThat(new Request.DeleteLimit("w", "monthly", null, 1).withKey("k").changeId())
+        .isEqualTo(5231826942085432577L);
   }
 
   @ParameterizedTest
@@ -145,9 +209,17 @@ class FramesTest {
   }
 
   @Test
-  void aHelloOfAnotherVersionIsReadAndOtherProtocolsAreNot() {
-    byte[] frame = new Hello(2, "secret").toFrame();
-    assertThat(Hello.read(frame, 4, frame.length - 4)).isEqualTo(new Hello(2, ""));
+  void aNodeAgreesOnTheNewestVersionThatBothSpeak() {
+    byte[] frame = Arrays.copyOf(new Hello(99, "secret").toFrame(), 40);
+    Hello later = Hello.read(frame, 4, frame.length - 4);
+    assertThat(later).isEqualTo(new Hello(99, "secret"));
+    assertThat(later.reply()).isEqualTo(new Hello(Hello.VERSION, ""));
+    assertThat(new Hello(1, "secret").reply()).isEqualTo(new Hello(1, ""));
+    assertThat(new Hello(0, "secret").reply()).isEqualTo(new Hello(1, ""));
+  }
+
+  @Test
+  void anotherProtocolIsNoHello() {
     byte[] http = "GET / HTTP/1.1".getBytes(StandardCharsets.US_ASCII);
     assertThatThrownBy(() -> Hello.read(http, 0, http.length))
         .isInstanceOf(MalformedException.class);
@@ -176,6 +248,29 @@ class FramesTest {
       }
     }
     assertThat(refused).isBetween(1_000, 39_000);
+  }
+
+  /** Frame bodies written by release 0.1.0, one to a line. */
+  private static List<byte[]> recorded(String kind) throws IOException {
+    try (InputStream file = FramesTest.class.getResourceAsStream("/protocol-1.txt")) {
+      return new String(file.readAllBytes(), StandardCharsets.US_ASCII)
+          .lines()
+          .filter(line -> line.startsWith(kind))
+          .map(line -> HexFormat.of().parseHex(line.substring(kind.length() + 1)))
+          .toList();
+    }
+  }
+
+  private static Object readVersionOne(byte[] body) {
+    Received received = new Received();
+    Frames.readRequests(1, body, 0, body.length, received);
+    return received.firstEntry().getValue();
+  }
+
+  private static byte[] inVersionOne(Answer answer) {
+    FrameWriter writer = new FrameWriter(1);
+    writer.answer(1, answer);
+    return bodies(writer).get(0);
   }
 
   private static Stream<Class<?>> kinds(Class<?> type) {

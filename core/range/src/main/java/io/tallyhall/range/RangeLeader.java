@@ -72,6 +72,7 @@ final class RangeLeader implements LedRange {
       case Request.PutLimit _, Request.DeleteLimit _, Request.Grant _ ->
           homeCalls.change(call, (Request.OnWorkspace) call.request());
       case Request.ListLimits list -> homeCalls.listLimits(call, list);
+      case Request.FindGrants find -> homeCalls.findGrants(call, find);
       case Request.ListHolds list -> term.read(call, () -> Listings.holds(ledger, list));
       case Request.ListWorkspaces list -> term.read(call, () -> Listings.workspaces(ledger, list));
       case Request.ReadAllotments read ->

@@ -51,8 +51,9 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final Partition partition;
   private final boolean admitted;
   private final ReadLag lag;
-  private final FrameWriter answers = new FrameWriter();
   private final Runnable flush = this::flush;
+  private FrameWriter answers = new FrameWriter();
+  private int version;
   private boolean greeted;
   private boolean fromNode;
   private @Nullable String tokenHash;
@@ -91,7 +92,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
       greet(Hello.read(body, 0, body.length));
     } else if (!isCutOff()) {
       access = admitted ? tokens.accessOf(tokenHash) : NO_ROOM;
-      Frames.readRequests(body, 0, body.length, this);
+      Frames.readRequests(version, body, 0, body.length, this);
     }
   }
 
@@ -139,11 +140,14 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   private void greet(Hello hello) {
-    channel.writeAndFlush(Unpooled.wrappedBuffer(Hello.of("").toFrame()));
-    if (hello.version() != Hello.VERSION) {
+    Hello reply = hello.reply();
+    channel.writeAndFlush(Unpooled.wrappedBuffer(reply.toFrame()));
+    if (reply.version() > hello.version()) {
       throw new MalformedException("protocol version " + hello.version());
     }
     greeted = true;
+    version = reply.version();
+    answers = new FrameWriter(version);
     tokenHash = hello.token().isEmpty() ? null : StoredToken.hash(hello.token());
     fromNode = tokens.isForwarding(tokenHash);
   }

@@ -57,6 +57,10 @@ final class AnswerJson {
         instant("decided_at", found.decidedAtMs());
         hold(found.hold());
         amountsIfAny("committed", found.committed());
+        amountsIfAny("shortfall", found.shortfall());
+        if (found.limit() != null) {
+          json.writeStringField("limit", found.limit());
+        }
       }
       case Answer.Retry retry -> {
         json.writeStringField("message", retry.message());
@@ -90,6 +94,7 @@ final class AnswerJson {
       case Answer.Usage usage -> objects("usage", usage.limits(), this::usage);
       case Answer.Limit limit -> limit(limit);
       case Answer.Limits limits -> objects("limits", limits.limits(), this::limit);
+      case Answer.Grants grants -> objects("grants", grants.grants(), this::grant);
       case Answer.Holds page -> {
         objects("holds", page.holds(), this::openHold);
         cursor(page.next());
@@ -114,6 +119,7 @@ final class AnswerJson {
     json.writeNumberField("used", usage.used());
     json.writeNumberField("held", usage.held());
     json.writeNumberField("remaining", usage.remaining());
+    json.writeNumberField("overage", usage.overage());
     if (usage.nextLimit() != usage.limit()) {
       json.writeNumberField("next_limit", usage.nextLimit());
     }
@@ -136,6 +142,13 @@ final class AnswerJson {
       instant("anchor", spec.anchorMs());
     }
     json.writeNumberField("version", limit.version());
+  }
+
+  private void grant(Answer.Grant grant) throws IOException {
+    json.writeStringField("name", grant.name());
+    json.writeStringField("key", grant.key());
+    json.writeNumberField("amount", grant.amount());
+    instant("period_start", grant.periodStartMs());
   }
 
   private void openHold(Answer.OpenHold hold) throws IOException {

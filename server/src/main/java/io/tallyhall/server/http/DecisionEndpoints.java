@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The seven decision calls, alone and in batches. */
+/** The decision calls, alone and in batches. */
 final class DecisionEndpoints {
   private static final int MAX_BATCH = 1_000;
   private static final Map<Op, List<String>> FIELDS = new EnumMap<>(Op.class);
@@ -33,12 +33,11 @@ final class DecisionEndpoints {
   }
 
   /** {@code usage} is the answer to the read that {@code include_usage} asks for. */
-  private record Outcome(Answer answer, @Nullable Answer usage) {
+  private record Outcome(Echo echo, Answer answer, @Nullable Answer usage) {
     void write(JsonGenerator json) throws IOException {
-      AnswerJson fields = new AnswerJson(json);
-      fields.write(answer);
+      echo.write(answer, json);
       if (usage != null) {
-        fields.writeUsage(usage);
+        new AnswerJson(json).writeUsage(usage);
       }
     }
   }
@@ -56,8 +55,8 @@ final class DecisionEndpoints {
     Stream<String> own =
         switch (op) {
           case CHARGE -> Stream.of("key", "amounts", "finish_only");
-          case RESERVE -> Stream.of("key", "amounts", "ttl_ms", "finish_only");
-          case COMMIT -> Stream.of("key", "amounts");
+          case RESERVE -> Stream.of("key", "amounts", "ttl_ms", "owner", "finish_only");
+          case COMMIT, RECORD -> Stream.of("key", "amounts");
           case RELEASE, LOOKUP -> Stream.of("key");
           case EXTEND -> Stream.of("key", "ttl_ms");
           case CHECK -> Stream.of("amounts");
@@ -68,12 +67,23 @@ final class DecisionEndpoints {
   }
 
   private static void single(Op op, Call call) {
-    JsonFields body = call.body().only(requireNonNull(FIELDS.get(op)));
-    Request.Decide request = parse(op, body, op == Op.CHECK ? "" : call.key(body));
+    JsonFields body = call.body();
+    Request.Decide request;
+    boolean includeUsage;
+    try {
+      body.only(requireNonNull(FIELDS.get(op)));
+      request = parse(op, body, op == Op.CHECK ? "" : call.key(body));
+      includeUsage = body.flag("include_usage");
+    } catch (InvalidRequestException e) {
+      Echo echo =
+          Echo.ofReadable(() -> body.text("workspace"), () -> op == Op.CHECK ? "" : call.key(body));
+      call.reply(echo.reply(Echo.refusal(e)));
+      return;
+    }
     decide(
         call,
         request,
-        body.flag("include_usage"),
+        includeUsage,
         outcome -> call.reply(Reply.of(outcome.answer(), outcome::write)));
   }
 
@@ -93,21 +103,26 @@ final class DecisionEndpoints {
     Request.Decide request;
     boolean includeUsage;
     try {
-      JsonFields body = new JsonFields("each of requests", item);
+      JsonFields body = bodyOf(item);
       Op op = body.choice("op", TextForms.OPS);
       body.only(requireNonNull(BATCH_FIELDS.get(op)));
       request = parse(op, body, op == Op.CHECK ? "" : body.text("key"));
       includeUsage = body.flag("include_usage");
     } catch (InvalidRequestException e) {
-      done.accept(
-          new Outcome(new Answer.Refused(Status.INVALID, String.valueOf(e.getMessage())), null));
+      Echo echo =
+          Echo.ofReadable(() -> bodyOf(item).text("workspace"), () -> bodyOf(item).text("key"));
+      done.accept(new Outcome(echo, Echo.refusal(e), null));
       return;
     }
     decide(call, request, includeUsage, done);
   }
 
+  private static JsonFields bodyOf(JsonNode item) {
+    return new JsonFields("each of requests", item);
+  }
+
   private static Request.Decide parse(Op op, JsonFields body, String key) {
-    boolean needsAmounts = op == Op.CHARGE || op == Op.RESERVE || op == Op.CHECK;
+    boolean needsAmounts = op.admits() || op == Op.CHECK || op == Op.RECORD;
     long defaultTtlMs = op == Op.RESERVE ? Rules.DEFAULT_TTL_MS : 0;
     Long firstSentAtMs = body.optionalInstant("first_sent_at");
     return new Request.Decide(
@@ -118,11 +133,13 @@ final class DecisionEndpoints {
         op == Op.EXTEND || body.has("ttl_ms") ? body.whole("ttl_ms") : defaultTtlMs,
         body.flag("finish_only"),
         // 0 means "not given", and 1970 or before is as much too old as its first millisecond.
-        firstSentAtMs == null ? 0 : Math.max(1, firstSentAtMs));
+        firstSentAtMs == null ? 0 : Math.max(1, firstSentAtMs),
+        body.has("owner") ? body.text("owner") : "");
   }
 
   private static void decide(
       Call call, Request.Decide request, boolean includeUsage, Consumer<Outcome> done) {
+    Echo echo = new Echo(request.workspace(), request.key());
     call.ask(
         request,
         answer -> {
@@ -131,9 +148,9 @@ final class DecisionEndpoints {
               && answer.status() != Status.FORBIDDEN) {
             call.ask(
                 new Request.ReadUsage(request.workspace(), null),
-                usage -> done.accept(new Outcome(answer, usage)));
+                usage -> done.accept(new Outcome(echo, answer, usage)));
           } else {
-            done.accept(new Outcome(answer, null));
+            done.accept(new Outcome(echo, answer, null));
           }
         });
   }

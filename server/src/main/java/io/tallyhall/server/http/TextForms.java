@@ -55,15 +55,19 @@ final class TextForms {
   private TextForms() {}
 
   static long parseInstant(String field, String text) {
-    long epochMs;
+    return parseTime(field, text).toInstant().toEpochMilli();
+  }
+
+  /** An instant with the offset in which it was written. */
+  static OffsetDateTime parseTime(String field, String text) {
     try {
-      epochMs = OffsetDateTime.parse(text).toInstant().toEpochMilli();
+      OffsetDateTime time = OffsetDateTime.parse(text);
+      Rules.checkInstant(field, time.toInstant().toEpochMilli());
+      return time;
     } catch (DateTimeException | ArithmeticException e) {
       throw new InvalidRequestException(
           field + " must be an RFC 3339 instant such as 2027-01-31T00:00:00Z");
     }
-    Rules.checkInstant(field, epochMs);
-    return epochMs;
   }
 
   static long parseWhole(String field, String text) {

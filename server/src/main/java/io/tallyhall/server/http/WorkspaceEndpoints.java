@@ -3,17 +3,17 @@ package io.tallyhall.server.http;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Limits, grants, usage, and the paged lists. */
 final class WorkspaceEndpoints {
@@ -29,7 +29,8 @@ final class WorkspaceEndpoints {
             routes.add(pattern, Routes.Guard.TOKEN, call -> call.relay(parse.apply(call)));
     relay.accept("PUT " + LIMIT, WorkspaceEndpoints::putLimit);
     relay.accept("DELETE " + LIMIT + "?if_version", WorkspaceEndpoints::deleteLimit);
-    relay.accept("POST " + LIMIT + "/grants", WorkspaceEndpoints::grant);
+    routes.add("POST " + LIMIT + "/grants", Routes.Guard.TOKEN, WorkspaceEndpoints::grant);
+    relay.accept("GET " + WORKSPACE + "/grants?key", WorkspaceEndpoints::findGrants);
     relay.accept("GET " + WORKSPACE + "/limits", call -> new Request.ListLimits(workspace(call)));
     relay.accept("GET " + WORKSPACE + "/usage?at&include_deleted", WorkspaceEndpoints::usage);
     routes.add("GET " + LIMIT, Routes.Guard.TOKEN, WorkspaceEndpoints::getLimit);
@@ -48,27 +49,33 @@ final class WorkspaceEndpoints {
 
   private static Request putLimit(Call call) {
     JsonFields body =
-        call.body().only("limit", "period", "meter", "time_zone", "anchor", "if_version");
+        call.body()
+            .only("limit", "period", "meter", "time_zone", "anchor", "if_version", "replace");
     String name = limitName(call);
-    LimitSpec spec =
-        new LimitSpec(
-            body.has("meter") ? body.text("meter") : name,
-            body.choice("period", TextForms.PERIODS),
-            body.has("time_zone") ? body.text("time_zone") : "UTC",
-            body.optionalInstant("anchor"));
-    long size = body.whole("limit");
-    Long ifVersion = body.optionalWhole("if_version");
-    long changeId =
-        changeId(
-            call,
-            "PUT",
-            ifVersion,
-            size,
-            spec.meter(),
-            spec.period(),
-            spec.timeZone(),
-            spec.anchorMs());
-    return new Request.PutLimit(workspace(call), name, spec, size, ifVersion, changeId);
+    var put =
+        new Request.PutLimit(
+            workspace(call),
+            name,
+            spec(body, name),
+            body.whole("limit"),
+            body.optionalWhole("if_version"),
+            ThreadLocalRandom.current().nextLong(),
+            body.flag("replace"),
+            "");
+    String key = call.headerKey();
+    return key == null ? put : put.withKey(key);
+  }
+
+  private static LimitSpec spec(JsonFields body, String name) {
+    PeriodKind period = body.choice("period", TextForms.PERIODS);
+    OffsetDateTime anchor =
+        body.has("anchor") ? TextForms.parseTime("anchor", body.text("anchor")) : null;
+    String defaultZone = anchor == null ? "UTC" : LimitSpec.zoneOf(period, anchor);
+    return new LimitSpec(
+        body.has("meter") ? body.text("meter") : name,
+        period,
+        body.has("time_zone") ? body.text("time_zone") : defaultZone,
+        anchor == null ? null : anchor.toInstant().toEpochMilli());
   }
 
   /** The condition may be in the query or, as with a PUT, in a body. */
@@ -81,14 +88,34 @@ final class WorkspaceEndpoints {
       }
       ifVersion = inBody == null ? ifVersion : inBody;
     }
-    return new Request.DeleteLimit(
-        workspace(call), limitName(call), ifVersion, changeId(call, "DELETE", ifVersion));
+    var delete =
+        new Request.DeleteLimit(
+            workspace(call), limitName(call), ifVersion, ThreadLocalRandom.current().nextLong());
+    String key = call.headerKey();
+    return key == null ? delete : delete.withKey(key);
   }
 
-  private static Request grant(Call call) {
-    JsonFields body = call.body().only("key", "amount");
-    return new Request.Grant(
-        workspace(call), limitName(call), call.key(body), body.whole("amount"));
+  private static void grant(Call call) {
+    JsonFields body = call.body();
+    Echo echo = Echo.ofReadable(() -> workspace(call), () -> call.key(body));
+    Request grant;
+    try {
+      body.only("key", "amount");
+      grant =
+          new Request.Grant(workspace(call), limitName(call), call.key(body), body.whole("amount"));
+    } catch (InvalidRequestException e) {
+      call.reply(echo.reply(Echo.refusal(e)));
+      return;
+    }
+    call.ask(grant, answer -> call.reply(echo.reply(answer)));
+  }
+
+  private static Request findGrants(Call call) {
+    String key = call.query("key");
+    if (key == null) {
+      throw new InvalidRequestException("key is required");
+    }
+    return new Request.FindGrants(workspace(call), key);
   }
 
   private static Request usage(Call call) {
@@ -181,13 +208,5 @@ final class WorkspaceEndpoints {
     return size == null
         ? DEFAULT_PAGE
         : (int) JsonFields.within("page_size", size, 1, Rules.MAX_PAGE);
-  }
-
-  /** The same for a resend with the same key, so that a late copy cannot undo a later change. */
-  private static long changeId(Call call, @Nullable Object... change) {
-    String key = call.headerKey();
-    return key == null
-        ? ThreadLocalRandom.current().nextLong()
-        : Position.of(key, limitName(call) + Arrays.toString(change)).keyLow();
   }
 }

@@ -53,6 +53,7 @@ public sealed interface Access {
         case Request.PutLimit put -> refuse(BILLING, put.workspace());
         case Request.DeleteLimit delete -> refuse(BILLING, delete.workspace());
         case Request.Grant grant -> refuse(BILLING, grant.workspace());
+        case Request.FindGrants find -> refuse(READ_OR_BILLING, find.workspace());
         case Request.ListHolds list -> refuse(READ, list.workspace());
         case Request.ReadAllotments read -> refuse(READ, read.workspace());
         case Request.ListWorkspaces _ -> refuse(READ_OR_BILLING, null);

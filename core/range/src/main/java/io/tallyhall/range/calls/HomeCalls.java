@@ -5,12 +5,15 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.escrow.Reader;
 import io.tallyhall.range.leader.Call;
 import io.tallyhall.range.leader.Term;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -68,12 +71,34 @@ public final class HomeCalls {
         });
   }
 
+  public void findGrants(Call call, Request.FindGrants request) {
+    term.read(
+        call,
+        () -> {
+          Account account = account(call, request);
+          return account == null ? noSuchWorkspace() : grantsUnder(request.key(), account);
+        });
+  }
+
   public void change(Call call, Request.OnWorkspace request) {
     new ChangeAttempt(term, escrow, changesInFlight, call, request).start();
   }
 
   static Answer noSuchWorkspace() {
     return new Answer.Refused(Status.NOT_FOUND, "the workspace has never had a limit");
+  }
+
+  private static Answer grantsUnder(String key, Account account) {
+    List<Answer.Grant> grants = new ArrayList<>();
+    for (Limit limit : account.plan().limits()) {
+      for (Allotment allotment : account.periods(limit.id()).all()) {
+        Long amount = allotment.pool().grants().get(key);
+        if (amount != null) {
+          grants.add(new Answer.Grant(limit.name(), key, amount, allotment.period().startMs()));
+        }
+      }
+    }
+    return new Answer.Grants(grants);
   }
 
   private @Nullable Answer count(Account account, Reader reader) {

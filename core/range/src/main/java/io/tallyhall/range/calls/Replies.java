@@ -27,6 +27,10 @@ final class Replies {
     return switch (request.op()) {
       case CHARGE, RESERVE -> decision(request, state, plan, !fresh);
       case COMMIT, RELEASE, EXTEND -> settlement(request, state, plan, !fresh);
+      case RECORD ->
+          state instanceof KeyRecord.Voided
+              ? new Answer.Closed(Status.VOIDED, true)
+              : mismatch("this key was used for another call");
       case LOOKUP -> found(state, plan);
       case CHECK -> throw new AssertionError("a check has no key");
     };
@@ -100,14 +104,19 @@ final class Replies {
             .equals(request.amounts().isEmpty() ? record.cost() : plan.costOf(request.amounts()))) {
       return mismatch("this hold was committed with the amounts " + plan.amountsOf(record.asked()));
     }
-    Amounts charged = plan.amountsOf(record.charged());
+    return new Answer.Committed(
+        plan.amountsOf(record.charged()), shortfall(record, plan), replayed);
+  }
+
+  private static Amounts shortfall(KeyRecord.Committed record, Plan plan) {
     if (record.asked().equals(record.charged())) {
-      return new Answer.Committed(charged, Amounts.NONE, replayed);
+      return Amounts.NONE;
     }
+    Amounts charged = plan.amountsOf(record.charged());
     Map<String, Long> shortfall = plan.amountsOf(record.asked()).toMap();
     shortfall.replaceAll((meter, asked) -> asked - charged.get(meter));
     shortfall.values().removeIf(missing -> missing == 0);
-    return new Answer.Committed(charged, Amounts.of(shortfall), replayed);
+    return Amounts.of(shortfall);
   }
 
   private static Answer found(KeyState state, Plan plan) {
@@ -125,7 +134,9 @@ final class Replies {
         cost == null ? Amounts.NONE : plan.amountsOf(cost),
         state.decidedAtMs(),
         holdOf(state),
-        committed);
+        committed,
+        state instanceof KeyRecord.Committed record ? shortfall(record, plan) : Amounts.NONE,
+        state instanceof KeyRecord.Denied denied ? plan.limit(denied.limit()).name() : null);
   }
 
   private static boolean isCharge(KeyState state) {

@@ -122,7 +122,7 @@ final class KeyCheck {
   private boolean clashes(Request.Decide request) {
     Request.Decide first = key.admission;
     return switch (request.op()) {
-      case CHARGE, RESERVE ->
+      case CHARGE, RESERVE, RECORD ->
           request.op() != requireNonNull(first).op() || !request.amounts().equals(first.amounts());
       case COMMIT, RELEASE, EXTEND ->
           (first != null && first.op() == Op.CHARGE)
