@@ -1,5 +1,6 @@
 package io.tallyhall.ledger;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -12,11 +13,16 @@ import org.jspecify.annotations.Nullable;
  * work and of the decision thread's cache misses.
  */
 public final class Holds {
+  /** How long after its expiry a hold may still count: half of the second that is promised. */
+  public static final long GRACE_MS = 500;
+
+  private static final int ARRAY_OVERHEAD_BYTES = 20;
+
   private final PagedMap<byte[]> encoded;
   private final ByteWriter scratch = new ByteWriter();
 
   Holds() {
-    this(new PagedMap<>(Hold::positionOf));
+    this(new PagedMap<>(Hold::positionOf, bytes -> ARRAY_OVERHEAD_BYTES + bytes.length));
   }
 
   private Holds(PagedMap<byte[]> encoded) {
@@ -25,6 +31,21 @@ public final class Holds {
 
   public int size() {
     return encoded.size();
+  }
+
+  public long heapBytes() {
+    return encoded.heapBytes();
+  }
+
+  /** About what the holds of the workspace that {@code position} lies in take. */
+  public long heapBytesOf(Position position) {
+    return encoded.heapBytesWithin(Bounds.ofWorkspace(position));
+  }
+
+  /** Whether that workspace has a hold here that must no longer count at {@code nowMs}. */
+  public boolean hasOverdue(Position position, long nowMs) {
+    long dueMs = nowMs - GRACE_MS;
+    return encoded.soonest() <= dueMs && encoded.hasDue(Bounds.ofWorkspace(position), dueMs);
   }
 
   public @Nullable Hold get(Position position) {

@@ -61,7 +61,7 @@ final class Spend {
   }
 
   private static long room(Account account, int limit, long timeMs, Proof proof) {
-    return account.isShared()
+    return account.isShared() || proof.equals(Proof.WITHHELD)
         ? proof.room(account.plan(), account.budgetAt(limit, timeMs))
         : account.peek(limit, timeMs).free();
   }

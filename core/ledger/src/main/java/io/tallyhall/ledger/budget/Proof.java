@@ -12,6 +12,12 @@ import java.util.List;
 public record Proof(long planVersion, List<Units> rooms) {
   public static final Proof NONE = new Proof(0, List.of());
 
+  /**
+   * Keeps even a workspace's sole holder from denying or reporting a shortfall, because expired
+   * holds still take up its budget. No plan has this version.
+   */
+  public static final Proof WITHHELD = new Proof(Long.MAX_VALUE, List.of());
+
   /** The most that can fit, or {@link Long#MAX_VALUE} if this proves nothing about that budget. */
   public long room(Plan plan, Budget budget) {
     if (plan.version() == planVersion) {

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Position;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,9 @@ final class Page<V> {
   private static final int MASK = SLOTS - 1;
   private static final short EMPTY = 0;
 
+  /** The heap that a page takes without its values, with its place among the others. */
+  private static final int EMPTY_BYTES = SLOTS * (Short.BYTES + 2 * Long.BYTES) + 192;
+
   record Entry<V>(Position key, V value, long due) {}
 
   /** The page may be changed in place only by the map that holds this token. */
@@ -28,6 +33,7 @@ final class Page<V> {
   long soonest = Long.MAX_VALUE;
 
   private final Function<V, Position> keyOf;
+  private final ToIntFunction<V> bytesOf;
 
   /** Some bits of each key, of which the lowest name the slot where its search begins. */
   private final short[] tags;
@@ -35,19 +41,22 @@ final class Page<V> {
   private final long[] dues;
   private final @Nullable Object[] values;
   private int size;
+  private int heapBytes = EMPTY_BYTES;
 
-  Page(Object owner, Function<V, Position> keyOf) {
-    this(owner, keyOf, new short[SLOTS], new long[SLOTS], new Object[SLOTS]);
+  Page(Object owner, Function<V, Position> keyOf, ToIntFunction<V> bytesOf) {
+    this(owner, keyOf, bytesOf, new short[SLOTS], new long[SLOTS], new Object[SLOTS]);
   }
 
   private Page(
       Object owner,
       Function<V, Position> keyOf,
+      ToIntFunction<V> bytesOf,
       short[] tags,
       long[] dues,
       @Nullable Object[] values) {
     this.owner = owner;
     this.keyOf = keyOf;
+    this.bytesOf = bytesOf;
     this.tags = tags;
     this.dues = dues;
     this.values = values;
@@ -55,6 +64,10 @@ final class Page<V> {
 
   int size() {
     return size;
+  }
+
+  int heapBytes() {
+    return heapBytes;
   }
 
   @Nullable V get(Position key) {
@@ -67,6 +80,7 @@ final class Page<V> {
     int slot = slotOf(key);
     boolean added = tags[slot] == EMPTY;
     size += added ? 1 : 0;
+    heapBytes += bytesOf.applyAsInt(value) - (added ? 0 : bytesAt(slot));
     tags[slot] = tagOf(key);
     dues[slot] = due;
     values[slot] = value;
@@ -80,6 +94,7 @@ final class Page<V> {
     if (tags[hole] == EMPTY) {
       return false;
     }
+    heapBytes -= bytesAt(hole);
     // A search stops at a hole, so each value whose search would pass it moves into it.
     for (int slot = (hole + 1) & MASK; tags[slot] != EMPTY; slot = (slot + 1) & MASK) {
       if (((slot - tags[slot]) & MASK) >= ((slot - hole) & MASK)) {
@@ -112,8 +127,23 @@ final class Page<V> {
     return entriesDueBy(Long.MAX_VALUE);
   }
 
-  /** Makes {@link #soonest} exact, which removals do not. */
-  void findSoonest() {
+  void forEach(Consumer<V> visitor) {
+    for (int slot = 0; slot < SLOTS; slot++) {
+      if (tags[slot] != EMPTY) {
+        visitor.accept(requireNonNull(value(slot)));
+      }
+    }
+  }
+
+  /** Whether a value is due by {@code time}. Removals leave {@link #soonest} too early. */
+  boolean hasDue(long time) {
+    if (soonest <= time) {
+      findSoonest();
+    }
+    return soonest <= time;
+  }
+
+  private void findSoonest() {
     soonest = Long.MAX_VALUE;
     for (int slot = 0; slot < SLOTS; slot++) {
       soonest = Math.min(soonest, tags[slot] == EMPTY ? Long.MAX_VALUE : dues[slot]);
@@ -122,7 +152,7 @@ final class Page<V> {
 
   /** Moves the values from {@code first} on to a new page. */
   Page<V> cutAt(Position first, Object newOwner) {
-    Page<V> upper = new Page<>(newOwner, keyOf);
+    Page<V> upper = new Page<>(newOwner, keyOf, bytesOf);
     for (Entry<V> entry : entries()) {
       if (entry.key().compareTo(first) >= 0) {
         upper.put(entry.key(), entry.value(), entry.due());
@@ -133,9 +163,10 @@ final class Page<V> {
   }
 
   Page<V> copy(Object newOwner) {
-    Page<V> copy = new Page<>(newOwner, keyOf, tags.clone(), dues.clone(), values.clone());
+    Page<V> copy = new Page<>(newOwner, keyOf, bytesOf, tags.clone(), dues.clone(), values.clone());
     copy.soonest = soonest;
     copy.size = size;
+    copy.heapBytes = heapBytes;
     return copy;
   }
 
@@ -168,6 +199,10 @@ final class Page<V> {
       slot = (slot + 1) & MASK;
     }
     return slot;
+  }
+
+  private int bytesAt(int slot) {
+    return bytesOf.applyAsInt(requireNonNull(value(slot)));
   }
 
   @SuppressWarnings("unchecked")

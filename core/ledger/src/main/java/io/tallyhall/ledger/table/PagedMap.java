@@ -1,10 +1,13 @@
 package io.tallyhall.ledger.table;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.Warmth;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,10 +26,18 @@ public final class PagedMap<V> {
   private Object token = new Object();
   private long soonest;
   private int size;
+  private long heapBytes;
 
+  /** For values that {@link #heapBytes} leaves out. */
   public PagedMap(Function<V, Position> keyOf) {
+    this(keyOf, _ -> 0);
+  }
+
+  /** {@code bytesOf} gives the heap that a value takes, which must not change. */
+  public PagedMap(Function<V, Position> keyOf, ToIntFunction<V> bytesOf) {
     this(new SortedRun<>(), Long.MAX_VALUE);
-    pages.insert(0, Position.MIN, new Page<>(token, keyOf));
+    pages.insert(0, Position.MIN, new Page<>(token, keyOf, bytesOf));
+    heapBytes = pages.value(0).heapBytes();
   }
 
   private PagedMap(SortedRun<Page<V>> pages, long soonest) {
@@ -37,6 +48,16 @@ public final class PagedMap<V> {
   /** Not kept by a frozen view. */
   public int size() {
     return size;
+  }
+
+  /** The pages and their values. Not kept by a frozen view. */
+  public long heapBytes() {
+    return heapBytes;
+  }
+
+  /** About the part of {@link #heapBytes} that lies within the bounds, to the nearest page. */
+  public long heapBytesWithin(Bounds bounds) {
+    return heapBytes / pages.size() * (pages.floor(bounds.last()) - pages.floor(bounds.first()));
   }
 
   /** Whether it is too large to stay in the cache, so that {@link #warm} pays. */
@@ -52,20 +73,26 @@ public final class PagedMap<V> {
   public void put(Position key, V value, long due) {
     int pageIndex = pages.floor(key);
     Page<V> page = writable(pageIndex);
+    heapBytes -= page.heapBytes();
     size += page.put(key, value, due) ? 1 : 0;
     soonest = Math.min(soonest, due);
     if (page.size() == Page.MOST_VALUES) {
       Position middle = page.entries().get(Page.MOST_VALUES / 2).key();
       pages.insert(pageIndex + 1, middle, page.cutAt(middle, token));
+      heapBytes += pages.value(pageIndex + 1).heapBytes();
     }
+    heapBytes += page.heapBytes();
   }
 
   public void remove(Position key) {
     int pageIndex = pages.floor(key);
     Page<V> page = writable(pageIndex);
+    heapBytes -= page.heapBytes();
     size -= page.remove(key) ? 1 : 0;
     if (page.size() == 0 && pageIndex > 0) {
       pages.remove(pageIndex);
+    } else {
+      heapBytes += page.heapBytes();
     }
   }
 
@@ -98,6 +125,31 @@ public final class PagedMap<V> {
     }
   }
 
+  /** Visits every value, in no order. */
+  public void forEach(Consumer<V> visitor) {
+    for (int p = 0; p < pages.size(); p++) {
+      pages.value(p).forEach(visitor);
+    }
+  }
+
+  /** Whether a value within the bounds is due by {@code time}. */
+  public boolean hasDue(Bounds bounds, long time) {
+    int last = pages.floor(bounds.last());
+    for (int p = pages.floor(bounds.first()); p <= last; p++) {
+      Page<V> page = pages.value(p);
+      if (page.hasDue(time)
+          && page.entriesDueBy(time).stream().anyMatch(entry -> bounds.contains(entry.key()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** No value is due earlier. A complete {@link #scanDue} brings it up to date. */
+  public long soonest() {
+    return soonest;
+  }
+
   /** Visits the values due by {@code time}, for as long as the visitor returns true. */
   public void scanDue(long time, Predicate<V> visitor) {
     if (soonest > time) {
@@ -106,10 +158,7 @@ public final class PagedMap<V> {
     long soonestOfAll = Long.MAX_VALUE;
     for (int p = 0; p < pages.size(); p++) {
       Page<V> page = pages.value(p);
-      if (page.soonest <= time) {
-        page.findSoonest();
-      }
-      if (page.soonest <= time && !visit(page.entriesDueBy(time), Position.MIN, visitor)) {
+      if (page.hasDue(time) && !visit(page.entriesDueBy(time), Position.MIN, visitor)) {
         return;
       }
       soonestOfAll = Math.min(soonestOfAll, page.soonest);
@@ -130,10 +179,13 @@ public final class PagedMap<V> {
     PagedMap<V> upper = new PagedMap<>(pages.cutAt(pageIndex + 1), soonest);
     // The two share no page, so what this map may change in place, that one may too.
     upper.token = token;
+    heapBytes -= straddling.heapBytes();
     upper.pages.insert(0, Position.MIN, straddling.cutAt(first, upper.token));
     for (int p = 0; p < upper.pages.size(); p++) {
       upper.size += upper.pages.value(p).size();
+      upper.heapBytes += upper.pages.value(p).heapBytes();
     }
+    heapBytes += straddling.heapBytes() + upper.pages.value(0).heapBytes() - upper.heapBytes;
     size -= upper.size;
     return upper;
   }

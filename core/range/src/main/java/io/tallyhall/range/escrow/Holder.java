@@ -214,8 +214,10 @@ public final class Holder {
                 .map(budget -> new Units(budget, account.peek(budget).free() / 2))
                 .toList();
     expectingNotice = false;
-    if (notice.census() != Letter.NO_CENSUS || (unreportedClaims && !parked.isEmpty())) {
-      report(notice.census(), budgets);
+    // A census must not count overdue holds. Home asks again until they are gone.
+    long census = term.hasOverdueHolds(home) ? Letter.NO_CENSUS : notice.census();
+    if (census != Letter.NO_CENSUS || (unreportedClaims && !parked.isEmpty())) {
+      report(census, budgets);
     }
   }
 

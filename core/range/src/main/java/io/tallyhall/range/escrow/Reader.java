@@ -36,8 +36,15 @@ public abstract class Reader {
     term.node().aimAgain(call);
   }
 
-  /** For a workspace inside one range, from inside an entry proposed after the call arrived. */
+  /**
+   * For a workspace inside one range, from inside an entry proposed after the call arrived. Null if
+   * the call has been refused instead.
+   */
   public @Nullable Answer answerLocally(Account account) {
+    if (term.hasOverdueHolds(call.position())) {
+      term.refuseAsBusy(call, Term.EXPIRING);
+      return null;
+    }
     long timeMs = term.ledger().timeMs();
     return answer(account, Census.local(account, budgets(account, timeMs), timeMs), timeMs);
   }

@@ -24,6 +24,9 @@ public final class Batch {
   final List<Item> items = new ArrayList<>();
   private final long stampMs;
 
+  /** When the first of the holds that this entry may open will expire. */
+  long soonestExpiryMs = Long.MAX_VALUE;
+
   Batch(long stampMs, ByteWriter out) {
     this.stampMs = stampMs;
     out.clear();
@@ -32,6 +35,9 @@ public final class Batch {
 
   void add(Item item, ByteWriter out) {
     items.add(item);
+    if (item.command() instanceof Command.Admit admit && admit.ttlMs() != 0) {
+      soonestExpiryMs = Math.min(soonestExpiryMs, stampMs + admit.ttlMs());
+    }
     if (item.command() != null) {
       CommandCodec.write(item.command(), out);
     }

@@ -5,8 +5,10 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.function.Supplier;
@@ -22,6 +24,8 @@ public final class Term {
   public static final long MAX_WAIT_NANOS = 500_000_000;
 
   public static final String NO_TIME = "busy: this node and its peers have not agreed on the time";
+
+  public static final String EXPIRING = "busy: expired holds are being released";
 
   private static final int BATCH_STEPS = 1_024;
   private static final int BATCH_BYTES = 128 << 10;
@@ -82,6 +86,27 @@ public final class Term {
   /** Another range has reached this time, so this one must not decide in an earlier period. */
   public void catchUpTo(long timeMs) {
     floorMs = Math.max(floorMs, timeMs);
+  }
+
+  /** Whether a hold of that workspace is overdue in the state as applied so far. */
+  public boolean hasOverdueHolds(Position position) {
+    return ledger.holds().hasOverdue(position, ledger.timeMs());
+  }
+
+  /** Whether a command submitted now could meet a hold of that workspace that is overdue now. */
+  public boolean mayMeetOverdueHolds(Position position) {
+    long nowMs = nowMs();
+    for (Batch batch : inFlight) {
+      if (batch.soonestExpiryMs <= nowMs - Holds.GRACE_MS) {
+        return true;
+      }
+    }
+    return ledger.holds().hasOverdue(position, nowMs);
+  }
+
+  /** The proof for a command that no census has judged. */
+  public Proof initialProof(Position position) {
+    return mayMeetOverdueHolds(position) ? Proof.WITHHELD : Proof.NONE;
   }
 
   public void submit(@Nullable Command command, Step step) {

@@ -1,0 +1,64 @@
+package io.tallyhall.range.calls;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Hold;
+import io.tallyhall.range.leader.Term;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/** Logs the end of each expired hold. A backlog is worked off as fast as the log takes it. */
+final class HoldSweeper {
+  private static final int MAX_EXPIRING = 2_000;
+  private static final long SWEEP_EVERY_MS = 10;
+
+  /** A sweep visits every page of holds, so a large table rests longer, within the holds' grace. */
+  private static final int HOLDS_PER_MS_OF_REST = 2_000;
+
+  private static final long LONGEST_REST_MS = 200;
+
+  private final Term term;
+  private final Predicate<Position> isCommitting;
+  private final Set<Position> expiring = new HashSet<>();
+  private long nextSweepMs;
+  private boolean behind;
+
+  /** A hold whose commit is under way is left to it, since the commit may have come in time. */
+  HoldSweeper(Term term, Predicate<Position> isCommitting) {
+    this.term = term;
+    this.isCommitting = isCommitting;
+  }
+
+  void sweep() {
+    long nowMs = term.nowMs();
+    if (behind || nowMs < nextSweepMs || !term.owns(term.ledger().bounds().first())) {
+      return;
+    }
+    term.ledger().holds().scanDue(nowMs, this::expire);
+    long restMs = Math.min(LONGEST_REST_MS, term.ledger().holds().size() / HOLDS_PER_MS_OF_REST);
+    nextSweepMs = behind ? 0 : nowMs + SWEEP_EVERY_MS + restMs;
+  }
+
+  boolean isBusy() {
+    return !expiring.isEmpty();
+  }
+
+  /** False once the log has as many as it may. */
+  private boolean expire(Hold hold) {
+    Position position = hold.position();
+    if (!isCommitting.test(position) && expiring.add(position)) {
+      term.submit(new Command.Review(position), _ -> expired(position));
+    }
+    behind = expiring.size() >= MAX_EXPIRING;
+    return !behind;
+  }
+
+  private void expired(Position position) {
+    expiring.remove(position);
+    if (behind && expiring.size() <= MAX_EXPIRING / 2) {
+      behind = false;
+      term.node().soon(this::sweep);
+    }
+  }
+}
