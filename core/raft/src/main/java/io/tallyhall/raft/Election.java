@@ -150,15 +150,17 @@ final class Election {
     }
   }
 
-  /** The caller has already taken on the handover's term. */
-  void takeOver(long from, Handover handover) {
+  /**
+   * Stands without a pre-vote. The handover is not counted as a vote: its sender may since have
+   * forgotten it, and no peer would have told it. The caller has already taken on its term.
+   */
+  void takeOver(Handover handover) {
     if (handover.successorIncarnation() == self.incarnation()
         && durability.vote().equals(new Vote(handover.term(), Raft.NOBODY))
         && log.contains(handover.last())
         && mayStand()) {
       durability.commit(handover.last().index());
       campaign(handover.term());
-      votes.add(from);
     }
   }
 

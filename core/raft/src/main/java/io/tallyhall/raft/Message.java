@@ -37,7 +37,7 @@ public sealed interface Message {
   record VoteReply(long term, long candidateIncarnation, boolean granted, boolean preVote)
       implements Message {}
 
-  /** The leader has stepped down, all of {@code last} committed, and votes for the receiver. */
+  /** The leader has stepped down, all of {@code last} committed: the receiver is to stand. */
   record Handover(long term, long successorIncarnation, LogId last) implements Message {}
 
   /** Asks what the receiver knows of the group. */

@@ -1,5 +1,6 @@
 package io.tallyhall.raft;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -112,15 +113,25 @@ public interface Raft {
    */
   RaftStart childStart(Entry split, long firstLeader);
 
-  /** An operator states that this replica's disk is not an old copy, which ends its recovery. */
+  /** Ends recovery without hearing from anyone. Safe only on a disk that is known to be current. */
   void vouch();
 
   /**
+   * An operator states that these nodes are lost for good, so recovery stops waiting for them, and
+   * an empty replica for other empty ones. It still hears from the rest. So this is safe even on an
+   * old disk, while the lost and the old disks together are a minority.
+   */
+  VouchOutcome giveUpOn(Collection<Long> gone);
+
+  /**
    * An operator states that, if this replica is one of two voters and has no leader, the other is
-   * lost for good. Within a second it becomes the only voter, unless it hears otherwise. Call
-   * {@link #vouch} first.
+   * lost for good. Within a second it becomes the only voter, unless {@link #aloneOutcome} says why
+   * not.
    */
   void goOnAlone();
+
+  /** Of the last {@link #goOnAlone}. */
+  VouchOutcome aloneOutcome();
 
   /** Null unless the replica is recovering. */
   @Nullable RecoveryWait recoveryWait();

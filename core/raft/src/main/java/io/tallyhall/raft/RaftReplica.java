@@ -9,6 +9,7 @@ import io.tallyhall.raft.Message.Report;
 import io.tallyhall.raft.Message.VoteReply;
 import io.tallyhall.raft.Message.VoteRequest;
 import io.tallyhall.raft.RaftStart.Mode;
+import java.util.Collection;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ final class RaftReplica implements Raft {
         new Durability(host, log, vote.term() < loggedTerm ? new Vote(loggedTerm, node) : vote);
     recovery = new Recovery(self, log, durability, start.mode() == Mode.RECOVERING);
     election = new Election(self, log, durability, recovery, random);
-    survival = new Survival(self, log, durability);
+    survival = new Survival(self, log, durability, random);
     switch (start.mode()) {
       case LEADING -> lead();
       case FOLLOWING -> election.heardFrom(vote.votedFor());
@@ -79,7 +80,7 @@ final class RaftReplica implements Raft {
       }
       case Handover handover -> {
         observe(handover.term());
-        election.takeOver(from, handover);
+        election.takeOver(handover);
       }
       case Question question -> report(from, question);
       case Report report -> receiveReport(from, report);
@@ -98,6 +99,7 @@ final class RaftReplica implements Raft {
     }
     if (survival.tick()) {
       stepDown();
+      recovery.vouch();
       survival.dropTheOther();
     }
     election.tick();
@@ -266,10 +268,20 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public VouchOutcome giveUpOn(Collection<Long> gone) {
+    VouchOutcome outcome = recovery.giveUpOn(gone);
+    settle();
+    return outcome;
+  }
+
+  @Override
   public void goOnAlone() {
-    if (leader() == NOBODY && recovery.isDone()) {
-      survival.begin();
-    }
+    survival.begin(leader() != NOBODY);
+  }
+
+  @Override
+  public VouchOutcome aloneOutcome() {
+    return survival.outcome();
   }
 
   @Override
@@ -419,13 +431,12 @@ final class RaftReplica implements Raft {
     leadership = new Leadership(self.node(), log, durability, host);
   }
 
-  /** The vote travels with the handover, so of three voters the successor needs no other. */
+  /** The vote is synced while the handover travels, and is given when the successor asks. */
   private void handOver(Progress successor) {
     stepDown();
     durability.vote(term() + 1, successor.node());
     election.heardFrom(successor.node());
-    durability.sendAfterVote(
-        successor.node(), new Handover(term(), successor.incarnation(), log.last()));
+    durability.sendNow(successor.node(), new Handover(term(), successor.incarnation(), log.last()));
   }
 
   private void stepDown() {

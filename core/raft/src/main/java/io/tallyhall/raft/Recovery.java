@@ -3,6 +3,8 @@ package io.tallyhall.raft;
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Report;
 import io.tallyhall.raft.RecoveryWait.Reason;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,6 +34,11 @@ final class Recovery {
   private final Durability durability;
   private final Map<Long, Report> reports = new TreeMap<>();
   private final Set<Long> recoveringRuns = new TreeSet<>();
+
+  /** Lost for good, on an operator's word, unless they answer after all. */
+  private final Set<Long> givenUp = new TreeSet<>();
+
+  private boolean votesBesideEmptyVoters;
   private long round;
   private Stage stage;
   private Membership newestSettled = Membership.NONE;
@@ -92,13 +99,14 @@ final class Recovery {
     }
     if (report.question().round() == round) {
       reports.put(from, report);
+      givenUp.remove(from);
     }
     return false;
   }
 
   /** Moves on as far as what has been heard and logged allows. */
   void advance() {
-    if (isDone() || (log.isEmpty() && !isOnlyEmptyVoter())) {
+    if (isDone() || (log.isEmpty() && !mayVoteWhileEmpty())) {
       return;
     }
     learnSettled(log.settledMembership());
@@ -115,9 +123,25 @@ final class Recovery {
     finish();
   }
 
+  VouchOutcome giveUpOn(Collection<Long> gone) {
+    RecoveryWait wait = waitingFor();
+    List<Long> awaited = wait == null ? List.of() : wait.nodes();
+    boolean waitsForEmptyVoter = log.isEmpty() && !votesBesideEmptyVoters && hasEmptyVoter();
+    if (Collections.disjoint(awaited, gone) && !waitsForEmptyVoter) {
+      return awaited.isEmpty() ? VouchOutcome.NOT_WAITING : VouchOutcome.PEER_ANSWERS;
+    }
+    if (memberships().noneMatch(membership -> hasMajorityWithout(gone, membership))) {
+      return VouchOutcome.NO_MAJORITY;
+    }
+    givenUp.addAll(gone);
+    gone.forEach(reports::remove);
+    votesBesideEmptyVoters = true;
+    return VouchOutcome.ACCEPTED;
+  }
+
   @Nullable RecoveryWait waitingFor() {
     if (log.isEmpty()) {
-      return new RecoveryWait(Reason.SNAPSHOT, List.of());
+      return new RecoveryWait(Reason.SNAPSHOT, isAsking() ? unheard() : bestLogOwners);
     }
     return switch (stage) {
       case ASKING -> new RecoveryWait(Reason.UNHEARD_VOTERS, unheard());
@@ -144,20 +168,32 @@ final class Recovery {
     Set<Long> nodes = new TreeSet<>(including);
     nodes.addAll(unheard());
     nodes.addAll(reports.keySet());
+    nodes.addAll(givenUp);
     nodes.forEach(node -> durability.sendNow(node, new Question(self.incarnation(), round)));
   }
 
   /** If another voter is empty too, what was committed may be gone; an operator must decide. */
-  private boolean isOnlyEmptyVoter() {
-    return newestSettled.isVoter(self.node())
-        && newestSettled.voters().stream()
-            .allMatch(node -> node == self.node() || !logOf(node).equals(LogId.NONE));
+  private boolean mayVoteWhileEmpty() {
+    return newestSettled.isVoter(self.node()) && (votesBesideEmptyVoters || !hasEmptyVoter());
+  }
+
+  private boolean hasEmptyVoter() {
+    return newestSettled.voters().stream()
+        .anyMatch(node -> reports.containsKey(node) && logOf(node).equals(LogId.NONE));
+  }
+
+  private boolean hasMajorityWithout(Collection<Long> gone, Membership membership) {
+    return membership.voters().stream()
+            .filter(node -> !gone.contains(node) && !givenUp.contains(node))
+            .count()
+        >= membership.majority();
   }
 
   private void finish() {
     stage = Stage.DONE;
     recoveringRuns.clear();
     reports.clear();
+    givenUp.clear();
   }
 
   private void learnSettled(Membership settled) {
@@ -170,7 +206,8 @@ final class Recovery {
   private List<Long> unheard() {
     return memberships()
         .flatMap(membership -> membership.nodes().stream())
-        .filter(node -> node != self.node() && !reports.containsKey(node))
+        .filter(
+            node -> node != self.node() && !reports.containsKey(node) && !givenUp.contains(node))
         .distinct()
         .toList();
   }

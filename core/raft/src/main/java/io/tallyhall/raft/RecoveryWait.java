@@ -6,7 +6,7 @@ import java.util.List;
 public record RecoveryWait(Reason reason, List<Long> nodes) {
   /** In the order in which a replica passes through them. */
   public enum Reason {
-    /** It has no state, and no leader has sent any. */
+    /** It has no state, and no leader has sent any. It needs these nodes' answers to elect one. */
     SNAPSHOT,
     /** It has not heard from these members since it started; it neither votes nor counts. */
     UNHEARD_VOTERS,

@@ -5,6 +5,7 @@ import static io.tallyhall.raft.Membership.Change.PROMOTE;
 import static io.tallyhall.raft.Membership.Change.REMOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
@@ -105,7 +106,25 @@ class MembershipTest {
     pair.heal();
     pair.run(2_000);
 
+    assertThat(pair.raft(2).aloneOutcome()).isEqualTo(VouchOutcome.PEER_ANSWERS);
     assertThat(pair.raft(2).membership().voters()).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void nobodyGoesOnAloneWhileALearnerIsSilentAndARefusalEndsNoRecovery() {
+    var pair = new TestGroup(2);
+    pair.change(1, ADD_LEARNER, 3);
+    pair.await(() -> pair.raft(1).isCaughtUp(3));
+    pair.isolate(2);
+    pair.change(1, PROMOTE, 3);
+    pair.node(2).restartFrom(pair.node(2).disk);
+
+    pair.node(2).act(Raft::goOnAlone);
+    pair.run(2_000);
+
+    assertThat(pair.raft(2).aloneOutcome()).isEqualTo(VouchOutcome.LEARNER_IN_DOUBT);
+    assertThat(pair.raft(2).membership().voters()).containsExactly(1L, 2L);
+    assertThat(pair.raft(2).recoveryWait()).isNotNull();
   }
 
   @Test
@@ -125,7 +144,9 @@ class MembershipTest {
     pair.run(2_000);
     assertThat(pair.leader()).isEmpty();
 
-    pair.node(3).act(Raft::vouch);
+    assertThat(pair.raft(2).aloneOutcome()).isEqualTo(VouchOutcome.NEWER_MEMBERS);
+
+    pair.node(3).act(raft -> raft.giveUpOn(List.of(1L)));
     assertThat(pair.awaitLeader().applied).containsExactly("not on 2");
   }
 

@@ -35,6 +35,29 @@ class RecoveryTest {
   }
 
   @Test
+  void aHandoverThatOutlivesItsSendersDiskElectsNobody() {
+    TestDisk oldCopy = group.node(1).disk.copy();
+    List<Envelope> sent = group.record();
+    group.blocked = envelope -> envelope.message() instanceof Message.Handover;
+    group.node(1).act(raft -> assertThat(raft.transferTo(2)).isTrue());
+    group.await(() -> !only(Message.Handover.class, sent).isEmpty());
+    Envelope late = only(Message.Handover.class, sent).getFirst();
+    group.node(1).restartFrom(oldCopy);
+    group.await(() -> group.raft(1).recoveryWait() == null);
+    group.isolate(2);
+    TestNode leader = group.awaitLeader();
+    group.commit(leader.id, "acknowledged");
+    assertThat(leader.raft().term()).isEqualTo(((Message.Handover) late.message()).term());
+
+    group.deliver(late);
+    group.run(100);
+
+    assertThat(group.raft(2).leader()).isEqualTo(Raft.NOBODY);
+    group.heal();
+    group.await(() -> group.node(2).applied.contains("acknowledged"));
+  }
+
+  @Test
   void aRestartedReplicaTakesEntriesButDoesNotCount() {
     group.node(3).crash();
     group.node(2).restartFrom(oldCopyOf2);
@@ -53,7 +76,7 @@ class RecoveryTest {
     group.run(3_000);
     assertWaits(group, 2, Reason.UNHEARD_VOTERS, 3L);
 
-    group.node(2).act(Raft::vouch);
+    giveUp(group, 2, VouchOutcome.ACCEPTED, 3L);
 
     group.commit(group.awaitLeader().id, "a");
     assertThat(group.raft(2).recoveryWait()).isNull();
@@ -73,8 +96,71 @@ class RecoveryTest {
     assertThat(group.leader()).isEmpty();
     assertWaits(group, 2, Reason.BETTER_LOG, 1L);
 
-    group.node(2).act(Raft::vouch);
+    giveUp(group, 2, VouchOutcome.ACCEPTED, 1L);
     assertThat(group.awaitLeader().id).isNotEqualTo(1);
+  }
+
+  @Test
+  void anOldDiskThatGivesUpOnALostVoterStillWaitsForTheOthers() {
+    var five = new TestGroup(5);
+    TestDisk oldCopy = five.node(2).disk.copy();
+    five.isolate(4, 5);
+    five.commit(1, "on 1, 2 and 3");
+    five.node(1).crash();
+    five.isolate(3);
+    five.node(2).restartFrom(oldCopy);
+    five.run(1_000);
+
+    giveUp(five, 2, VouchOutcome.ACCEPTED, 1L);
+    five.run(5_000);
+
+    assertThat(five.leader()).isEmpty();
+    assertWaits(five, 2, Reason.UNHEARD_VOTERS, 3L);
+    five.heal();
+    five.await(() -> five.node(4).applied.contains("on 1, 2 and 3"));
+  }
+
+  @Test
+  void givingUpChangesNothingIfItIsNeedlessOrLeavesNoMajority() {
+    giveUp(group, 2, VouchOutcome.NOT_WAITING, 1L);
+    group.isolate(2);
+    group.node(2).restartFrom(oldCopyOf2);
+
+    giveUp(group, 2, VouchOutcome.PEER_ANSWERS);
+    giveUp(group, 2, VouchOutcome.NO_MAJORITY, 1L, 3L);
+    assertWaits(group, 2, Reason.UNHEARD_VOTERS, 1L, 3L);
+
+    giveUp(group, 2, VouchOutcome.ACCEPTED, 1L);
+    giveUp(group, 2, VouchOutcome.NO_MAJORITY, 3L);
+    assertWaits(group, 2, Reason.UNHEARD_VOTERS, 3L);
+  }
+
+  @Test
+  void anEmptyVoterThatGivesUpOnALostOneElectsTheThird() {
+    commitOn1And2Only();
+    group.node(1).crash();
+    group.node(3).restartFrom(new TestDisk());
+    group.heal();
+    group.run(5_000);
+    assertWaits(group, 3, Reason.SNAPSHOT, 1L);
+
+    giveUp(group, 3, VouchOutcome.ACCEPTED, 1L);
+
+    assertThat(group.awaitLeader().applied).containsExactly("acknowledged");
+  }
+
+  @Test
+  void oneOfTwoEmptyVotersElectsTheThirdOnAnOperatorsWord() {
+    commitOn1And2Only();
+    group.node(1).restartFrom(new TestDisk());
+    group.node(3).restartFrom(new TestDisk());
+    group.heal();
+    group.run(5_000);
+    assertThat(group.leader()).isEmpty();
+
+    giveUp(group, 3, VouchOutcome.ACCEPTED);
+
+    assertThat(group.awaitLeader().applied).containsExactly("acknowledged");
   }
 
   @Test
@@ -307,6 +393,10 @@ class RecoveryTest {
 
   private static List<Envelope> only(Class<? extends Message> kind, List<Envelope> sent) {
     return sent.stream().filter(envelope -> kind.isInstance(envelope.message())).toList();
+  }
+
+  private static void giveUp(TestGroup group, long node, VouchOutcome expected, Long... gone) {
+    group.node(node).act(raft -> assertThat(raft.giveUpOn(List.of(gone))).isEqualTo(expected));
   }
 
   private static void assertWaits(TestGroup group, long node, Reason reason, Long... nodes) {

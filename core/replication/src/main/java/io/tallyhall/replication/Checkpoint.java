@@ -15,18 +15,23 @@ import java.util.function.Consumer;
  * Every replica of the node at one instant, which replaces the log before {@code logStart}. Because
  * it is one instant, a split is either wholly inside it or wholly in the log after it.
  *
- * @param lostState the disk was found damaged, and its replicas may not have recovered yet
+ * @param lostState the disk has at some time been found damaged
  * @param tombstones why each dropped replica was dropped, by group
+ * @param repaired the groups that have recovered from the last damage
  */
 record Checkpoint(
-    long logStart, boolean lostState, TreeMap<Long, Membership> tombstones, List<Part> parts) {
+    long logStart,
+    boolean lostState,
+    TreeMap<Long, Membership> tombstones,
+    List<Part> parts,
+    List<Long> repaired) {
   static final String FILE = "checkpoint";
 
   /** One replica. An empty one has an image of no pieces. */
   record Part(SavedReplica replica, StateMachine.Image image) {}
 
   static Checkpoint empty(long logStart, boolean lostState) {
-    return new Checkpoint(logStart, lostState, new TreeMap<>(), List.of());
+    return new Checkpoint(logStart, lostState, new TreeMap<>(), List.of(), List.of());
   }
 
   /**
@@ -55,6 +60,7 @@ record Checkpoint(
       part.image().encode(file.andThen(_ -> pieces[0]++));
       part.replica().write(contents.varint(pieces[0]));
     }
+    contents.list(repaired, (group, out) -> out.fixed64(group));
     file.accept(contents.toArray());
   }
 
@@ -66,7 +72,12 @@ record Checkpoint(
   private static Checkpoint decode(List<byte[]> pieces) {
     ByteReader contents = new ByteReader(pieces.getLast());
     var checkpoint =
-        new Checkpoint(contents.varint(), contents.bool(), new TreeMap<>(), new ArrayList<>());
+        new Checkpoint(
+            contents.varint(),
+            contents.bool(),
+            new TreeMap<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
     for (int left = contents.count(); left > 0; left--) {
       checkpoint.tombstones.put(contents.fixed64(), Membership.read(contents));
     }
@@ -75,6 +86,10 @@ record Checkpoint(
       List<byte[]> image = pieces.subList(from, from + contents.upTo(pieces.size()));
       checkpoint.parts.add(new Part(SavedReplica.read(contents), image::forEach));
       from += image.size();
+    }
+    // Version 1 ends here.
+    if (contents.remaining() > 0) {
+      checkpoint.repaired.addAll(contents.list(ByteReader::fixed64));
     }
     return checkpoint;
   }

@@ -34,6 +34,9 @@ sealed interface JournalRecord {
 
   record Dropped(long group, Membership removedBy) implements JournalRecord {}
 
+  /** The replica has recovered from its peers since the disk was last found damaged. */
+  record Repaired(long group) implements JournalRecord {}
+
   default void write(ByteWriter out) {
     switch (this) {
       case Appended r -> r.entry().write(out.u8(0).fixed64(group()).varint(r.committed()));
@@ -43,6 +46,7 @@ sealed interface JournalRecord {
           out.u8(3).fixed64(group()).varint(r.index()).list(r.children(), (c, o) -> o.fixed64(c));
       case Started r -> r.replica().write(out.u8(4).fixed64(r.snapshot()));
       case Dropped r -> r.removedBy().write(out.u8(5).fixed64(group()));
+      case Repaired _ -> out.u8(6).fixed64(group());
     }
   }
 
@@ -59,6 +63,7 @@ sealed interface JournalRecord {
       case 3 -> new SplitApplied(id, in.varint(), in.list(ByteReader::fixed64));
       case 4 -> new Started(SavedReplica.read(in), id);
       case 5 -> new Dropped(id, Membership.read(in));
+      case 6 -> new Repaired(id);
       default -> throw new MalformedException("no log record has the tag " + tag);
     };
   }

@@ -11,6 +11,7 @@ import io.tallyhall.raft.Vote;
 import io.tallyhall.replication.JournalRecord.Appended;
 import io.tallyhall.replication.JournalRecord.Committed;
 import io.tallyhall.replication.JournalRecord.Dropped;
+import io.tallyhall.replication.JournalRecord.Repaired;
 import io.tallyhall.replication.JournalRecord.SplitApplied;
 import io.tallyhall.replication.JournalRecord.Started;
 import io.tallyhall.replication.JournalRecord.Voted;
@@ -43,6 +44,9 @@ final class Recovery {
   private final SnapshotFiles snapshotFiles;
   private final TreeMap<Long, RecoveredReplica> replicas = new TreeMap<>();
   private final TreeMap<Long, Membership> tombstones = new TreeMap<>();
+  private final Damage damage = new Damage();
+
+  /** Found in this start. */
   private boolean lostState;
 
   Recovery(Machines machines, SnapshotFiles snapshotFiles) {
@@ -91,8 +95,8 @@ final class Recovery {
     return tombstones;
   }
 
-  boolean lostState() {
-    return lostState;
+  Damage damage() {
+    return damage;
   }
 
   /** The log means nothing without its checkpoint. */
@@ -108,7 +112,7 @@ final class Recovery {
   }
 
   private long load(Checkpoint checkpoint) {
-    lostState = checkpoint.lostState();
+    damage.load(checkpoint.lostState(), checkpoint.repaired());
     tombstones.putAll(checkpoint.tombstones());
     for (Checkpoint.Part part : checkpoint.parts()) {
       SavedReplica saved = part.replica();
@@ -130,6 +134,12 @@ final class Recovery {
       case Committed r -> replica(group).commit(r.index());
       case SplitApplied r -> split(replica(group), r);
       case Started r -> start(r);
+      case Repaired _ -> {
+        // The record may be older than the damage that this replay has found.
+        if (!lostState) {
+          damage.repaired(group);
+        }
+      }
       case Dropped r -> {
         replicas.remove(group);
         tombstones.put(group, r.removedBy());
@@ -186,5 +196,6 @@ final class Recovery {
   private void noteDamage(@Nullable String what) {
     LOG.warn("The data folder is damaged, so replicas will rebuild from their peers: {}", what);
     lostState = true;
+    damage.found();
   }
 }

@@ -6,11 +6,14 @@ import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Raft;
+import io.tallyhall.raft.VouchOutcome;
 import io.tallyhall.storage.StorageSettings;
 import io.tallyhall.storage.log.SharedLog;
 import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,25 +31,28 @@ public final class ReplicaHost {
 
   private final Host host;
   private final SharedLog log;
-  private final Views views = new Views();
+  private final Views views;
   private final Replicas replicas;
   private final Checkpointer checkpointer;
   private final RecordRepair repair;
   private final SnapshotSender sender;
   private final SnapshotReceiver receiver;
   private final Upkeep upkeep;
+  private final Vouches vouches;
   private long ticks;
 
   private ReplicaHost(Host host, SharedLog log, Recovery recovery, SnapshotFiles snapshotFiles) {
     this.host = host;
     this.log = log;
     SnapshotRequests requests = new SnapshotRequests();
+    views = new Views(recovery.damage());
     replicas = new Replicas(host, views, requests, recovery);
     checkpointer = new Checkpointer(host, log, replicas, snapshotFiles);
     repair = new RecordRepair(host, replicas);
     sender = new SnapshotSender(host, replicas, requests);
     receiver = new SnapshotReceiver(host, replicas, snapshotFiles, repair);
     upkeep = new Upkeep(host, replicas, repair);
+    vouches = new Vouches(host, replicas);
   }
 
   /** Recovers every replica from the disk, blocking. The caller has opened the record store. */
@@ -147,11 +153,11 @@ public final class ReplicaHost {
 
   public @Nullable ReplicaView view(long group) {
     LocalReplica replica = replicas.get(group);
-    return replica == null ? null : Views.of(replica);
+    return replica == null ? null : views.of(replica);
   }
 
   public List<ReplicaView> views() {
-    return replicas.all().stream().map(Views::of).toList();
+    return replicas.all().stream().map(views::of).toList();
   }
 
   /** The group's state here, if any. A snapshot replaces it, so do not keep it across turns. */
@@ -197,21 +203,34 @@ public final class ReplicaHost {
     return ifServing(group, replica -> replica.drive().transferTo(node));
   }
 
-  /**
-   * An operator states that this node's disk is not an old copy. False, with nothing done, if the
-   * node knows better because it found the disk damaged.
-   */
-  public boolean vouch() {
-    if (replicas.lostState()) {
-      return false;
-    }
-    replicas.all().forEach(replica -> replica.drive().vouch());
-    return true;
+  /** An operator states that these nodes are lost for good; see {@link Raft#giveUpOn}. */
+  public VouchOutcome vouch(long group, Collection<Long> gone) {
+    return vouches.giveUpOn(group, gone);
   }
 
-  /** After {@link #vouch}: each leaderless group of two voters has lost the other for good. */
+  /**
+   * The same for each replica and all that it waits for. False if a replica is damaged, or if
+   * damage has left none.
+   */
+  public boolean vouch() {
+    List<ReplicaView> all = views();
+    all.forEach(view -> vouch(view.group(), view.unheard()));
+    return all.isEmpty()
+        ? !replicas.damage().wasEverFound()
+        : all.stream().noneMatch(ReplicaView::damaged);
+  }
+
+  /**
+   * An operator states that the other of the group's two voters is lost for good; see {@link
+   * Raft#goOnAlone}. The outcome comes once it is durable.
+   */
+  public void goOnAlone(long group, Consumer<VouchOutcome> done) {
+    vouches.goOnAlone(group, done);
+  }
+
+  /** The same for each replica. */
   public void goOnAlone() {
-    replicas.all().forEach(replica -> replica.drive().goOnAlone());
+    replicas.all().forEach(replica -> goOnAlone(replica.group(), _ -> {}));
   }
 
   /**
@@ -247,7 +266,7 @@ public final class ReplicaHost {
 
   /** After damage, an empty replica may be a voter that does not know it yet. */
   private boolean isRebuilding(LocalReplica replica) {
-    return replicas.lostState()
+    return replicas.damage().affects(replica.group())
         && replica.state() == null
         && replica.raft().leader() != Raft.NOBODY;
   }

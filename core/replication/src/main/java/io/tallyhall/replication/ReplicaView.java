@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param leader {@link Peers#NOBODY} if none is known
  * @param voters as applied, so they belong to {@code generation}
  * @param serving this replica leads and {@link StateMachine#lead} has been called
- * @param unheard the voters that a {@link Wait#PEERS} waits for
+ * @param unheard the members whose answers or logs it waits for
+ * @param damaged the disk was found damaged, and this replica has not recovered since
  */
 public record ReplicaView(
     long group,
@@ -25,16 +26,17 @@ public record ReplicaView(
     List<Long> learners,
     boolean serving,
     Wait waitsFor,
-    List<Long> unheard) {
+    List<Long> unheard,
+    boolean damaged) {
 
   /** What keeps a replica from taking full part. */
   public enum Wait {
     NOTHING,
     /** It is empty, or its disk was damaged. */
     SNAPSHOT,
-    /** It restarted and has not heard from every other voter. Vouching ends this. */
+    /** It restarted and has not heard from every other member. */
     PEERS,
-    /** It restarted and lacks the best log that it heard of. Vouching ends this. */
+    /** It restarted and lacks the best log that it heard of. */
     BEST_LOG,
     /** No leader is known. */
     LEADER

@@ -8,6 +8,7 @@ import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.RaftStart;
 import io.tallyhall.raft.Vote;
 import io.tallyhall.replication.JournalRecord.Dropped;
+import io.tallyhall.replication.JournalRecord.Repaired;
 import io.tallyhall.replication.JournalRecord.SplitApplied;
 import io.tallyhall.replication.JournalRecord.Started;
 import io.tallyhall.storage.DamagedException;
@@ -40,7 +41,7 @@ final class Replicas implements LocalReplica.Owner {
   private final EarlyMessages earlyMessages;
   private final ByteWriter scratch = new ByteWriter();
   private final SnapshotRequests snapshotRequests;
-  private boolean lostState;
+  private final Damage damage;
 
   Replicas(Host host, Views views, SnapshotRequests snapshotRequests, Recovery recovery) {
     this.host = host;
@@ -48,7 +49,7 @@ final class Replicas implements LocalReplica.Owner {
     this.snapshotRequests = snapshotRequests;
     this.earlyMessages = new EarlyMessages(host);
     this.tombstones = recovery.tombstones();
-    this.lostState = recovery.lostState();
+    this.damage = recovery.damage();
     for (RecoveredReplica replica : recovery.replicas()) {
       start(replica.group(), replica.start(), replica.state());
     }
@@ -72,13 +73,8 @@ final class Replicas implements LocalReplica.Owner {
     return tombstones.getOrDefault(group, Membership.NONE);
   }
 
-  /** The disk was found damaged, and some replicas may not have made up for it yet. */
-  boolean lostState() {
-    return lostState;
-  }
-
-  void forgetLostState() {
-    lostState = false;
+  Damage damage() {
+    return damage;
   }
 
   boolean hasWork() {
@@ -113,6 +109,10 @@ final class Replicas implements LocalReplica.Owner {
       drop(replica, removedBy);
       return false;
     }
+    if (damage.affects(replica.group()) && replica.raft().recoveryWait() == null) {
+      damage.repaired(replica.group());
+      host.journal().write(new Repaired(replica.group()));
+    }
     views.report(replica);
     if (split) {
       // Behind its children, so that their routes are known when it turns their requests away.
@@ -126,7 +126,7 @@ final class Replicas implements LocalReplica.Owner {
       return;
     }
     try {
-      Recovery.requirePeers(lostState, group, voters);
+      Recovery.requirePeers(damage.affects(group), group, voters);
     } catch (DamagedException e) {
       throw new UncheckedIOException(e);
     }
@@ -216,7 +216,8 @@ final class Replicas implements LocalReplica.Owner {
       StateMachine.Image image = state == null ? _ -> {} : state.machine().freeze();
       parts.add(new Checkpoint.Part(replica.save(), image));
     }
-    return new Checkpoint(logEnd, lostState, new TreeMap<>(tombstones), parts);
+    return new Checkpoint(
+        logEnd, damage.wasEverFound(), new TreeMap<>(tombstones), parts, damage.repairedGroups());
   }
 
   @Override

@@ -20,9 +20,6 @@ final class Upkeep {
   /** A stale message can make an empty replica that no leader will ever fill. */
   private static final int STRAY_ROUNDS = 60;
 
-  /** After damage, groups that the disk has forgotten have this long to make themselves known. */
-  private static final int LOST_STATE_ROUNDS = 120;
-
   private static final class Notes {
     long appliedLastRound;
     int leaderlessRounds;
@@ -33,7 +30,6 @@ final class Upkeep {
   private final Replicas replicas;
   private final RecordRepair repair;
   private final Map<LocalReplica, Notes> notes = new LinkedHashMap<>();
-  private int rounds;
   private int roundsWithoutRoom;
 
   Upkeep(Host host, Replicas replicas, RecordRepair repair) {
@@ -62,10 +58,6 @@ final class Upkeep {
     }
     repair.askLeaders();
     replicas.earlyMessages().expire();
-    if (++rounds > LOST_STATE_ROUNDS
-        && all.stream().allMatch(replica -> replica.raft().recoveryWait() == null)) {
-      replicas.forgetLostState();
-    }
   }
 
   /** True now and then while there is no room: the next leader may have none either. */

@@ -11,14 +11,19 @@ import org.jspecify.annotations.Nullable;
 /** Describes replicas, and tells the listener when a description changes. */
 final class Views {
   private final Map<Long, ReplicaView> reported = new HashMap<>();
+  private final Damage damage;
   private @Nullable ReplicaListener listener;
+
+  Views(Damage damage) {
+    this.damage = damage;
+  }
 
   void listen(ReplicaListener listener) {
     this.listener = listener;
     reported.clear();
   }
 
-  static ReplicaView of(LocalReplica replica) {
+  ReplicaView of(LocalReplica replica) {
     Raft raft = replica.raft();
     AppliedState state = replica.state();
     Membership members = state == null ? Membership.NONE : raft.appliedMembership();
@@ -33,7 +38,8 @@ final class Views {
         members.learners(),
         replica.isServing(),
         waitsFor(wait, raft.leader()),
-        wait == null ? List.of() : wait.nodes());
+        wait == null ? List.of() : wait.nodes(),
+        damage.affects(replica.group()));
   }
 
   void report(LocalReplica replica) {

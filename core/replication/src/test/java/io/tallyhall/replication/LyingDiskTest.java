@@ -8,6 +8,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.raft.Message;
+import io.tallyhall.raft.VouchOutcome;
 import io.tallyhall.storage.DamagedException;
 import java.io.IOException;
 import java.util.List;
@@ -48,8 +49,8 @@ class LyingDiskTest {
     cluster.isolate(c);
     cluster.add(0, 500);
     damage(b, prefix);
-    assertBAndCWaitForA();
-    assertThat(b.host().vouch()).isFalse();
+    assertBAndCWaitForA(
+        () -> assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.DAMAGED));
   }
 
   @Test
@@ -146,7 +147,7 @@ class LyingDiskTest {
     assertThat(b.view(RANGE).unheard()).containsExactly(a.id);
     assertThat(b.host().isCaughtUp()).isFalse();
 
-    assertThat(b.host().vouch()).isTrue();
+    assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.ACCEPTED);
     cluster.add(10, 20);
     cluster.assertComplete(b);
     cluster.await("recovery", () -> b.host().isCaughtUp());
@@ -170,20 +171,25 @@ class LyingDiskTest {
     assertThat(cluster.await("a leader", () -> cluster.serving(RANGE).isPresent())).isLessThan(20);
   }
 
-  /** Only A has all that was acknowledged, and it is down when B returns. */
   private void assertBAndCWaitForA() {
+    assertBAndCWaitForA(() -> {});
+  }
+
+  /** Only A has all that was acknowledged, and it is down when B returns. */
+  private void assertBAndCWaitForA(Runnable meanwhile) {
     a.kill();
     cluster.heal();
     b.start();
     TestCluster.found(b, false);
     cluster.run(5_000);
     assertThat(cluster.serving(RANGE)).isEmpty();
+    meanwhile.run();
 
     a.start();
     cluster.assertFoundersComplete();
   }
 
-  private static void damage(TestNode node, String prefix) {
+  static void damage(TestNode node, String prefix) {
     node.kill();
     rotAll(node, prefix);
   }

@@ -1,0 +1,22 @@
+package io.tallyhall.raft;
+
+/** What came of an operator's word at one replica. Only {@link #ACCEPTED} changes anything. */
+public enum VouchOutcome {
+  ACCEPTED,
+  /** The replica waits for nothing that an operator's word could end. */
+  NOT_WAITING,
+  /** It is still asking its members whether it may go on alone. */
+  ASKING,
+  /** Those that it waits for are not gone. */
+  PEER_ANSWERS,
+  /** The voters that remain are no majority. */
+  NO_MAJORITY,
+  /** Its disk was found damaged, and it has not recovered since. */
+  DAMAGED,
+  /** It is not one of two committed voters. */
+  NOT_A_PAIR,
+  /** A learner, which the other voter may have promoted, cannot say whether it was. */
+  LEARNER_IN_DOUBT,
+  /** The group has had other members since. */
+  NEWER_MEMBERS
+}

@@ -1,0 +1,47 @@
+package io.tallyhall.replication;
+
+import io.tallyhall.raft.Raft;
+import io.tallyhall.raft.VouchOutcome;
+import java.util.Collection;
+import java.util.function.Consumer;
+
+/** Passes an operator's word to one replica, unless that replica's disk was damaged. */
+final class Vouches {
+  private final Host host;
+  private final Replicas replicas;
+
+  Vouches(Host host, Replicas replicas) {
+    this.host = host;
+    this.replicas = replicas;
+  }
+
+  VouchOutcome giveUpOn(long group, Collection<Long> gone) {
+    LocalReplica replica = replicas.get(group);
+    if (replicas.damage().affects(group)) {
+      return VouchOutcome.DAMAGED;
+    }
+    return replica == null ? VouchOutcome.NOT_WAITING : replica.drive().giveUpOn(gone);
+  }
+
+  void goOnAlone(long group, Consumer<VouchOutcome> done) {
+    LocalReplica replica = replicas.get(group);
+    if (replicas.damage().affects(group)) {
+      done.accept(VouchOutcome.DAMAGED);
+    } else if (replica == null) {
+      done.accept(VouchOutcome.NOT_A_PAIR);
+    } else {
+      replica.drive().goOnAlone();
+      awaitOutcome(replica, done);
+    }
+  }
+
+  private void awaitOutcome(LocalReplica replica, Consumer<VouchOutcome> done) {
+    VouchOutcome outcome =
+        replica.isRetired() ? VouchOutcome.NEWER_MEMBERS : replica.raft().aloneOutcome();
+    if (outcome == VouchOutcome.ASKING) {
+      host.environment().timers().after(Raft.TICK_MILLIS, () -> awaitOutcome(replica, done));
+    } else {
+      host.journal().whenDurable(() -> done.accept(outcome));
+    }
+  }
+}

@@ -1,0 +1,135 @@
+package io.tallyhall.replication;
+
+import static io.tallyhall.replication.LyingDiskTest.damage;
+import static io.tallyhall.replication.TestCluster.RANGE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.raft.VouchOutcome;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class VouchTest {
+  private final TestCluster cluster = new TestCluster();
+  private final TestNode a = cluster.node(1);
+  private final TestNode b = cluster.node(2);
+  private final TestNode c = cluster.node(3);
+  private final TestNode d = cluster.node(4);
+
+  @ParameterizedTest
+  @ValueSource(strings = {"checkpoint", "log-"})
+  void damageOutlastsTimeAndRestarts(String prefix) {
+    cluster.isolate(c);
+    cluster.add(0, 500);
+    a.kill();
+    damage(b, prefix);
+    cluster.isolate(b);
+    b.start();
+    cluster.run(120_000);
+    restart(b);
+    cluster.heal();
+    cluster.run(5_000);
+
+    assertThat(b.view(RANGE).damaged()).isTrue();
+    assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.DAMAGED);
+    assertThat(b.host().vouch()).isFalse();
+    assertThat(goOnAlone(b, RANGE)).isEqualTo(VouchOutcome.DAMAGED);
+    cluster.run(5_000);
+    assertThat(cluster.serving(RANGE)).isEmpty();
+
+    a.start();
+    cluster.assertFoundersComplete();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500})
+  void aRepairIsRememberedForItsRangeAloneInTheLogAndInACheckpoint(int keysAfterwards) {
+    cluster.add(0, 500);
+    long child = cluster.split(RANGE, 5_000);
+    cluster.run(500);
+    damage(b, "checkpoint");
+    cluster.loses = packet -> packet.touches(b) && packet.isRaftOf(child);
+    b.start();
+    cluster.await("the repair", () -> b.host().view(RANGE) != null && !b.view(RANGE).damaged());
+    cluster.add(500, 501 + keysAfterwards);
+    cluster.run(100);
+    a.kill();
+    restart(b);
+    cluster.heal();
+    cluster.run(5_000);
+
+    assertThat(b.host().vouch(child, List.of(a.id))).isEqualTo(VouchOutcome.DAMAGED);
+    assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.ACCEPTED);
+    cluster.add(2_000, 2_010);
+    assertThat(cluster.serving(child)).isEmpty();
+  }
+
+  @Test
+  void newDamageUndoesEarlierRepairs() {
+    cluster.add(0, 500);
+    damage(b, "checkpoint");
+    b.start();
+    cluster.add(500, 1_000);
+    cluster.await("the repair", () -> !b.view(RANGE).damaged());
+    cluster.add(1_000, 1_010);
+    a.kill();
+
+    damage(b, "log-");
+    b.start();
+    cluster.run(5_000);
+
+    assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.DAMAGED);
+  }
+
+  @Test
+  void goingOnAloneReachesOnlyTheGroupNamed() {
+    long other = splitAndLeaveBothToAAndB();
+    cluster.isolate(b);
+    cluster.run(3_000);
+
+    assertThat(goOnAlone(b, RANGE)).isEqualTo(VouchOutcome.ACCEPTED);
+    cluster.run(3_000);
+
+    assertThat(b.view(RANGE).voters()).containsExactly(b.id);
+    assertThat(b.view(other).voters()).containsExactly(a.id, b.id);
+  }
+
+  @Test
+  void aPairWhoseLearnerMayHaveBeenPromotedDoesNotFork() {
+    long other = splitAndLeaveBothToAAndB();
+    cluster.lead(other, host -> host.addLearner(other, d.id));
+    cluster.await("the learner", () -> a.host().hasCaughtUp(other, d.id));
+    cluster.isolate(b);
+    cluster.lead(other, host -> host.promote(other, d.id));
+    cluster.run(3_000);
+
+    assertThat(goOnAlone(b, other)).isEqualTo(VouchOutcome.LEARNER_IN_DOUBT);
+    b.host().goOnAlone();
+    cluster.run(3_000);
+
+    assertThat(b.view(other).serving()).isFalse();
+    assertThat(a.view(other).serving()).isTrue();
+  }
+
+  private long splitAndLeaveBothToAAndB() {
+    long other = cluster.split(RANGE, 100);
+    cluster.run(500);
+    List.of(RANGE, other).forEach(group -> cluster.lead(group, host -> host.remove(group, c.id)));
+    cluster.run(500);
+    return other;
+  }
+
+  private VouchOutcome goOnAlone(TestNode node, long group) {
+    List<VouchOutcome> outcomes = new ArrayList<>();
+    node.host().goOnAlone(group, outcomes::add);
+    cluster.await("the outcome", () -> !outcomes.isEmpty());
+    return outcomes.getFirst();
+  }
+
+  private static void restart(TestNode node) {
+    node.cutPower();
+    node.start();
+  }
+}
