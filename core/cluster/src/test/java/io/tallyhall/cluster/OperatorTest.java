@@ -220,7 +220,6 @@ class OperatorTest {
             .toList();
     TestNode lost = voters.getLast();
     TestNode survivor = voters.getFirst();
-    cluster.running().stream().filter(node -> !voters.contains(node)).forEach(TestNode::kill);
     lost.kill();
     BooleanSupplier served =
         () -> cluster.groups().stream().anyMatch(group -> group.group() == pair.group());
