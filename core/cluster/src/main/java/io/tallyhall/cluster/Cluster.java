@@ -3,6 +3,7 @@ package io.tallyhall.cluster;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.clock.JumpLimit;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.membership.Entrance;
@@ -44,6 +45,7 @@ public final class Cluster implements ReplicaListener {
 
   /** Founds, joins or resumes. The host must report to this listener. */
   public void start(ReplicaHost host, LocalRanges ranges) {
+    node.clock().limitJumps(new JumpLimit(settings.maxClockJumpMs(), ranges::latestStampMs));
     entrance.start(
         admission -> {
           membership = new Membership(node, host, ranges, file, settings, admission);

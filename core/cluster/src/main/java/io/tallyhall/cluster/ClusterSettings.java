@@ -10,4 +10,8 @@ import io.tallyhall.cluster.placement.PlacementSettings;
  * @param profile this node's name and addresses; its id and revision are ignored
  */
 public record ClusterSettings(
-    Member profile, Founding founding, boolean testing, PlacementSettings placement) {}
+    Member profile,
+    Founding founding,
+    long maxClockJumpMs,
+    boolean testing,
+    PlacementSettings placement) {}

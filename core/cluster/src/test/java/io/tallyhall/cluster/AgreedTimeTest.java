@@ -11,6 +11,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class AgreedTimeTest {
   private static final long TWO_DAYS = 2 * 86_400_000L;
 
+  private static final long YEAR = 365 * 86_400_000L;
+
   private final TestCluster cluster = TestCluster.ready(3);
 
   @ParameterizedTest
@@ -100,10 +102,63 @@ class AgreedTimeTest {
   }
 
   @Test
-  void aChangeThatEveryClockMakesIsFollowed() {
+  void aChangeThatEveryClockMakesIsFollowedBeforeAnythingIsDecided() {
     cluster.nodes.forEach(node -> node.skewMillis = TWO_DAYS);
     cluster.run(9_000);
     assertThat(cluster.nodes).allMatch(node -> Math.abs(error(node) - TWO_DAYS) < 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2 * 3_600_000, TWO_DAYS, YEAR})
+  void aJumpOfEveryClockIsRefusedUntilTheyComeBack(long skew) {
+    decideSomething();
+    cluster.nodes.forEach(node -> node.skewMillis = skew);
+    assertTrueTimeFor(60_000);
+    cluster.nodes.forEach(node -> node.skewMillis = 0);
+    assertTrueTimeFor(1_000);
+
+    assertThat(cluster.nodes).allMatch(node -> node.agreedClock().isKnown());
+  }
+
+  @Test
+  void aSmallJumpOfEveryClockIsFollowedAndSoIsTheWayBackFromTheDistantPast() {
+    decideSomething();
+    for (long skew : new long[] {1_800_000, -YEAR, 1_800_000}) {
+      cluster.nodes.forEach(node -> node.skewMillis = skew);
+      cluster.run(9_000);
+      assertThat(cluster.nodes).allMatch(node -> Math.abs(error(node) - skew) < 10);
+    }
+  }
+
+  @Test
+  void aNodeThatAloneSleptForHoursBelievesItsPeers() {
+    decideSomething();
+    cluster.run(2_000);
+    cluster.sleep(cluster.node("n1"), 3 * 3_600_000);
+    assertTrueTimeFor(3_000);
+
+    assertThat(cluster.node("n1").agreedClock().isKnown()).isTrue();
+  }
+
+  @Test
+  void aRestartAcceptsDaysOfDowntimeButAYearOnlyOnTheOperatorsWord() {
+    decideSomething();
+    assertThat(knowTheTimeAfterARestart(TWO_DAYS)).isTrue();
+    assertThat(knowTheTimeAfterARestart(YEAR)).isFalse();
+    cluster.nodes.forEach(node -> node.maxClockJumpMs = 2 * YEAR);
+    assertThat(knowTheTimeAfterARestart(YEAR)).isTrue();
+  }
+
+  private boolean knowTheTimeAfterARestart(long skew) {
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.nodes.forEach(node -> node.skewMillis = skew);
+    cluster.nodes.forEach(TestNode::start);
+    cluster.run(5_000);
+    return cluster.nodes.stream().anyMatch(node -> node.agreedClock().isKnown());
+  }
+
+  private void decideSomething() {
+    cluster.nodes.forEach(node -> node.latestStampMs = cluster.wallMillis());
   }
 
   private void assertTrueTimeFor(long millis) {

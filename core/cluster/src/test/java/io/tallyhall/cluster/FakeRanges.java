@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 
 /** Ranges that hold nothing, and measure a {@link Demand} with the lag and noise of real ones. */
 final class FakeRanges implements StateMachine.Factory, LocalRanges {
@@ -26,10 +27,12 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   double surge = 1;
 
   private final Demand demand;
+  private final LongSupplier latestStampMs;
   private final Environment environment;
   private final Map<Long, Range> led = new TreeMap<>();
 
-  FakeRanges(Demand demand, Environment environment) {
+  FakeRanges(Demand demand, Environment environment, LongSupplier latestStampMs) {
+    this.latestStampMs = latestStampMs;
     this.demand = demand;
     this.environment = environment;
   }
@@ -132,6 +135,11 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   @Override
   public Optional<Position> midpoint(Bounds bounds) {
     return demand.midpoint(bounds, true);
+  }
+
+  @Override
+  public long latestStampMs() {
+    return latestStampMs.getAsLong();
   }
 
   @Override

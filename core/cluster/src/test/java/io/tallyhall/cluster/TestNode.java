@@ -9,6 +9,7 @@ import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.DirectoryState;
 import io.tallyhall.cluster.membership.Founding;
 import io.tallyhall.cluster.net.CallNames;
+import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Clock;
@@ -42,6 +43,10 @@ final class TestNode implements Clock {
   MemoryDisk disk;
   long skewMillis;
   long bootNanos;
+  int format = ClusterFormat.NEWEST;
+  long retentionMs = 86_400_000;
+  long maxClockJumpMs = 3_600_000;
+  long latestStampMs;
   Cluster cluster;
   ReplicaHost host;
   FakeRanges ranges;
@@ -103,13 +108,18 @@ final class TestNode implements Clock {
     Environment environment =
         new Environment(
             this, new Timers(this), world.random.split(), network, disk, workers(++run));
-    Member profile = new Member(0, 0, name, name + ":3", name + ":2", address, zone, machine);
+    Member profile =
+        new Member(
+            0, 0, name, name + ":3", name + ":2", address, zone, machine, format, retentionMs);
     try {
       cluster =
-          new Cluster(new ClusterSettings(profile, founding, true, world.placement), environment);
-      ranges = new FakeRanges(world.demand, environment);
+          new Cluster(
+              new ClusterSettings(profile, founding, maxClockJumpMs, true, world.placement),
+              environment);
+      ranges = new FakeRanges(world.demand, environment, () -> latestStampMs);
       StorageSettings storage = StorageSettings.TINY;
-      RecordStore records = RecordStore.open(environment, storage, agreedClock(), 86_400_000);
+      RecordStore records =
+          RecordStore.open(environment, storage, agreedClock(), cluster.wiring()::retentionMs);
       host =
           ReplicaHost.open(
               environment,

@@ -36,16 +36,10 @@ public final class Node {
   private Node(NodeSettings settings, Environment environment, Tuning tuning) throws IOException {
     cluster = new Cluster(settings.forCluster(tuning.placement()), environment);
     wiring = cluster.wiring();
-    records =
-        RecordStore.open(environment, tuning.storage(), wiring.clock(), settings.retentionMs());
+    records = RecordStore.open(environment, tuning.storage(), wiring.clock(), wiring::retentionMs);
     ranges =
         new RangeService(
-            environment,
-            wiring.clock(),
-            records,
-            wiring.courier(),
-            wiring.finder()::route,
-            settings.retentionMs());
+            environment, wiring.clock(), records, wiring.courier(), wiring.finder()::route);
     host =
         ReplicaHost.open(
             environment,

@@ -3,9 +3,12 @@ package io.tallyhall.node;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
 import io.tallyhall.cluster.ClusterSettings;
+import io.tallyhall.cluster.clock.JumpLimit;
 import io.tallyhall.cluster.membership.Founding;
+import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.placement.PlacementSettings;
+import io.tallyhall.storage.records.RecordStore;
 import java.util.List;
 
 /**
@@ -19,6 +22,7 @@ import java.util.List;
  *     cluster; 0 for a node that only joins
  * @param replicas 3 or 5; fixed when the cluster is founded
  * @param testing whether {@code stall_ms} is accepted
+ * @param maxClockJumpMs how far ahead all clocks may jump and be believed
  */
 public record NodeSettings(
     String name,
@@ -31,7 +35,8 @@ public record NodeSettings(
     int founders,
     int replicas,
     long retentionMs,
-    boolean testing) {
+    boolean testing,
+    long maxClockJumpMs) {
   public static final long MIN_RETENTION_MS = 24 * 3_600_000L;
 
   /** Throws {@link InvalidRequestException}, naming the setting. */
@@ -46,10 +51,44 @@ public record NodeSettings(
     check(founders == 1 || !seeds.isEmpty(), "seeds are needed unless founders is 1");
   }
 
+  /** With the default limit on jumps of the clocks. */
+  public NodeSettings(
+      String name,
+      String http,
+      String binary,
+      String peer,
+      String zone,
+      String host,
+      List<String> seeds,
+      int founders,
+      int replicas,
+      long retentionMs,
+      boolean testing) {
+    this(
+        name,
+        http,
+        binary,
+        peer,
+        zone,
+        host,
+        seeds,
+        founders,
+        replicas,
+        retentionMs,
+        testing,
+        defaultClockJumpMs(testing));
+  }
+
+  /** A smaller jump makes no key be forgotten early. Tests step through months. */
+  public static long defaultClockJumpMs(boolean testing) {
+    return testing ? JumpLimit.DOWNTIME_MILLIS : RecordStore.MARGIN_MS;
+  }
+
   ClusterSettings forCluster(PlacementSettings placement) {
     return new ClusterSettings(
-        new Member(0, 0, name, http, binary, peer, zone, host),
+        new Member(0, 0, name, http, binary, peer, zone, host, ClusterFormat.NEWEST, retentionMs),
         new Founding(seeds, founders, replicas, placement.rangesPerFounder()),
+        maxClockJumpMs,
         testing,
         placement);
   }

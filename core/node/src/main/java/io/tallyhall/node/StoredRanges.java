@@ -27,6 +27,11 @@ record StoredRanges(RangeService ranges, RecordStore records) implements LocalRa
   }
 
   @Override
+  public long latestStampMs() {
+    return ranges.latestStampMs();
+  }
+
+  @Override
   public boolean hasRoom() {
     return records.hasRoom();
   }

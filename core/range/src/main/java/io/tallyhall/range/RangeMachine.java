@@ -42,6 +42,7 @@ public final class RangeMachine implements StateMachine {
   RangeMachine(Ledger ledger, RangeService service) {
     this.ledger = ledger;
     this.service = service;
+    service.noteStamp(ledger.timeMs());
   }
 
   @Override
@@ -51,6 +52,7 @@ public final class RangeMachine implements StateMachine {
     } else {
       Batch.applyEncoded(command, ledger);
     }
+    service.noteStamp(ledger.timeMs());
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -43,7 +44,7 @@ public final class RangeService {
   private final KeyRecords records;
   private final Courier courier;
   private final Function<Position, @Nullable Route> routes;
-  private final long retentionMs;
+  private final AtomicLong latestStampMs = new AtomicLong();
   private final Node surroundings;
   private final TreeMap<Position, RangeLeader> byFirstPosition = new TreeMap<>();
   private final Map<Long, RangeLeader> byRange = new HashMap<>();
@@ -58,13 +59,11 @@ public final class RangeService {
       AgreedClock agreedClock,
       KeyRecords records,
       Courier courier,
-      Function<Position, @Nullable Route> routes,
-      long retentionMs) {
+      Function<Position, @Nullable Route> routes) {
     this.environment = environment;
     this.records = records;
     this.courier = courier;
     this.routes = routes;
-    this.retentionMs = retentionMs;
     surroundings = new Node(agreedClock);
     environment.timers().every(IDLE_TICK_MS, this::tick);
   }
@@ -107,6 +106,11 @@ public final class RangeService {
     return leader != null;
   }
 
+  /** The latest time that any replica here has reached; 0 if none has been used. */
+  public long latestStampMs() {
+    return latestStampMs.get();
+  }
+
   public @Nullable LedRange led(long group) {
     return byRange.get(group);
   }
@@ -124,6 +128,11 @@ public final class RangeService {
   /** Proposes what has gathered in this turn. */
   public void flush() {
     surroundings.endTurn();
+  }
+
+  /** Snapshots are restored on other threads. */
+  void noteStamp(long stampMs) {
+    latestStampMs.accumulateAndGet(stampMs, Math::max);
   }
 
   RangeLeader lead(Ledger ledger, Replica replica) {
@@ -192,11 +201,6 @@ public final class RangeService {
   private final class Node extends Turns {
     Node(AgreedClock agreedClock) {
       super(environment, agreedClock);
-    }
-
-    @Override
-    public long retentionMs() {
-      return retentionMs;
     }
 
     @Override

@@ -104,12 +104,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords {
         new Environment(this, timers, new SplittableRandom(1), null, null, null);
     service =
         new RangeService(
-            environment,
-            this,
-            this,
-            (to, letter) -> mail.add(new Mail(to, letter)),
-            _ -> null,
-            Rules.MAX_TTL_MS);
+            environment, this, this, (to, letter) -> mail.add(new Mail(to, letter)), _ -> null);
     new Range(
         Bounds.ALL, service.machines().empty(Bounds.ALL), service.machines().empty(Bounds.ALL));
   }
@@ -291,6 +286,11 @@ final class Rig implements Clock, AgreedClock, KeyRecords {
     } else {
       answer.run();
     }
+  }
+
+  @Override
+  public long remembersSinceMs(long nowMs) {
+    return nowMs - Rules.MAX_TTL_MS;
   }
 
   @Override

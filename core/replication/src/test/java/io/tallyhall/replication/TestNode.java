@@ -44,7 +44,8 @@ final class TestNode implements Peers, ReplicaListener {
   void start() {
     try {
       Environment environment = machine.environment();
-      records = RecordStore.open(environment, StorageSettings.TINY, machine.clock(), 86_400_000);
+      records =
+          RecordStore.open(environment, StorageSettings.TINY, machine.clock(), () -> 86_400_000);
       var maker = new Tally.Maker(records);
       host =
           ReplicaHost.open(

@@ -37,6 +37,13 @@ public interface KeyRecords {
   /** A hint that these will be looked up next, so that their cache misses can overlap. */
   default void warm(Position[] positions, int count) {}
 
+  /**
+   * A key first sent at or after this time, and not found, is new. That is the start of the
+   * retention, or later if records were forgotten under a shorter one, here or where they came
+   * from.
+   */
+  long remembersSinceMs(long nowMs);
+
   /** False while memory or disk is short, when new decisions must be refused as busy. */
   boolean hasRoom();
 }

@@ -2,6 +2,7 @@ package io.tallyhall.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -17,6 +18,7 @@ import picocli.CommandLine.Parameters;
         "Runs a cluster of node processes on loopback until it is sent SIGINT or SIGTERM.",
     sortOptions = false)
 final class DevCommand implements Callable<Integer> {
+  private static final String MAX_CLOCK_JUMP = "--max-clock-jump-hours";
   private static final int DEFAULT_NODES = 3;
   private static final int MAX_NODES = 1_000;
 
@@ -80,6 +82,10 @@ final class DevCommand implements Callable<Integer> {
           folder + " holds a cluster of " + existing + " nodes, which cannot start with fewer");
     }
     List<String> options = new ArrayList<>(nodeOptions);
+    if (options.stream().noneMatch(option -> option.startsWith(MAX_CLOCK_JUMP))) {
+      // A laptop that sleeps looks like a jump of every clock.
+      options.add(MAX_CLOCK_JUMP + "=" + Duration.ofDays(3_650).toHours());
+    }
     if (testing) {
       options.add("--testing");
     }

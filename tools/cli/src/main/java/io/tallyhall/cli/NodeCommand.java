@@ -123,8 +123,16 @@ final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--retention-hours",
       paramLabel = "N",
-      description = "How long keys are remembered; 24 or more (${DEFAULT-VALUE}).")
+      description =
+          "How long keys are remembered; 24 or more. The longest that any node has holds for all (${DEFAULT-VALUE}).")
   int retentionHours = 24;
+
+  @Option(
+      names = "--max-clock-jump-hours",
+      paramLabel = "N",
+      description =
+          "How far ahead all the clocks may jump and be believed (1; after a restart, or with --testing, 180 days).")
+  @Nullable Integer maxClockJumpHours;
 
   @Option(
       names = "--index-memory-mb",
@@ -186,6 +194,8 @@ final class NodeCommand implements Callable<Integer> {
     Options.checkRange("--turn-micros", Objects.requireNonNullElse(turnMicros, 0), 0, 10_000);
     Options.checkRange("--max-connections", maxConnections, 1, 1_000_000);
     Options.checkRange("--retention-hours", retentionHours, 24, 24 * 3_650);
+    Options.checkRange(
+        "--max-clock-jump-hours", Objects.requireNonNullElse(maxClockJumpHours, 1), 1, 1_000_000);
     seeds.forEach(Address::parse);
     String peerHost = Address.parse(peer).host();
     for (String address : List.of(http, binary, peer)) {
@@ -206,7 +216,10 @@ final class NodeCommand implements Callable<Integer> {
             Objects.requireNonNullElse(founders, seeds.isEmpty() ? 1 : 0),
             replicas,
             TimeUnit.HOURS.toMillis(retentionHours),
-            testing);
+            testing,
+            maxClockJumpHours == null
+                ? NodeSettings.defaultClockJumpMs(testing)
+                : TimeUnit.HOURS.toMillis(maxClockJumpHours));
     return new ServerSettings(
         node,
         data,

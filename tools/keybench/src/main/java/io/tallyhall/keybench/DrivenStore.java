@@ -196,7 +196,7 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
             disk,
             this::submit,
             new HugePages());
-    return RecordStore.open(environment, StorageSettings.DEFAULT, this, Keys.DAY_MS);
+    return RecordStore.open(environment, StorageSettings.DEFAULT, this, () -> Keys.DAY_MS);
   }
 
   private <T extends @Nullable Object> void submit(

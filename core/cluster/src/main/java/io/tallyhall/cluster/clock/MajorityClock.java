@@ -3,6 +3,7 @@ package io.tallyhall.cluster.clock;
 import io.tallyhall.cluster.net.Millis;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Clock;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>When the machine's two clocks move apart, either its time of day was set or it slept while its
  * monotonic clock stood still. It cannot tell which, so the time is unknown until a peer is asked.
+ *
+ * <p>Even a majority is not believed about a jump beyond the {@link JumpLimit}.
  */
 public final class MajorityClock implements AgreedClock {
   static final long AGREEMENT_MILLIS = 500;
@@ -36,13 +39,17 @@ public final class MajorityClock implements AgreedClock {
 
   private static final Logger LOG = LoggerFactory.getLogger(MajorityClock.class);
 
-  private record Sample(long offset, long takenMillis) {}
+  /** {@code trusted}: that node's own clock shows the time that it has agreed on. */
+  private record Sample(long offset, long takenMillis, boolean trusted) {}
 
   private final Clock clock;
   private final Map<Long, Sample> samples = new HashMap<>();
   private boolean known;
   private long offset;
   private long ownOffset;
+  private long highestOffset = JumpLimit.NEVER_KNOWN;
+  private JumpLimit jumpLimit = JumpLimit.NONE;
+  private boolean refusingJump;
   private long doubtedAtMillis = Long.MIN_VALUE;
   private Runnable doubted = () -> {};
   private boolean ownClockWrong;
@@ -69,17 +76,26 @@ public final class MajorityClock implements AgreedClock {
     doubted = listener;
   }
 
+  public void limitJumps(JumpLimit limit) {
+    jumpLimit = limit;
+  }
+
+  /** Whether this machine's own clock shows the agreed time. */
+  public boolean trustsOwnClock() {
+    return isKnown() && Math.abs(errorMillis()) <= AGREEMENT_MILLIS;
+  }
+
   /** How far this machine's clock is ahead. */
   public long errorMillis() {
     return known ? clock.wallMillis() - millis() : 0;
   }
 
   /** Notes a node's own time of day, from the reply to a question sent at {@code askedMillis}. */
-  public void sample(long node, long wallMillis, long askedMillis) {
+  public void sample(long node, long wallMillis, boolean trusted, long askedMillis) {
     long now = Millis.now(clock);
     noticeSleep();
     if (now - askedMillis <= MAX_ROUND_TRIP_MILLIS && askedMillis > doubtedAtMillis) {
-      Sample sample = new Sample(wallMillis - (askedMillis + now) / 2, now);
+      Sample sample = new Sample(wallMillis - (askedMillis + now) / 2, now, trusted);
       samples.put(node, sample);
       // One peer suffices to show that the monotonic clock kept running.
       known |= Math.abs(sample.offset() - offset) <= AGREEMENT_MILLIS;
@@ -113,11 +129,41 @@ public final class MajorityClock implements AgreedClock {
       }
       if (end - first >= majority) {
         long median = votes[(first + end - 1) / 2];
-        follow(Math.abs(own - median) <= OWN_CLOCK_MILLIS ? own : median, now);
+        long agreed = Math.abs(own - median) <= OWN_CLOCK_MILLIS ? own : median;
+        if (!isBelievable(agreed, now, others)) {
+          break;
+        }
+        follow(agreed, now);
         return;
       }
     }
     proposedJump = null;
+  }
+
+  /** A node that alone has slept believes the peers that kept the time meanwhile. */
+  private boolean isBelievable(long agreed, long now, Collection<Long> witnesses) {
+    if (known && Math.abs(agreed - offset) <= AGREEMENT_MILLIS) {
+      refusingJump = false;
+      return true;
+    }
+    List<Sample> supporters =
+        witnesses.stream()
+            .map(samples::get)
+            .filter(
+                sample -> sample != null && Math.abs(sample.offset() - agreed) <= AGREEMENT_MILLIS)
+            .toList();
+    long expected = highestOffset == JumpLimit.NEVER_KNOWN ? highestOffset : highestOffset + now;
+    boolean believable =
+        2 * supporters.stream().filter(Sample::trusted).count() > supporters.size()
+            || jumpLimit.allows(agreed + now, expected);
+    if (!believable && !refusingJump) {
+      LOG.error(
+          "Most clocks say {}, which is too far ahead to be believed. Set them right or, if they"
+              + " are right, restart the nodes; after 180 days, with --max-clock-jump-hours",
+          Instant.ofEpochMilli(agreed + now));
+    }
+    refusingJump = !believable;
+    return believable;
   }
 
   private void noticeSleep() {
@@ -135,7 +181,7 @@ public final class MajorityClock implements AgreedClock {
   private void follow(long agreed, long now) {
     if (known && Math.abs(agreed - offset) > AGREEMENT_MILLIS) {
       if (proposedJump == null || Math.abs(agreed - proposedJump.offset()) > AGREEMENT_MILLIS) {
-        proposedJump = new Sample(agreed, now);
+        proposedJump = new Sample(agreed, now, false);
       }
       if (now - proposedJump.takenMillis() < JUMP_DELAY_MILLIS) {
         return;
@@ -145,6 +191,7 @@ public final class MajorityClock implements AgreedClock {
     proposedJump = null;
     known = true;
     offset = agreed;
+    highestOffset = Math.max(highestOffset, agreed);
     ownOffset = clock.wallMillis() - now;
     boolean wrong = Math.abs(errorMillis()) > AGREEMENT_MILLIS;
     if (wrong && !ownClockWrong) {

@@ -126,7 +126,10 @@ public final class DirectoryState implements StateMachine {
   @Override
   public void apply(byte[] command, @Nullable Object proposal) {
     switch (Json.read(command, Change.class)) {
-      case Change.Register(Member member) -> register(member);
+      case Change.Register(Member member) -> {
+        register(member);
+        agreeOnSettings();
+      }
       case Change.Publish(List<Descriptor> published) -> published.forEach(this::publish);
       case Change.SetDraining(long node, boolean draining) -> {
         Listed listed = members.get(node);
@@ -134,7 +137,10 @@ public final class DirectoryState implements StateMachine {
           list(new Listed(listed.member(), draining, listed.predecessor()));
         }
       }
-      case Change.Remove(long node) -> unlist(node, true);
+      case Change.Remove(long node) -> {
+        unlist(node, true);
+        agreeOnSettings();
+      }
       case Change.SetSetting set -> settings = settings.with(set.key(), set.value());
     }
     if (proposal instanceof Proposal(Runnable applied)) {
@@ -209,6 +215,10 @@ public final class DirectoryState implements StateMachine {
     }
     former.remove(member.id());
     list(new Listed(member, before != null && before.draining(), predecessor));
+  }
+
+  private void agreeOnSettings() {
+    settings = settings.agreedBy(members.values().stream().map(Listed::member).toList());
   }
 
   private void list(Listed listed) {

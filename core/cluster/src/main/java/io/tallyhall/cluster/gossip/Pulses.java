@@ -19,7 +19,12 @@ import java.util.TreeSet;
  */
 public final class Pulses {
   /** {@code led} lists the sender's ranges that the receiver has a replica of. */
-  private record Pulse(long wallMillis, Load load, List<RangeLoad> led, long settingsVersion) {}
+  private record Pulse(
+      long wallMillis,
+      boolean clockTrusted,
+      Load load,
+      List<RangeLoad> led,
+      long settingsVersion) {}
 
   private static final Method<Pulse, Pulse> PULSE = new Method<>("pulse", Pulse.class, Pulse.class);
   private static final long TIMEOUT_MILLIS = 900;
@@ -66,7 +71,7 @@ public final class Pulses {
               pulse -> {
                 if (pulse != null) {
                   hear(witness, pulse);
-                  node.clock().sample(witness, pulse.wallMillis(), asked);
+                  node.clock().sample(witness, pulse.wallMillis(), pulse.clockTrusted(), asked);
                   if (!node.clock().isKnown()) {
                     node.clock().tally(witnesses());
                   }
@@ -108,6 +113,7 @@ public final class Pulses {
             .toList();
     return new Pulse(
         environment.clock().wallMillis(),
+        node.clock().trustsOwnClock(),
         meter.expected(),
         shared,
         node.settings().current().version());

@@ -16,6 +16,9 @@ public interface LocalRanges {
   /** A position that about halves those bytes. */
   Optional<Position> midpoint(Bounds bounds);
 
+  /** The latest time that any replica here has applied; 0 if none has been used. */
+  long latestStampMs();
+
   boolean hasRoom();
 
   /** Whether a range has lately had more requests than it could decide. */

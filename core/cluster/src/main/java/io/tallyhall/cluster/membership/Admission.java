@@ -4,7 +4,6 @@ import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * What lets a node into a cluster.
@@ -20,9 +19,4 @@ public record Admission(
     List<Descriptor> founded,
     RangePage contacts,
     int foundingRanges,
-    List<Member> relays) {
-  public Admission {
-    // Older data folders have none.
-    relays = Objects.requireNonNullElse(relays, List.of());
-  }
-}
+    List<Member> relays) {}

@@ -51,7 +51,7 @@ public final class NodeFile {
     for (String copy : COPIES) {
       try {
         for (byte[] piece : PieceFile.read(environment.disk(), copy).orElse(List.of())) {
-          found = found == null ? Json.readSaved(piece, Content.class) : found;
+          found = found == null ? Json.read(piece, Content.class) : found;
           intact++;
         }
       } catch (DamagedException e) {
@@ -72,6 +72,11 @@ public final class NodeFile {
     }
     if (found.format() != FORMAT) {
       throw new IOException("the data folder has format " + found.format() + ", not " + FORMAT);
+    }
+    if (found.settings().format() > profile.format()) {
+      throw new IOException(
+          "this cluster uses format %d, and this release reads %d at most; start a newer one"
+              .formatted(found.settings().format(), profile.format()));
     }
     Member before = found.self();
     boolean same = profile.as(before.id(), before.revision()).equals(before);

@@ -13,12 +13,13 @@ import java.util.List;
  * version:1 cluster:8 from:8 to:8 length:4 greeting (topic:1 length:4 message)*
  * </pre>
  *
+ * @param version the {@link ClusterFormat} in use; every version keeps the layout up to the
+ *     greeting
  * @param cluster 0 from a node that has not been admitted
  * @param to {@link Peers#NOBODY} for whoever has the address
  * @param greeting the sender's {@link Member}, or empty
  */
-record Frame(long cluster, long from, long to, byte[] greeting, List<Part> parts) {
-  private static final byte VERSION = 1;
+record Frame(int version, long cluster, long from, long to, byte[] greeting, List<Part> parts) {
   private static final int HEADER_BYTES = 29;
   private static final List<Peers.Topic> TOPICS = List.of(Peers.Topic.values());
 
@@ -34,7 +35,7 @@ record Frame(long cluster, long from, long to, byte[] greeting, List<Part> parts
       size += part.size();
     }
     ByteBuffer out = ByteBuffer.allocate(size);
-    out.put(VERSION).putLong(cluster).putLong(from).putLong(to);
+    out.put((byte) version).putLong(cluster).putLong(from).putLong(to);
     out.putInt(greeting.length).put(greeting);
     for (Part part : parts) {
       out.put((byte) part.topic().ordinal()).putInt(part.message().length).put(part.message());
@@ -45,8 +46,14 @@ record Frame(long cluster, long from, long to, byte[] greeting, List<Part> parts
   static Frame decode(byte[] bytes) {
     check(bytes.length >= HEADER_BYTES, "a frame is shorter than its header");
     ByteBuffer in = ByteBuffer.wrap(bytes);
-    check(in.get() == VERSION, "a frame has an unknown version");
-    Frame frame = new Frame(in.getLong(), in.getLong(), in.getLong(), take(in), new ArrayList<>());
+    Frame frame =
+        new Frame(
+            Byte.toUnsignedInt(in.get()),
+            in.getLong(),
+            in.getLong(),
+            in.getLong(),
+            take(in),
+            new ArrayList<>());
     while (in.hasRemaining()) {
       int topic = in.get();
       check(topic >= 0 && topic < TOPICS.size(), "a frame has an unknown topic");

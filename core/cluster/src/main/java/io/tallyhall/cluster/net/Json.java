@@ -4,18 +4,20 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.SerializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.tallyhall.api.bytes.MalformedException;
 import java.io.IOException;
 
-/** Records as JSON. Unknown fields are ignored, so that a newer node may add some. */
+/**
+ * Records as JSON, on disk and between nodes. Unknown fields are ignored and missing ones get a
+ * default ({@link MissingFields}), so a release may add fields but must not rename any.
+ */
 public final class Json {
   private static final ObjectMapper MAPPER =
       JsonMapper.builder()
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .annotationIntrospector(new MissingFields())
           .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
           .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
           .build();
@@ -40,20 +42,8 @@ public final class Json {
 
   /** Throws {@link MalformedException} unless the bytes are such a record. */
   public static <T> T read(byte[] json, Class<T> type) {
-    return read(json, type, MAPPER.readerFor(type));
-  }
-
-  /** As {@link #read}, but a field that the writer's version lacked is null. */
-  public static <T> T readSaved(byte[] json, Class<T> type) {
-    return read(
-        json,
-        type,
-        MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES));
-  }
-
-  private static <T> T read(byte[] json, Class<T> type, ObjectReader reader) {
     try {
-      T value = type.cast(reader.readValue(json));
+      T value = MAPPER.readValue(json, type);
       if (value == null) {
         throw new MalformedException("null is not a " + type.getSimpleName());
       }

@@ -51,6 +51,7 @@ public final class Links implements Peers {
   private final Network network;
   private final AddressBook book;
   private final byte[] greeting;
+  private final ClusterFormat format;
   private final Map<Topic, Listener> listeners = new EnumMap<>(Topic.class);
   private final Map<Long, Outbox> urgent = new LinkedHashMap<>();
   private final Map<Long, Outbox> bulk = new LinkedHashMap<>();
@@ -65,6 +66,11 @@ public final class Links implements Peers {
     this.book = book;
 
     this.greeting = Json.write(book.self());
+    this.format = new ClusterFormat(book.self().format());
+  }
+
+  public ClusterFormat format() {
+    return format;
   }
 
   @Override
@@ -116,7 +122,7 @@ public final class Links implements Peers {
       network.send(
           address,
           Network.Lane.URGENT,
-          new Frame(cluster, self(), NOBODY, greeting, parts).encode());
+          new Frame(format.inUse(), cluster, self(), NOBODY, greeting, parts).encode());
     }
   }
 
@@ -151,6 +157,15 @@ public final class Links implements Peers {
     if (!ours && cluster != NO_CLUSTER && frame.cluster() != NO_CLUSTER) {
       drop("it comes from another cluster");
       return;
+    }
+    if (sender == null
+        ? !format.canRead(frame.version())
+        : !format.admits(sender, frame.version())) {
+      return;
+    }
+    if (ours) {
+      // The frame may carry entries of that version, which this node may have to pass on.
+      format.raiseTo(frame.version());
     }
     if (sender != null && ours) {
       book.put(sender);
@@ -188,7 +203,7 @@ public final class Links implements Peers {
       network.send(
           to.peer(),
           outbox.lane,
-          new Frame(cluster, self(), to.id(), hello, outbox.parts).encode());
+          new Frame(format.inUse(), cluster, self(), to.id(), hello, outbox.parts).encode());
     }
     outbox.parts.clear();
     outbox.bytes = 0;

@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
  * One identity and where to reach it.
  *
  * @param revision rises whenever the node starts with any other field changed
+ * @param format the newest {@link ClusterFormat} that its release reads
+ * @param retentionMs how long it was told to remember keys; 0 from a release of format 1
  */
 public record Member(
     long id,
@@ -15,7 +17,13 @@ public record Member(
     String binary,
     String peer,
     String zone,
-    String host) {
+    String host,
+    int format,
+    long retentionMs) {
+  public Member {
+    // Format 1 had no such field.
+    format = Math.max(1, format);
+  }
 
   /** The member's name, or for an identity that no longer has one, a stand-in. */
   public static String nameOf(@Nullable Member member, long id) {
@@ -23,6 +31,7 @@ public record Member(
   }
 
   public Member as(long newId, long newRevision) {
-    return new Member(newId, newRevision, name, http, binary, peer, zone, host);
+    return new Member(
+        newId, newRevision, name, http, binary, peer, zone, host, format, retentionMs);
   }
 }

@@ -37,6 +37,9 @@ public record Wiring(
     RouteCache routes = new RouteCache(environment.clock(), book, replicas);
     DirectoryClient directory = new DirectoryClient(calls, book, routes, replicas, environment);
     RouteFinder finder = new RouteFinder(environment, calls, book, routes, replicas, directory);
+    SettingsCopy settings = new SettingsCopy(calls, saved);
+    links.format().raiseTo(saved.format());
+    settings.watch(changed -> links.format().raiseTo(changed.format()));
     return new Wiring(
         environment,
         book,
@@ -48,11 +51,16 @@ public record Wiring(
         directory,
         finder,
         new LetterCarrier(environment, links, calls, book, routes, finder),
-        new SettingsCopy(calls, saved));
+        settings);
   }
 
   public long self() {
     return book.self().id();
+  }
+
+  /** This node's own setting counts at once, before the directory has spread it. */
+  public long retentionMs() {
+    return Math.max(book.self().retentionMs(), settings.current().retentionMs());
   }
 
   public String nameOf(long node) {

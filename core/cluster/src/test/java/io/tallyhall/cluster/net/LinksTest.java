@@ -47,8 +47,10 @@ class LinksTest {
     for (int length = 0; length < frame.length; length++) {
       receiver.receive(Arrays.copyOf(frame, length));
     }
-    frame[0] = 2;
-    receiver.receive(frame);
+    for (int version : List.of(ClusterFormat.OLDEST - 1, ClusterFormat.NEWEST + 1)) {
+      frame[0] = (byte) version;
+      receiver.receive(frame);
+    }
 
     assertThat(received).isEmpty();
   }
@@ -101,6 +103,7 @@ class LinksTest {
   }
 
   private static Member member(long id) {
-    return new Member(id, 1, "n" + id, "http", "binary", "peer" + id, "zone", "host");
+    return new Member(
+        id, 1, "n" + id, "http", "binary", "peer" + id, "zone", "host", ClusterFormat.NEWEST, 0);
   }
 }

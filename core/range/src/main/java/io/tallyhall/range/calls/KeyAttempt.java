@@ -36,6 +36,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   private List<Call> duplicates = List.of();
   private @Nullable Command command;
   private @Nullable Parked parked;
+  private boolean tooOld;
 
   KeyAttempt(KeyCalls keys, Call call) {
     super(keys.term, call, true);
@@ -83,7 +84,8 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     }
     if (!term.knowsTime()) {
       refuse(Term.NO_TIME);
-    } else if (isTooOld()) {
+    } else if (mayBeForgotten()) {
+      tooOld = true;
       propose(null);
     } else if (request.finishOnly() || request.op() == Op.RELEASE) {
       proposeNew(new Command.Close(call.position()));
@@ -174,7 +176,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     if (!stillOwned()) {
       return;
     }
-    if (isTooOld()) {
+    if (tooOld) {
       reply(
           new Answer.Refused(
               Status.TOO_OLD,
@@ -231,9 +233,9 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     term.submit(next, this);
   }
 
-  private boolean isTooOld() {
+  private boolean mayBeForgotten() {
     return request.firstSentAtMs() != 0
-        && request.firstSentAtMs() < term.nowMs() - term.node().retentionMs();
+        && request.firstSentAtMs() < term.node().records().remembersSinceMs(term.node().millis());
   }
 
   /** A look-up is good for one range and one term. */

@@ -12,8 +12,6 @@ public interface Surroundings {
   /** Agreed time, read once a turn; 0 while there is none. */
   long millis();
 
-  long retentionMs();
-
   /** At least one, since the caller is one. */
   int ledRanges();
 

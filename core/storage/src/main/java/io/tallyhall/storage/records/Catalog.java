@@ -32,6 +32,7 @@ final class Catalog {
   private long mark;
   private long memoryBytes;
   private long damageCount;
+  private long forgottenThroughMs;
 
   /** Blocks while it loads the filters. */
   Catalog(Environment environment) throws IOException {
@@ -39,6 +40,7 @@ final class Catalog {
     Disk disk = environment.disk();
     Manifest manifest = Manifest.load(disk);
     losses = new ArrayList<>(manifest.losses());
+    forgottenThroughMs = manifest.forgottenThroughMs();
     TreeSet<Long> unnamed = new TreeSet<>(RecordFile.NAMES.list(disk));
     nextId = unnamed.isEmpty() ? 1 : unnamed.last() + 1;
     for (Manifest.Entry entry : manifest.files()) {
@@ -119,15 +121,41 @@ final class Catalog {
         new ArrayList<>(losses.stream().flatMap(loss -> loss.without(bounds).stream()).toList());
   }
 
-  /** Forgets the files and losses whose records are all older than they need be kept. */
-  void expire(long nowMs, long keepMs) {
-    long oldestKeptMs = nowMs - keepMs;
+  /** Gives a time to what was lost or forgotten at an unknown one. */
+  void date(long nowMs) {
     losses.replaceAll(loss -> loss.dated(nowMs));
+    if (forgottenThroughMs == Manifest.FORGOTTEN_UNRECORDED) {
+      forgottenThroughMs = forgottenThroughMs(nowMs);
+      whenSaved(() -> {});
+    }
+  }
+
+  /** Forgets the files and losses whose records are all older than that. */
+  void expire(long oldestKeptMs) {
     List<RecordFile> expired =
         files.stream().filter(file -> file.summary.newestMs() < oldestKeptMs).toList();
-    if (losses.removeIf(loss -> loss.newestMs() < oldestKeptMs) || !expired.isEmpty()) {
+    List<Loss> lapsed = losses.stream().filter(loss -> loss.newestMs() < oldestKeptMs).toList();
+    expired.forEach(file -> noteForgotten(file.summary.newestMs()));
+    lapsed.forEach(loss -> noteForgotten(loss.newestMs()));
+    if (losses.removeAll(lapsed) || !expired.isEmpty()) {
       replace(expired, List.of());
     }
+  }
+
+  /** The time of the newest record that may have been forgotten, as the manifest has it. */
+  long forgottenThroughMs() {
+    return forgottenThroughMs;
+  }
+
+  long forgottenThroughMs(long nowMs) {
+    return forgottenThroughMs == Manifest.FORGOTTEN_UNRECORDED
+        ? nowMs - Manifest.VERSION_1_KEPT_MS
+        : forgottenThroughMs;
+  }
+
+  /** It is saved with the next change of the files. */
+  void noteForgotten(long throughMs) {
+    forgottenThroughMs = Math.max(forgottenThroughMs, throughMs);
   }
 
   boolean hasLosses() {
@@ -206,7 +234,8 @@ final class Catalog {
             files.stream()
                 .map(file -> new Manifest.Entry(file.summary, List.copyOf(file.badBlocks)))
                 .toList(),
-            List.copyOf(losses));
+            List.copyOf(losses),
+            forgottenThroughMs);
     environment
         .workers()
         .submit(

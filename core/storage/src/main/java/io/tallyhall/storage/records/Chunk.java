@@ -9,9 +9,11 @@ import io.tallyhall.api.bytes.MalformedException;
  *
  * @param number counts an export's chunks from 0
  * @param runRecords about how many records the run has if this chunk begins it, and otherwise 0
+ * @param forgottenThroughMs the source lacks older records because they expired
+ * @param block empty in the one chunk of an export that has only that time to tell
  */
-record Chunk(long number, long windowMs, int runRecords, byte[] block) {
-  private static final int VERSION = 1;
+record Chunk(long number, long windowMs, int runRecords, long forgottenThroughMs, byte[] block) {
+  private static final int VERSION = 2;
 
   byte[] encode() {
     ByteWriter out = new ByteWriter(block.length + 64);
@@ -19,6 +21,7 @@ record Chunk(long number, long windowMs, int runRecords, byte[] block) {
         .varint(number)
         .varint(windowMs)
         .varint(runRecords)
+        .varint(forgottenThroughMs)
         .fixed64(headerCheck())
         .bytes(block)
         .toArray();
@@ -32,8 +35,9 @@ record Chunk(long number, long windowMs, int runRecords, byte[] block) {
     long number = in.varint();
     long windowMs = in.varint();
     int runRecords = in.upTo((int) RecordFile.MAX_RECORDS);
+    long forgottenThroughMs = in.varint();
     long check = in.fixed64();
-    Chunk chunk = new Chunk(number, windowMs, runRecords, in.bytes());
+    Chunk chunk = new Chunk(number, windowMs, runRecords, forgottenThroughMs, in.bytes());
     if (check != chunk.headerCheck() || windowMs != Row.windowOf(windowMs)) {
       throw new MalformedException("a chunk of records has a damaged header");
     }
@@ -41,6 +45,6 @@ record Chunk(long number, long windowMs, int runRecords, byte[] block) {
   }
 
   private long headerCheck() {
-    return Row.hash(number, windowMs, runRecords);
+    return Row.hash(Row.hash(number, windowMs, runRecords), forgottenThroughMs, 0);
   }
 }

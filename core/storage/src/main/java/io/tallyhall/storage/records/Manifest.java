@@ -10,13 +10,23 @@ import io.tallyhall.storage.PieceFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
-/** The stored list of record files and losses. A file that it does not name is rubbish. */
-record Manifest(List<Entry> files, List<Loss> losses) {
+/**
+ * The stored list of record files and losses. A file that it does not name is rubbish.
+ *
+ * @param forgottenThroughMs the time of the newest record that has expired
+ */
+record Manifest(List<Entry> files, List<Loss> losses, long forgottenThroughMs) {
+  /** Version 1 did not record what it forgot, but kept every record for at least this long. */
+  static final long VERSION_1_KEPT_MS = TimeUnit.HOURS.toMillis(25);
+
+  static final long FORGOTTEN_UNRECORDED = Long.MAX_VALUE;
+
   private static final String NAME = "records";
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final Manifest ALL_LOST =
-      new Manifest(List.of(), List.of(new Loss(Bounds.ALL, Loss.UNDATED)));
+      new Manifest(List.of(), List.of(new Loss(Bounds.ALL, Loss.UNDATED)), 0);
 
   /** A file, and those of its blocks whose loss is accounted for. */
   record Entry(FileSummary summary, List<Integer> badBlocks) {
@@ -39,7 +49,7 @@ record Manifest(List<Entry> files, List<Loss> losses) {
         return decode(pieces.get().getFirst());
       }
       manifest =
-          RecordFile.NAMES.list(disk).isEmpty() ? new Manifest(List.of(), List.of()) : ALL_LOST;
+          RecordFile.NAMES.list(disk).isEmpty() ? new Manifest(List.of(), List.of(), 0) : ALL_LOST;
     } catch (DamagedException e) {
       manifest = ALL_LOST;
     }
@@ -56,16 +66,23 @@ record Manifest(List<Entry> files, List<Loss> losses) {
         .u8(VERSION)
         .list(files, Entry::write)
         .list(losses, Loss::write)
+        .varint(forgottenThroughMs)
         .toArray();
   }
 
   static Manifest decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     int version = in.u8();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new MalformedException(
-          "the record files have format version " + version + "; this release reads " + VERSION);
+          "the record files have format version "
+              + version
+              + "; this release reads up to "
+              + VERSION);
     }
-    return new Manifest(in.list(Entry::read), in.list(Loss::read));
+    return new Manifest(
+        in.list(Entry::read),
+        in.list(Loss::read),
+        version == 1 ? FORGOTTEN_UNRECORDED : in.varint());
   }
 }

@@ -23,6 +23,7 @@ public final class RecordExport {
   private @Nullable List<RecordFile> view;
   private @Nullable Runnable awaitingView;
   private long damageAtView;
+  private long forgottenThroughMs;
   private boolean incomplete;
   private boolean reading;
   private boolean closed;
@@ -93,6 +94,7 @@ public final class RecordExport {
             .toList();
     catalog.retain(view);
     damageAtView = catalog.damageCount();
+    forgottenThroughMs = catalog.forgottenThroughMs();
     incomplete = catalog.isLost(bounds);
     if (awaitingView != null) {
       awaitingView.run();
@@ -116,12 +118,16 @@ public final class RecordExport {
       if (block.size() > 0) {
         block.endBlock();
 
-        Chunk chunk = new Chunk(chunks++, file.summary.windowMs(), runRecords, block.toArray());
+        Chunk chunk =
+            new Chunk(
+                chunks++, file.summary.windowMs(), runRecords, forgottenThroughMs, block.toArray());
         runRecords = 0;
         return Optional.of(chunk.encode());
       }
     }
-    return Optional.empty();
+    return chunks == 0 && forgottenThroughMs != 0
+        ? Optional.of(new Chunk(chunks++, 0, 0, forgottenThroughMs, new byte[0]).encode())
+        : Optional.empty();
   }
 
   /** False if the file has no more. */

@@ -17,6 +17,7 @@ public final class RecordImport {
   private final boolean whole;
   private boolean abandoned;
   private boolean installed;
+  private long forgottenThroughMs;
 
   // Used by one worker at a time.
   private final FileBatch batch;
@@ -36,7 +37,13 @@ public final class RecordImport {
   /** Several chunks may be under way; {@code done} is for flow control. A bad chunk fails. */
   public void add(byte[] chunk, Runnable done, Consumer<IOException> failed) {
     long id = catalog.reserveIds(1);
-    submit(() -> write(Chunk.decode(chunk), id), _ -> done.run(), failed);
+    submit(
+        () -> write(Chunk.decode(chunk), id),
+        written -> {
+          forgottenThroughMs = written.forgottenThroughMs();
+          done.run();
+        },
+        failed);
   }
 
   /** When {@code done} runs the records are synced and found. */
@@ -48,6 +55,7 @@ public final class RecordImport {
           if (whole) {
             catalog.forgetLosses(bounds);
           }
+          catalog.noteForgotten(forgottenThroughMs);
           catalog.add(files);
           catalog.whenSaved(
               () -> {
@@ -104,6 +112,12 @@ public final class RecordImport {
   }
 
   private Chunk write(Chunk chunk, long id) throws IOException {
+    if (chunk.block().length == 0
+        && chunk.runRecords() == 0
+        && chunk.number() == chunks
+        && chunks == 0) {
+      return chunk;
+    }
     if (chunk.runRecords() > 0) {
       runWindowMs = chunk.windowMs();
       run = batch.begin(id, runWindowMs, chunk.runRecords());

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * All of a node's key records. New ones go into a table in memory, which is sealed into an
@@ -46,10 +47,12 @@ public final class RecordStore implements KeyRecords {
   private final long[] warmHashes = new long[64];
 
   private final Merger merger;
+  private final Retention retention;
   private long freeBytes;
   private boolean checkingDisk;
 
-  private RecordStore(Environment environment, StorageSettings settings) throws IOException {
+  private RecordStore(Environment environment, StorageSettings settings, LongSupplier retentionMs)
+      throws IOException {
     this.environment = environment;
     this.settings = settings;
     catalog = new Catalog(environment);
@@ -57,17 +60,21 @@ public final class RecordStore implements KeyRecords {
     recent = new RecentRecords(environment, settings, catalog, kept);
     finder = new Finder(environment.workers(), catalog, kept);
     merger = new Merger(environment, settings, catalog, () -> freeBytes);
+    retention = new Retention(catalog, environment.clock(), retentionMs);
     catalog.onChange(merger::plan);
     freeBytes = environment.disk().freeBytes();
   }
 
   /** Blocks while it loads the filters. The clock is not read until the first timer. */
   public static RecordStore open(
-      Environment environment, StorageSettings settings, AgreedClock clock, long retentionMs)
+      Environment environment,
+      StorageSettings settings,
+      AgreedClock clock,
+      LongSupplier retentionMs)
       throws IOException {
-    RecordStore store = new RecordStore(environment, settings);
+    RecordStore store = new RecordStore(environment, settings, retentionMs);
     environment.timers().every(CHECK_DISK_EVERY_MS, store::checkDisk);
-    environment.timers().every(TIDY_EVERY_MS, () -> store.tidy(clock, retentionMs));
+    environment.timers().every(TIDY_EVERY_MS, () -> store.tidy(clock));
     return store;
   }
 
@@ -97,6 +104,11 @@ public final class RecordStore implements KeyRecords {
     for (Filter filter : catalog.filters()) {
       Warmth.keep(filter.warm(warmHashes, warmed));
     }
+  }
+
+  @Override
+  public long remembersSinceMs(long nowMs) {
+    return retention.remembersSinceMs(nowMs);
   }
 
   @Override
@@ -222,10 +234,10 @@ public final class RecordStore implements KeyRecords {
     }
   }
 
-  private void tidy(AgreedClock clock, long retentionMs) {
+  private void tidy(AgreedClock clock) {
     recent.tidy();
     if (clock.isKnown()) {
-      catalog.expire(clock.millis(), retentionMs + MARGIN_MS);
+      retention.expire(clock.millis());
       merger.setTime(clock.millis());
     }
   }

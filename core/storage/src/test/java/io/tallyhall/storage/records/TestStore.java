@@ -30,6 +30,8 @@ final class TestStore {
   final SplittableRandom random;
   RecordStore store;
   boolean clockKnown = true;
+  long retentionMs = RETENTION_MS;
+  long skewMs;
 
   private final StorageSettings settings;
 
@@ -57,7 +59,7 @@ final class TestStore {
             return now();
           }
         };
-    store = RecordStore.open(machine.environment(), settings, clock, RETENTION_MS);
+    store = RecordStore.open(machine.environment(), settings, clock, () -> retentionMs);
   }
 
   void restart() throws IOException {
@@ -66,7 +68,7 @@ final class TestStore {
   }
 
   long now() {
-    return machine.clock().millis();
+    return machine.clock().millis() + skewMs;
   }
 
   /** Mostly random, but often sharing a workspace or most of a key with others. */

@@ -38,7 +38,8 @@ public final class DiskDecoders {
             "storage.records.RecordStore.open",
             "records",
             machine ->
-                RecordStore.open(machine.environment(), StorageSettings.TINY, machine.clock(), 1)));
+                RecordStore.open(
+                    machine.environment(), StorageSettings.TINY, machine.clock(), () -> 1)));
   }
 
   private static Decoder ofFile(String name, String file, Opening opening) {

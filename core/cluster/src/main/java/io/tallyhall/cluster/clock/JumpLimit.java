@@ -1,0 +1,27 @@
+package io.tallyhall.cluster.clock;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/**
+ * How far ahead the agreed time may jump. A range's time never goes back, so a false jump that is
+ * followed once would stop its periods and holds until the true time caught up.
+ *
+ * @param runningMillis the largest jump that a node follows once it has known the time
+ * @param latestStampMillis the latest time in any local range; 0 if none has been used
+ */
+public record JumpLimit(long runningMillis, LongSupplier latestStampMillis) {
+  /** A node that has just started cannot tell a jump from the time for which it was stopped. */
+  public static final long DOWNTIME_MILLIS = TimeUnit.DAYS.toMillis(180);
+
+  static final long NEVER_KNOWN = Long.MIN_VALUE;
+  static final JumpLimit NONE = new JumpLimit(0, () -> 0);
+
+  /** {@code expectedMillis} is the time by the monotonic clock, or {@link #NEVER_KNOWN}. */
+  boolean allows(long proposedMillis, long expectedMillis) {
+    long stamp = latestStampMillis.getAsLong();
+    long limit =
+        expectedMillis == NEVER_KNOWN ? Math.max(runningMillis, DOWNTIME_MILLIS) : runningMillis;
+    return stamp == 0 || proposedMillis - Math.max(stamp, expectedMillis) <= limit;
+  }
+}

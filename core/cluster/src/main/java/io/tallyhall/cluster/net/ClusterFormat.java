@@ -1,0 +1,70 @@
+package io.tallyhall.cluster.net;
+
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The format version of all that nodes share: messages, log entries and snapshots. It rises once
+ * every member can read the next, and never falls. A node must not send or log anything newer than
+ * {@link #inUse}, which is what lets releases run side by side during an upgrade.
+ */
+public final class ClusterFormat {
+  /** The newest version that this release reads. */
+  public static final int NEWEST = 2;
+
+  /** Nodes of version 1 cannot run beside later ones. */
+  static final int OLDEST = 2;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterFormat.class);
+  private static final int MAX_REFUSED = 4_096;
+
+  private final int newest;
+  private final SequencedSet<Long> refused = new LinkedHashSet<>();
+  private int inUse = OLDEST;
+
+  ClusterFormat(int newest) {
+    this.newest = newest;
+  }
+
+  public int inUse() {
+    return inUse;
+  }
+
+  /** Notes that every member has been seen to read that version. */
+  public void raiseTo(int version) {
+    if (version > inUse && version <= newest) {
+      inUse = version;
+      LOG.info("Every node reads format {}, so it is in use from now on", version);
+    }
+  }
+
+  boolean canRead(int version) {
+    return version >= OLDEST && version <= newest;
+  }
+
+  /** Whether this node can work with the sender of a frame. The log names each one refused. */
+  boolean admits(Member sender, int frameVersion) {
+    boolean senderTooOld = sender.format() < inUse;
+    if (!senderTooOld && canRead(frameVersion)) {
+      refused.remove(sender.id());
+      return true;
+    }
+    if (refused.add(sender.id())) {
+      LOG.error(
+          "Refusing the node {} at {}: {}",
+          sender.name(),
+          sender.peer(),
+          senderTooOld
+              ? "it reads format %d and the cluster uses %d; upgrade it"
+                  .formatted(sender.format(), inUse)
+              : "it uses format %d and this release reads %d; upgrade this node"
+                  .formatted(frameVersion, newest));
+      if (refused.size() > MAX_REFUSED) {
+        refused.removeFirst();
+      }
+    }
+    return false;
+  }
+}

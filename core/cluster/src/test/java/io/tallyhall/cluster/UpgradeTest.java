@@ -1,0 +1,84 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.cluster.net.ClusterFormat;
+import org.junit.jupiter.api.Test;
+
+/** Nodes of different releases, and nodes with different settings, in one cluster. */
+class UpgradeTest {
+  private static final int TODAY = ClusterFormat.NEWEST;
+  private static final int NEXT = TODAY + 1;
+  private static final long DAY = 86_400_000;
+
+  private final TestCluster cluster = TestCluster.ready(3);
+
+  @Test
+  void aNewFormatBeginsOnlyWhenEveryMemberReadsIt() {
+    upgrade("n1");
+    upgrade("n2");
+    cluster.node("n3").kill();
+    cluster.run(10_000);
+    assertThat(cluster.running()).allMatch(node -> formatOf(node) == TODAY);
+
+    upgrade("n3");
+    assertThat(cluster.nodes).allMatch(node -> formatOf(node) == NEXT);
+    assertThat(cluster.isWhole(3)).isTrue();
+  }
+
+  @Test
+  void aNodeMayGoBackUntilThen() {
+    upgrade("n1");
+    cluster.node("n1").format = TODAY;
+    restart("n1");
+    assertThat(cluster.node("n1").isReady()).isTrue();
+  }
+
+  @Test
+  void afterThatAnOlderReleaseNeitherStartsNorJoins() {
+    cluster.nodes.forEach(node -> upgrade(node.name));
+    cluster.plan(1).node("n4").start();
+    cluster.run(10_000);
+    assertThat(cluster.node("n4").isReady()).isFalse();
+
+    cluster.node("n1").format = TODAY;
+    assertThatThrownBy(() -> restart("n1"))
+        .hasMessageContaining("uses format " + NEXT)
+        .hasMessageContaining("reads " + TODAY);
+  }
+
+  @Test
+  void theLongestRetentionThatAnyMemberWasGivenHoldsOnAll() {
+    cluster.node("n2").retentionMs = 3 * DAY;
+    restart("n2");
+    assertRetention(3 * DAY);
+
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.node("n1").start();
+    assertRetention(3 * DAY);
+
+    cluster.node("n2").retentionMs = 2 * DAY;
+    cluster.startAll().run(5_000);
+    assertRetention(2 * DAY);
+  }
+
+  private void assertRetention(long millis) {
+    assertThat(cluster.running()).allMatch(node -> node.cluster.wiring().retentionMs() == millis);
+  }
+
+  private void upgrade(String name) {
+    cluster.node(name).format = NEXT;
+    restart(name);
+  }
+
+  private void restart(String name) {
+    cluster.node(name).kill();
+    cluster.node(name).start();
+    cluster.run(5_000);
+  }
+
+  private static int formatOf(TestNode node) {
+    return node.cluster.wiring().links().format().inUse();
+  }
+}
