@@ -220,6 +220,9 @@ class OperatorTest {
             .toList();
     TestNode lost = voters.getLast();
     TestNode survivor = voters.getFirst();
+    TestNode learner =
+        cluster.running().stream().filter(node -> !voters.contains(node)).findAny().orElseThrow();
+    learner.kill();
     lost.kill();
     BooleanSupplier served =
         () -> cluster.groups().stream().anyMatch(group -> group.group() == pair.group());
@@ -227,6 +230,8 @@ class OperatorTest {
     cluster.admin(survivor, new AdminRequest.Vouch(survivor.name), Done.class);
     cluster.run(5_000);
     assertThat(served.getAsBoolean()).as("after a plain vouch").isFalse();
+    learner.start();
+    cluster.run(2_000);
 
     cluster.admin(survivor, new AdminRequest.VouchAlone(survivor.name), Done.class);
 
