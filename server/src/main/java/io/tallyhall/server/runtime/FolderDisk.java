@@ -113,11 +113,9 @@ public final class FolderDisk implements Disk, Closeable {
     }
   }
 
-  /** The JDK tells ENOSPC and EDQUOT from other errors only by their text. */
   private static IOException explain(String name, IOException failure) {
-    String message = String.valueOf(failure.getMessage());
-    return message.contains("No space left") || message.contains("quota exceeded")
-        ? new FullException("no room for " + name + ": " + message)
+    return NoRoom.caused(failure)
+        ? new FullException("no room for " + name + ": " + failure.getMessage())
         : failure;
   }
 
