@@ -25,7 +25,7 @@ import picocli.CommandLine.Parameters;
     name = "bench",
     sortOptions = false,
     description =
-        "Runs a workload on a cluster and audits it. Fails if a promise broke or a part was skipped.",
+        "Runs a workload on a cluster and audits it. Fails on a broken promise, a skipped part or an undecided request.",
     subcommands = MergeCommand.class)
 public final class BenchCommand implements Callable<Integer> {
   @Parameters(
@@ -80,7 +80,8 @@ public final class BenchCommand implements Callable<Integer> {
           .forEach(violation -> System.out.println("VIOLATION " + violation));
       System.out.println(
           "wrote part " + runOptions.part + "; 'tallyhall bench merge' gives the verdict");
-      return outcome.skipped().isEmpty() && outcome.findings().violations() == 0 ? 0 : 1;
+      return reportOptions.exitCode(
+          outcome.skipped().isEmpty() && outcome.findings().violations() == 0, outcome.undecided());
     }
   }
 }

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** Where a report goes. */
+/** Where a report goes, and what fails a run. */
 final class ReportOptions {
   @Option(
       names = "--report",
@@ -25,6 +25,11 @@ final class ReportOptions {
       paramLabel = "OUT",
       description = "Write the report as one page with plots.")
   @Nullable Path html;
+
+  @Option(
+      names = "--allow-undecided",
+      description = "Pass even if requests got no final answer, as under deliberate overload.")
+  boolean allowUndecided;
 
   /** A long run should not end by finding that its report has nowhere to go. */
   void check() {
@@ -48,16 +53,31 @@ final class ReportOptions {
     if (html != null) {
       Files.writeString(html, HtmlPage.of(report));
     }
-    return report.passed() ? 0 : 1;
+    return exitCode(report.sound(), report.undecided());
+  }
+
+  /** A cluster that refused everything would pass the audit, so undecided requests fail a run. */
+  int exitCode(boolean sound, long undecided) {
+    if (!accepts(undecided)) {
+      System.out.println(
+          "FAILED: "
+              + Report.count(undecided)
+              + " requests got no final answer; --allow-undecided accepts that");
+    }
+    return sound && accepts(undecided) ? 0 : 1;
   }
 
   /** The same, and keeps the nodes' data and logs if the run failed. */
   int publish(Report report, Cluster cluster) throws IOException {
-    if (!report.passed()) {
+    if (!report.sound() || !accepts(report.undecided())) {
       cluster
           .keepData()
           .ifPresent(dir -> System.out.println("the nodes' data and logs are kept in " + dir));
     }
     return publish(report);
+  }
+
+  private boolean accepts(long undecided) {
+    return allowUndecided || undecided == 0;
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -77,6 +78,22 @@ class BenchTest {
   }
 
   @Test
+  void aRunThatLeavesRequestsUndecidedFailsUnlessAllowed() throws Exception {
+    Path hasty = folder.resolve("hasty.json");
+    Files.writeString(
+        hasty,
+        Files.readString(Path.of("../../workloads/peer-hot.json"))
+            .replaceAll("(timeout|deadline)_ms\": \\d+", "$1_ms\": 0.001"));
+    String[] run = {"bench", hasty.toString(), "--scale=0.00002", "--duration=1", "--warmup=0"};
+    try (TestCluster cluster = TestCluster.start(folder.resolve("nodes"), 1)) {
+      String nodes = "--cluster=" + cluster.url(0);
+      assertThat(Main.commandLine().execute(with(run, nodes))).isOne();
+      JsonNode report = passes(with(run, nodes, "--allow-undecided"));
+      assertThat(report.at("/groups/hot/undecided").asLong()).isPositive();
+    }
+  }
+
+  @Test
   void promisesHoldUnderRandomFaults() throws IOException {
     JsonNode report =
         passes("chaos", "--seconds=30", "--scale=0.2", "--nodes=3", QUICK_START, NO_WARM_UP);
@@ -85,9 +102,11 @@ class BenchTest {
 
   private JsonNode passes(String... arguments) throws IOException {
     Path report = folder.resolve("report.json");
-    String[] all =
-        Stream.concat(Stream.of(arguments), Stream.of("--report=" + report)).toArray(String[]::new);
-    assertThat(Main.commandLine().execute(all)).isZero();
+    assertThat(Main.commandLine().execute(with(arguments, "--report=" + report))).isZero();
     return new ObjectMapper().readTree(report.toFile());
+  }
+
+  private static String[] with(String[] arguments, String... more) {
+    return Stream.concat(Stream.of(arguments), Stream.of(more)).toArray(String[]::new);
   }
 }

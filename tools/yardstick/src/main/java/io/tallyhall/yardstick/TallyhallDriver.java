@@ -35,6 +35,7 @@ final class TallyhallDriver {
                 "--rehearse=" + REHEARSAL_S,
                 "--warmup=" + WARMUP_S,
                 "--duration=" + (WARMUP_S + seconds),
+                "--allow-undecided",
                 "--report=" + report));
     command.addAll(options);
     // Bench keeps to a third of the cores, which is too few above 1,500,000 a second on 32.

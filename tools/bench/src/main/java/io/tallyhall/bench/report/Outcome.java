@@ -5,6 +5,7 @@ import io.tallyhall.bench.audit.Findings;
 import io.tallyhall.bench.audit.LimitEvidence;
 import io.tallyhall.bench.json.Json;
 import io.tallyhall.bench.stats.GroupStats;
+import io.tallyhall.bench.stats.Traffic;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -66,6 +68,14 @@ public record Outcome(
     } catch (IOException e) {
       throw new IOException(file + " is not a part that bench wrote: " + e, e);
     }
+  }
+
+  /** Calls of every kind that got no final answer before their deadline. */
+  public long undecided() {
+    return groups.values().stream()
+        .flatMap(stats -> Stream.of(Traffic.values()).map(stats::total))
+        .mapToLong(calls -> calls.waits.undecided())
+        .sum();
   }
 
   public void write(Path file) throws IOException {

@@ -42,8 +42,20 @@ public record Report(
       double lagP99Ms,
       double lagMaxMs) {}
 
-  public boolean passed() {
+  public boolean sound() {
     return complete && violations == 0;
+  }
+
+  /** Calls of every kind that got no final answer before their deadline. */
+  public long undecided() {
+    return groups.values().stream()
+        .mapToLong(
+            group ->
+                group.undecided()
+                    + group.reads().unanswered()
+                    + group.resends().unanswered()
+                    + group.settlements().unanswered())
+        .sum();
   }
 
   public void print(PrintStream out) {

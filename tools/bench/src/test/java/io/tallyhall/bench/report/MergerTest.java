@@ -8,6 +8,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
+import io.tallyhall.bench.BenchCommand;
 import io.tallyhall.bench.audit.Account;
 import io.tallyhall.bench.audit.Audit;
 import io.tallyhall.bench.audit.AuditSettings;
@@ -20,6 +21,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
 
 /** Two parts that each look fine alone, written to files and merged. */
 class MergerTest {
@@ -35,7 +37,7 @@ class MergerTest {
     merger.add(part(2, 41));
     Report report = merger.report();
     assertThat(report.audit().byPromise()).isEqualTo(Map.of(Violation.Promise.P5, 1L));
-    assertThat(report.passed()).isFalse();
+    assertThat(report.sound()).isFalse();
   }
 
   @Test
@@ -43,11 +45,22 @@ class MergerTest {
     Merger merger = new Merger(part(1, 60));
     merger.add(part(2, 40));
     Report report = merger.report();
-    assertThat(report.passed()).isTrue();
+    assertThat(report.sound()).isTrue();
     GroupReport group = report.groups().get("g");
     assertThat(List.of(group.decided(), group.undecided())).containsExactly(2L, 2L);
     assertThat(group.p99MsBySecond().getFirst()).isBetween(2.0, 2.02);
     assertThat(group.worstSecondP99Ms()).isEqualTo(1e9);
+  }
+
+  @Test
+  void undecidedRequestsFailAMergeUnlessAllowed() throws IOException {
+    part(1, 60);
+    part(2, 40);
+    String one = folder + "/part1";
+    String two = folder + "/part2";
+    assertThat(new CommandLine(new BenchCommand()).execute("merge", one, two)).isOne();
+    assertThat(new CommandLine(new BenchCommand()).execute("merge", one, two, "--allow-undecided"))
+        .isZero();
   }
 
   @Test
