@@ -20,9 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
@@ -34,7 +32,7 @@ final class DevCluster implements AutoCloseable {
   private static final JsonMapper JSON = new JsonMapper();
   private static final int POLL_MS = 50;
   private static final int PROBE_TIMEOUT_MS = 2_000;
-  private static final long STOP_GRACE_MS = 1_500;
+  private static final Duration STOP_GRACE = Duration.ofMillis(1_500);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   /** One entry of cluster.json. */
@@ -83,21 +81,22 @@ final class DevCluster implements AutoCloseable {
     return members;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
   void reportDeaths(Consumer<String> report) {
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get(i);
-      processes
-          .get(i)
-          .onExit()
-          .thenAccept(
-              process -> {
-                if (!closed) {
-                  report.accept(
-                      "%s ended with code %d; see %s"
-                          .formatted(member.name(), process.exitValue(), member.log()));
-                }
-              });
+      Process process = processes.get(i);
+      Thread.startVirtualThread(() -> reportDeath(member, process, report));
+    }
+  }
+
+  private void reportDeath(Member member, Process process, Consumer<String> report) {
+    try {
+      int code = process.waitFor();
+      if (!closed) {
+        report.accept("%s ended with code %d; see %s".formatted(member.name(), code, member.log()));
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 
@@ -201,12 +200,10 @@ final class DevCluster implements AutoCloseable {
   /** With all of them stopping there is nobody to hand over to, so they get little time. */
   private synchronized void stopNodes() {
     closed = true;
-    processes.forEach(Process::destroy);
-    CompletableFuture.allOf(
-            processes.stream().map(Process::onExit).toArray(CompletableFuture<?>[]::new))
-        .completeOnTimeout(null, STOP_GRACE_MS, TimeUnit.MILLISECONDS)
-        .join();
-    processes.forEach(Process::destroyForcibly);
-    processes.forEach(process -> process.onExit().join());
+    try {
+      Processes.stop(processes, STOP_GRACE);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

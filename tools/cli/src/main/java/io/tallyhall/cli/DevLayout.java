@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,6 +27,8 @@ record DevLayout(
   static final String HOST = "127.0.0.1";
 
   private static final int MAX_SEEDS = 3;
+  private static final Pattern COLLECTOR =
+      Pattern.compile("-XX:\\+Use(Serial|Parallel|G1|Z|Shenandoah|Epsilon)GC");
 
   String name(int node) {
     return "node" + node;
@@ -59,7 +62,10 @@ record DevLayout(
   List<String> command(int node) throws IOException {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(standardJvmOptions());
+    boolean ownCollector = choosesCollector();
+    standardJvmOptions().stream()
+        .filter(option -> !ownCollector || !COLLECTOR.matcher(option).matches())
+        .forEach(command::add);
     command.addAll(jvmOptions);
     String seeds =
         IntStream.rangeClosed(1, Math.min(nodes, MAX_SEEDS))
@@ -75,6 +81,15 @@ record DevLayout(
     }
     command.addAll(nodeOptions);
     return command;
+  }
+
+  /** The JVM refuses to start with two collectors. It reads these variables by itself. */
+  private boolean choosesCollector() {
+    return Stream.concat(
+            jvmOptions.stream(),
+            Stream.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "_JAVA_OPTIONS")
+                .map(variable -> System.getenv().getOrDefault(variable, "")))
+        .anyMatch(options -> COLLECTOR.matcher(options).find());
   }
 
   private String address(int block, int node) {

@@ -66,8 +66,8 @@ final class DevCluster implements AutoCloseable {
     List<ProcessHandle> nodes = dev.descendants().toList();
     nodes.forEach(ProcessHandle::destroyForcibly);
     dev.destroy();
-    nodes.forEach(node -> node.onExit().join());
-    dev.onExit().join();
+    nodes.forEach(NodeProcess::awaitEnd);
+    NodeProcess.awaitEnd(dev.toHandle());
   }
 
   void deleteIfTemporary() throws IOException {

@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +45,15 @@ public final class NodeProcess {
     if (process != null) {
       cpuNanosOfTheDead = cpuNanos();
       process.destroyForcibly();
-      process.onExit().join();
+      awaitEnd(process);
       process = null;
+    }
+  }
+
+  /** Unlike {@code onExit}, {@code isAlive} is not misled by a process id that was used again. */
+  static void awaitEnd(ProcessHandle process) {
+    while (process.isAlive()) {
+      LockSupport.parkNanos(Duration.ofMillis(2).toNanos());
     }
   }
 
