@@ -1,5 +1,9 @@
 package io.tallyhall.server.security;
 
+import static java.util.stream.Collectors.joining;
+
+import io.netty.util.NetUtil;
+import io.tallyhall.client.TextFile;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.math.BigInteger;
@@ -14,11 +18,14 @@ import java.security.SecureRandom;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.ASN1OctetString;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -31,8 +38,6 @@ import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
-import org.bouncycastle.openssl.PEMParser;
-import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
@@ -41,7 +46,7 @@ import org.bouncycastle.util.IPAddress;
 
 /**
  * Makes a cluster's credentials in a folder. What exists there is kept, except for the node
- * certificate, so that a second run renews it or names other hosts.
+ * certificate, so that a second run renews it, for the same hosts unless told otherwise.
  */
 public final class CertificateAuthority {
   public static final String ADMIN_TOKEN = "admin.token";
@@ -65,18 +70,65 @@ public final class CertificateAuthority {
     this.folder = folder;
   }
 
-  /** {@code hosts} are the names and IP addresses by which clients reach any node. */
-  public static void issue(Path folder, List<String> hosts) throws IOException {
-    GeneralName[] names =
-        Stream.concat(hosts.stream(), Stream.of("localhost", "127.0.0.1", "::1"))
-            .distinct()
-            .map(CertificateAuthority::hostName)
-            .toArray(GeneralName[]::new);
+  /**
+   * Hosts are the names and IP addresses by which clients reach any node.
+   *
+   * @param added hosts to name beside those of the certificate that is renewed
+   * @param dropped hosts of that certificate to name no longer
+   * @return every host that the new certificate names
+   */
+  public static List<String> issue(Path folder, List<String> added, List<String> dropped)
+      throws IOException {
+    CertificateAuthority authority = new CertificateAuthority(folder);
+    Set<GeneralName> hosts = new LinkedHashSet<>(authority.earlierHosts());
+    for (String host : dropped) {
+      if (!hosts.remove(hostName(host))) {
+        throw new IllegalArgumentException("the certificate does not name " + host);
+      }
+    }
+    Stream.concat(added.stream(), Stream.of("localhost", "127.0.0.1", "::1"))
+        .map(CertificateAuthority::hostName)
+        .forEach(hosts::add);
     try {
-      new CertificateAuthority(folder).issue(new GeneralNames(names));
+      authority.issue(new GeneralNames(hosts.toArray(GeneralName[]::new)));
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IOException("cannot make a certificate: " + e.getMessage(), e);
     }
+    List<String> names = new ArrayList<>();
+    for (GeneralName host : hosts) {
+      names.add(
+          host.getName() instanceof ASN1OctetString address
+              ? NetUtil.bytesToIpAddress(address.getOctets())
+              : host.getName().toString());
+    }
+    return names;
+  }
+
+  /**
+   * None in a new folder. Part of a folder is refused: what was made again in place of the rest
+   * would not be trusted by the running nodes, or by their clients.
+   */
+  private List<GeneralName> earlierHosts() throws IOException {
+    Path node = folder.resolve(NODE_FOLDER);
+    Path certificate = node.resolve(Credentials.CERTIFICATE);
+    List<Path> kept =
+        List.of(
+            folder.resolve(Credentials.AUTHORITY),
+            folder.resolve(AUTHORITY_KEY),
+            certificate,
+            node.resolve(Credentials.FORWARDING_TOKEN));
+    List<Path> missing = kept.stream().filter(Files::notExists).toList();
+    if (missing.equals(kept)) {
+      return List.of();
+    } else if (!missing.isEmpty()) {
+      throw new IllegalArgumentException(
+          "a renewal needs %s; put that back, or give a new folder for a new cluster"
+              .formatted(missing.stream().map(Path::toString).collect(joining(" and "))));
+    }
+    GeneralNames hosts =
+        GeneralNames.fromExtensions(
+            Pem.certificate(certificate).getExtensions(), Extension.subjectAlternativeName);
+    return hosts == null ? List.of() : List.of(hosts.getNames());
   }
 
   private void issue(GeneralNames hosts)
@@ -85,9 +137,11 @@ public final class CertificateAuthority {
     if (!Files.exists(folder.resolve(Credentials.AUTHORITY))) {
       makeAuthority();
     }
-    var authority = readPem(Credentials.AUTHORITY, X509CertificateHolder.class);
+    X509CertificateHolder authority = Pem.certificate(folder.resolve(Credentials.AUTHORITY));
     PrivateKey authorityKey =
-        new JcaPEMKeyConverter().getPrivateKey(readPem(AUTHORITY_KEY, PrivateKeyInfo.class));
+        Pem.keyOf(folder.resolve(Credentials.AUTHORITY), folder.resolve(AUTHORITY_KEY));
+    keptToken(node.resolve(Credentials.FORWARDING_TOKEN));
+    String adminToken = keptToken(folder.resolve(ADMIN_TOKEN));
     KeyPair keys = newKeys();
     var purposes =
         new KeyPurposeId[] {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
@@ -104,8 +158,6 @@ public final class CertificateAuthority {
     writeKey(node.resolve(Credentials.KEY), keys);
     Files.writeString(node.resolve(Credentials.CERTIFICATE), sign(certificate, authorityKey));
     Files.writeString(node.resolve(Credentials.AUTHORITY), pem(authority));
-    keptToken(node.resolve(Credentials.FORWARDING_TOKEN));
-    String adminToken = keptToken(folder.resolve(ADMIN_TOKEN));
     Files.writeString(
         node.resolve(Credentials.ADMIN_TOKEN_HASH), StoredToken.hash(adminToken) + "\n");
   }
@@ -136,16 +188,6 @@ public final class CertificateAuthority {
             Extension.subjectKeyIdentifier,
             false,
             new JcaX509ExtensionUtils().createSubjectKeyIdentifier(keys.getPublic()));
-  }
-
-  private <T> T readPem(String name, Class<T> type) throws IOException {
-    try (PEMParser parser = new PEMParser(Files.newBufferedReader(folder.resolve(name)))) {
-      Object content = parser.readObject();
-      if (!type.isInstance(content)) {
-        throw new IOException(folder.resolve(name) + " is not as `tallyhall credentials` made it");
-      }
-      return type.cast(content);
-    }
   }
 
   private static GeneralName hostName(String host) {
@@ -185,7 +227,7 @@ public final class CertificateAuthority {
     if (!Files.exists(file)) {
       writeSecret(file, StoredToken.newSecret() + "\n");
     }
-    return Files.readString(file).strip();
+    return TextFile.readToken(file);
   }
 
   private static void writeKey(Path file, KeyPair keys) throws IOException {

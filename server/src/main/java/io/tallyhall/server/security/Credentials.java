@@ -3,13 +3,10 @@ package io.tallyhall.server.security;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.tallyhall.client.TextFile;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
-import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.List;
 
@@ -44,6 +41,16 @@ public record Credentials(
                 .formatted(folder.resolve(name)));
       }
     }
+    try {
+      return load(folder);
+    } catch (IllegalArgumentException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  private static Credentials load(Path folder) throws IOException {
+    // A key of another run would only show later, as handshakes that fail.
+    var _ = Pem.keyOf(folder.resolve(CERTIFICATE), folder.resolve(KEY));
     var authority = folder.resolve(AUTHORITY).toFile();
     var certificate = folder.resolve(CERTIFICATE).toFile();
     var key = folder.resolve(KEY).toFile();
@@ -61,19 +68,9 @@ public record Credentials(
             .endpointIdentificationAlgorithm(null)
             .protocols(PROTOCOL)
             .build(),
-        Files.readString(folder.resolve(ADMIN_TOKEN_HASH)).strip(),
-        Files.readString(folder.resolve(FORWARDING_TOKEN)).strip(),
-        expiry(folder.resolve(CERTIFICATE)));
-  }
-
-  private static Instant expiry(Path certificate) throws IOException {
-    try (InputStream pem = Files.newInputStream(certificate)) {
-      X509Certificate parsed =
-          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
-      return parsed.getNotAfter().toInstant();
-    } catch (CertificateException e) {
-      throw new IOException(certificate + " is not a certificate", e);
-    }
+        TextFile.readToken(folder.resolve(ADMIN_TOKEN_HASH)),
+        TextFile.readToken(folder.resolve(FORWARDING_TOKEN)),
+        Pem.certificate(folder.resolve(CERTIFICATE)).getNotAfter().toInstant());
   }
 
   @Override

@@ -14,7 +14,7 @@ import picocli.CommandLine.Parameters;
     name = "credentials",
     description = {
       "Makes a cluster's TLS certificates and its first admin token.",
-      "Run again on the same folder, it renews the node certificate and keeps the rest."
+      "Run again on the same folder, it renews the node certificate, and keeps its hosts and the rest."
     })
 final class CredentialsCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIR", description = "Where to write them.")
@@ -22,15 +22,24 @@ final class CredentialsCommand implements Callable<Integer> {
 
   @Option(
       names = "--hosts",
-      split = ",",
+      split = Options.COMMAS,
+      splitSynopsisLabel = ",",
       paramLabel = "HOST",
       description =
           "Names, *.wildcards and IP addresses that clients use. Loopback is always included.")
   List<String> hosts = new ArrayList<>();
 
+  @Option(
+      names = "--drop-hosts",
+      split = Options.COMMAS,
+      splitSynopsisLabel = ",",
+      paramLabel = "HOST",
+      description = "Hosts that the renewed certificate should no longer name.")
+  List<String> dropped = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
-    CertificateAuthority.issue(folder, hosts);
+    List<String> named = CertificateAuthority.issue(folder, hosts, dropped);
     System.out.printf(
         """
         Wrote to %s:
@@ -38,8 +47,9 @@ final class CredentialsCommand implements Callable<Integer> {
           ca.pem       give to clients, to trust
           admin.token  the first bearer token; keep it secret
           ca-key.pem   needed only to run this again; keep it secret, and off the nodes
+        Clients may use these hosts: %s
         """,
-        folder);
+        folder, String.join(", ", named));
     return 0;
   }
 }

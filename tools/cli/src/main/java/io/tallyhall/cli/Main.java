@@ -15,6 +15,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
+import java.nio.file.Path;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -64,6 +65,7 @@ public final class Main {
         // A key or a workspace may begin with @.
         .setExpandAtFiles(false)
         .registerConverter(String.class, Main::intact)
+        .registerConverter(Path.class, Main::path)
         // An export must not lose letters to the terminal's encoding.
         .setOut(new PrintWriter(System.out, true, StandardCharsets.UTF_8))
         .setParameterExceptionHandler(
@@ -85,6 +87,15 @@ public final class Main {
           "it is not UTF-8; try again with LC_ALL=C.UTF-8");
     }
     return argument;
+  }
+
+  /** No shell expands the tilde of {@code --data=~/x}, or of a setting in a file. */
+  private static Path path(String argument) {
+    if (argument.isEmpty() || argument.startsWith("~")) {
+      throw new CommandLine.TypeConversionException(
+          argument.isEmpty() ? "the path is empty" : "~ is not expanded here; give the full path");
+    }
+    return Path.of(argument);
   }
 
   /** What the user can put right gets one line; a bug keeps its stack trace. */

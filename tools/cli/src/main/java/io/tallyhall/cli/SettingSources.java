@@ -1,11 +1,10 @@
 package io.tallyhall.cli;
 
-import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
-import java.util.Properties;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.ArgSpec;
@@ -16,42 +15,74 @@ import picocli.CommandLine.Model.OptionSpec;
 final class SettingSources implements CommandLine.IDefaultValueProvider {
   static final String FILE_OPTION = "--config";
 
+  /** Read once, because the file may be a pipe. */
+  private @Nullable Map<String, String> fromFile;
+
   @Override
   public @Nullable String defaultValue(ArgSpec argument) {
-    if (!(argument instanceof OptionSpec option) || option.usageHelp() || option.versionHelp()) {
+    if (!(argument instanceof OptionSpec option) || !isSetting(option)) {
       return null;
     }
-    String name = option.longestName().substring("--".length());
-    String fromEnvironment = environment(name);
-    return fromEnvironment != null || option.longestName().equals(FILE_OPTION)
-        ? fromEnvironment
-        : file(option.command()).getProperty(name);
-  }
-
-  private static @Nullable String environment(String name) {
-    return System.getenv("TALLYHALL_" + name.toUpperCase(Locale.ROOT).replace('-', '_'));
-  }
-
-  private static Properties file(CommandSpec command) {
-    String flag = command.findOption(FILE_OPTION).getValue();
-    String path = flag == null ? environment("config") : flag;
-    Properties settings = new Properties();
-    if (path == null) {
-      return settings;
-    }
-    try (Reader text = Files.newBufferedReader(Path.of(path))) {
-      settings.load(text);
-    } catch (IOException e) {
-      throw new CommandLine.ParameterException(
-          command.commandLine(), "cannot read the settings: " + e, e);
-    }
-    for (String name : settings.stringPropertyNames()) {
-      if (!command.optionsMap().containsKey("--" + name)) {
-        throw new CommandLine.ParameterException(
-            command.commandLine(), path + ": " + name + " is not a setting");
+    try {
+      String value = environment(name(option));
+      if (value == null) {
+        value = file(option.command()).get(name(option));
       }
-      settings.setProperty(name, settings.getProperty(name).strip());
+      return value == null ? null : asFlagValue(option, value);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.ParameterException(option.command().commandLine(), e.getMessage(), e);
     }
-    return settings;
+  }
+
+  private static boolean isSetting(OptionSpec option) {
+    return !option.usageHelp()
+        && !option.versionHelp()
+        && !option.longestName().equals(FILE_OPTION);
+  }
+
+  private static String name(OptionSpec option) {
+    return option.longestName().substring("--".length());
+  }
+
+  /** Respells what people write in settings as the option's converter expects it. */
+  private static String asFlagValue(OptionSpec option, String value) {
+    if (option.typeInfo().isBoolean()) {
+      return switch (value.toLowerCase(Locale.ROOT)) {
+        case "on", "yes", "true", "1" -> "true";
+        case "off", "no", "false", "0" -> "false";
+        default -> throw new IllegalArgumentException(name(option) + " must be on or off");
+      };
+    }
+    if (option.isMultiValue()) {
+      return value.replaceAll("[\\h,]+", ",");
+    }
+    boolean whole = option.type() == int.class || option.type() == Integer.class;
+    return whole && value.matches("[1-9]\\d{0,2}([,_\\h]\\d{3})+")
+        ? value.replaceAll("\\D", "")
+        : value;
+  }
+
+  /** Environment files, such as Docker's, pass quotes and comments on as part of the value. */
+  private static @Nullable String environment(String name) {
+    String variable = "TALLYHALL_" + name.toUpperCase(Locale.ROOT).replace('-', '_');
+    String value = System.getenv(variable);
+    return value == null ? null : SettingsFile.value(variable, name.equals("data"), value);
+  }
+
+  private Map<String, String> file(CommandSpec command) {
+    if (fromFile == null) {
+      String flag = command.findOption(FILE_OPTION).getValue();
+      String path = flag == null ? environment("config") : flag;
+      if (path == null) {
+        return Map.of();
+      }
+      Set<String> names =
+          command.options().stream()
+              .filter(SettingSources::isSetting)
+              .map(SettingSources::name)
+              .collect(Collectors.toSet());
+      fromFile = SettingsFile.read(Path.of(path), names);
+    }
+    return fromFile;
   }
 }

@@ -41,7 +41,7 @@ class SecurityTest {
 
   @BeforeAll
   static void start() throws Exception {
-    CertificateAuthority.issue(dir.resolve("ours"), List.of());
+    CertificateAuthority.issue(dir.resolve("ours"), List.of(), List.of());
     cluster =
         TestCluster.start(dir.resolve("cluster"), 3, "--credentials=" + dir.resolve("ours/node"));
     trust = SslContextBuilder.forClient().trustManager(dir.resolve("ours/ca.pem").toFile()).build();
@@ -137,7 +137,7 @@ class SecurityTest {
 
   @Test
   void thePeerPortWantsThisClustersCertificate() throws IOException {
-    CertificateAuthority.issue(dir.resolve("theirs"), List.of());
+    CertificateAuthority.issue(dir.resolve("theirs"), List.of(), List.of());
     SslContext stranger =
         SslContextBuilder.forClient()
             .trustManager(dir.resolve("ours/ca.pem").toFile())

@@ -7,8 +7,8 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import io.tallyhall.bench.json.Json;
+import io.tallyhall.client.TextFile;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -28,6 +28,7 @@ public record Workload(
     @JsonProperty(required = true) double warmupS,
     @JsonProperty(required = true) List<Group> groups,
     @JsonProperty(required = true) List<Event> events) {
+  private static final int MAX_MEBIBYTES = 16;
   private static final Pattern ROLE =
       Pattern.compile("(?:leader|follower|receiver):(.+)|coordinator|any|last");
 
@@ -75,10 +76,7 @@ public record Workload(
   }
 
   public static Workload read(Path file) throws IOException {
-    if (!Files.isRegularFile(file)) {
-      throw new IllegalArgumentException("there is no workload file " + file);
-    }
-    return parse(Files.readString(file));
+    return parse(TextFile.read(file, MAX_MEBIBYTES));
   }
 
   /** The same traffic and events over another length of time. */

@@ -1,0 +1,95 @@
+package io.tallyhall.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.client.ClientSettings;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CredentialsTest {
+  @TempDir Path folder;
+
+  @BeforeEach
+  void issue() throws IOException {
+    CertificateAuthority.issue(folder, List.of("*.example.test", "10.0.0.5"), List.of());
+  }
+
+  @Test
+  void aRenewalKeepsTheHostsUnlessTheyAreDropped() throws Exception {
+    assertThat(renew())
+        .containsExactly("*.example.test", "10.0.0.5", "localhost", "127.0.0.1", "::1");
+    assertThat(hosts()).contains("*.example.test", "10.0.0.5").hasSize(5);
+    CertificateAuthority.issue(folder, List.of("new.test"), List.of("10.0.0.5"));
+    assertThat(hosts()).contains("*.example.test", "new.test").doesNotContain("10.0.0.5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ca.pem", "ca-key.pem", "node/node.pem", "node/forwarding.token"})
+  void aRenewalFromPartOfTheFolderChangesNothing(String missing) throws IOException {
+    String key = Files.readString(folder.resolve("node/node-key.pem"));
+    Files.delete(folder.resolve(missing));
+    assertThatThrownBy(this::renew).hasMessageContaining(missing);
+    assertThat(folder.resolve(missing)).doesNotExist();
+    assertThat(folder.resolve("node/node-key.pem")).hasContent(key);
+  }
+
+  @Test
+  void filesThatNotepadSavedReadTheSame() throws IOException {
+    Credentials before = Credentials.read(folder.resolve("node"));
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", "\r\n"));
+      }
+    }
+    assertThat(ClientSettings.trusting(folder.resolve("ca.pem")).isClient()).isTrue();
+    assertThat(Credentials.read(folder.resolve("node")))
+        .extracting(Credentials::adminTokenHash, Credentials::forwardingToken, Credentials::expiry)
+        .containsExactly(before.adminTokenHash(), before.forwardingToken(), before.expiry());
+    renew();
+    assertThat(Credentials.read(folder.resolve("node")).adminTokenHash())
+        .isEqualTo(before.adminTokenHash());
+  }
+
+  @Test
+  void aRenewedCertificateBesideTheOldKeyIsRefused() throws IOException {
+    Path key = folder.resolve("node/node-key.pem");
+    String old = Files.readString(key);
+    renew();
+    Files.writeString(key, old);
+    assertThatThrownBy(() -> Credentials.read(folder.resolve("node")))
+        .hasMessageContaining("is not the key of");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ca.pem", "node.pem", "node-key.pem", "admin.sha256", "forwarding.token"})
+  void anEmptyFileIsNamed(String name) throws IOException {
+    Files.writeString(folder.resolve("node").resolve(name), "\n");
+    assertThatThrownBy(() -> Credentials.read(folder.resolve("node")))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining(name);
+  }
+
+  private List<String> renew() throws IOException {
+    return CertificateAuthority.issue(folder, List.of(), List.of());
+  }
+
+  private List<String> hosts() throws Exception {
+    try (InputStream pem = Files.newInputStream(folder.resolve("node/node.pem"))) {
+      var parsed =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
+      return parsed.getSubjectAlternativeNames().stream().map(it -> (String) it.get(1)).toList();
+    }
+  }
+}
