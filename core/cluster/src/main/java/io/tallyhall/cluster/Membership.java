@@ -78,7 +78,7 @@ final class Membership {
     Neighbourhood neighbourhood = new Neighbourhood(environment.clock(), node.book());
     meter = new LoadMeter(environment.clock(), node.replicas(), ranges);
     directory = new DirectoryService(node, host, replicas);
-    pulses = new Pulses(node, meter, neighbourhood);
+    pulses = new Pulses(node, meter, host.memory(), neighbourhood);
     introductions =
         new Introductions(node, settings.founding().seeds(), file.content().self().revision() > 1);
     publisher = new Publisher(node);

@@ -6,6 +6,7 @@ import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.records.RecordImport;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,6 +44,7 @@ final class IncomingSnapshot {
 
   private final Map<Long, SnapshotMessage> outOfOrder = new HashMap<>();
   private final List<byte[]> image = new ArrayList<>();
+  private final ByteArrayOutputStream piece = new ByteArrayOutputStream();
   private @Nullable SnapshotHeader header;
   private @Nullable RecordImport records;
   private long taken;
@@ -99,7 +101,12 @@ final class IncomingSnapshot {
         unfinished++;
         requireNonNull(records).add(chunk.payload(), this::recordsAdded, this::failed);
       }
-      case IMAGE -> image.add(chunk.payload());
+      case IMAGE_PART -> piece.writeBytes(chunk.payload());
+      case IMAGE -> {
+        piece.writeBytes(chunk.payload());
+        image.add(piece.toByteArray());
+        piece.reset();
+      }
       case END -> finishRecords(this::saveImage);
       case END_OF_RECORDS -> finishRecords(this::close);
       default -> {}

@@ -18,6 +18,11 @@ public interface LedRange {
   /** A workspace boundary that divides recent load about evenly, if there is one. */
   Optional<Position> loadMidpoint();
 
+  /** A workspace boundary that about halves the accounts, if they take more heap than that. */
+  default Optional<Position> accountsMidpoint(long aboveBytes) {
+    return Optional.empty();
+  }
+
   /** For tests: answers {@code moving} to every request for this long, as a slow handoff would. */
   void stall(long millis);
 }

@@ -10,6 +10,7 @@ import io.tallyhall.storage.records.RecordExport;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -30,8 +31,7 @@ final class OutgoingSnapshot {
   private static final long RESEND_MILLIS = 250;
   private static final long SILENCE_MILLIS = 3_000;
 
-  /** The most log that is kept while the image itself is on its way. */
-  private static final long MAX_PINNED_LOG_BYTES = 256 << 20;
+  private record ImageChunk(Kind kind, byte[] payload) {}
 
   private final Host host;
   private final LocalReplica replica;
@@ -103,7 +103,8 @@ final class OutgoingSnapshot {
   boolean isOver() {
     return over
         || replica.isRetired()
-        || (export == null && replica.raft().logBytes() > logBytesAllowed + MAX_PINNED_LOG_BYTES)
+        || (export == null
+            && replica.raft().logBytes() > logBytesAllowed + host.settings().pinnedLogBytes())
         || replica.raft().term() != term
         || replica.raft().leader() != host.self()
         || !replica.raft().membership().contains(node)
@@ -139,7 +140,11 @@ final class OutgoingSnapshot {
     logBytesAllowed = raft.logBytes() + host.settings().keptLogBytes();
     var header =
         new SnapshotHeader(
-            raft.applied(), raft.appliedMembership(), state.descriptor(), since.index());
+            raft.applied(),
+            raft.appliedMembership(),
+            state.descriptor(),
+            since.index(),
+            state.machine().heapBytes());
     LOG.debug("Sending group {} at {} to {}", replica.group(), header.last(), node);
     add(Kind.HEADER, header.encode());
     image = state.machine().freeze();
@@ -172,19 +177,27 @@ final class OutgoingSnapshot {
   }
 
   private void encode(StateMachine.Image frozen) {
-    Workers.Job<List<byte[]>> job =
+    Workers.Job<List<ImageChunk>> job =
         () -> {
-          List<byte[]> pieces = new ArrayList<>();
-          frozen.encode(pieces::add);
-          return pieces;
+          List<ImageChunk> cut = new ArrayList<>();
+          frozen.encode(piece -> cut(piece, cut));
+          return cut;
         };
-    Consumer<List<byte[]>> done =
-        pieces -> {
-          pieces.forEach(piece -> add(Kind.IMAGE, piece));
+    Consumer<List<ImageChunk>> done =
+        cut -> {
+          cut.forEach(chunk -> add(chunk.kind(), chunk.payload()));
           add(Kind.END, SnapshotMessage.NOTHING);
           onProgress.run();
         };
     host.environment().workers().submit(Workers.Lane.FLUSH, job, done, this::failed);
+  }
+
+  private static void cut(byte[] piece, List<ImageChunk> into) {
+    int from = 0;
+    for (int to; (to = from + SnapshotMessage.IMAGE_CHUNK_BYTES) < piece.length; from = to) {
+      into.add(new ImageChunk(Kind.IMAGE_PART, Arrays.copyOfRange(piece, from, to)));
+    }
+    into.add(new ImageChunk(Kind.IMAGE, Arrays.copyOfRange(piece, from, piece.length)));
   }
 
   private void failed(IOException failure) {

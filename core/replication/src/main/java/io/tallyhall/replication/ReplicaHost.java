@@ -38,6 +38,7 @@ public final class ReplicaHost {
   private final SnapshotSender sender;
   private final SnapshotReceiver receiver;
   private final Upkeep upkeep;
+  private final StateMemory memory;
   private final Vouches vouches;
   private long ticks;
 
@@ -50,7 +51,8 @@ public final class ReplicaHost {
     checkpointer = new Checkpointer(host, log, replicas, snapshotFiles);
     repair = new RecordRepair(host, replicas);
     sender = new SnapshotSender(host, replicas, requests);
-    receiver = new SnapshotReceiver(host, replicas, snapshotFiles, repair);
+    memory = new StateMemory(replicas);
+    receiver = new SnapshotReceiver(host, replicas, snapshotFiles, repair, memory);
     upkeep = new Upkeep(host, replicas, repair);
     vouches = new Vouches(host, replicas);
   }
@@ -113,7 +115,8 @@ public final class ReplicaHost {
   private void receiveSnapshot(long from, byte[] bytes) {
     SnapshotMessage message = SnapshotMessage.decode(bytes);
     switch (message.kind()) {
-      case OFFER, HEADER, RECORDS, IMAGE, END, END_OF_RECORDS -> receiver.receive(from, message);
+      case OFFER, HEADER, RECORDS, IMAGE_PART, IMAGE, END, END_OF_RECORDS ->
+          receiver.receive(from, message);
       case ACK, CLOSED, WANTED -> sender.receive(from, message);
     }
   }
@@ -138,6 +141,7 @@ public final class ReplicaHost {
   /** Ends a turn: applies, sends, tells the listener, and starts the log's sync. */
   public void flush() {
     replicas.step();
+    memory.replicasStepped();
     log.sync();
   }
 
@@ -167,6 +171,10 @@ public final class ReplicaHost {
     return state == null ? null : state.machine();
   }
 
+  public StateMemory memory() {
+    return memory;
+  }
+
   /** On a leader: whether that member answers and has nearly all of the log. */
   public boolean hasCaughtUp(long group, long node) {
     return ifServing(group, replica -> replica.raft().isCaughtUp(node));
@@ -174,13 +182,15 @@ public final class ReplicaHost {
 
   /**
    * Proposes a split before each point, in ascending order and each with a {@code keyLow} of 0. The
-   * children get the parent's voters, and this node leads them all at first.
+   * children get the parent's voters, and this node leads them all at first. False if one of those
+   * has no memory for them.
    *
    * <p>This and the next three calls return false and do nothing unless this node serves the group
    * and no other split or membership change is under way. True means proposed: watch the views.
    */
   public boolean split(long group, List<Position> points) {
-    return ifServing(group, replica -> replica.proposeSplit(points));
+    return memory.fitsSplit(group, points.size())
+        && ifServing(group, replica -> replica.proposeSplit(points));
   }
 
   public boolean addLearner(long group, long node) {

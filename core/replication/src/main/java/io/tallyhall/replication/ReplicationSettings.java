@@ -8,13 +8,35 @@ package io.tallyhall.replication;
  * @param keptLogBytes entries kept in memory, by all groups together, for followers that lag
  * @param snapshotBytesPerSecond for all the snapshots that a node sends
  * @param snapshotsAtOnce how many a node sends, and how many it receives, at one time
+ * @param pinnedLogBytes further entries kept for a group while its image is being sent
  */
 public record ReplicationSettings(
-    long checkpointBytes, long keptLogBytes, long snapshotBytesPerSecond, int snapshotsAtOnce) {
+    long checkpointBytes,
+    long keptLogBytes,
+    long snapshotBytesPerSecond,
+    int snapshotsAtOnce,
+    long pinnedLogBytes) {
+  private static final long PINNED_LOG_BYTES = 256 << 20;
+
   public static final ReplicationSettings DEFAULTS =
       new ReplicationSettings(48 << 20, 48 << 20, 64 << 20, 2);
 
   /** For tests: a few requests reach checkpoints and snapshots. */
   public static final ReplicationSettings TINY =
       new ReplicationSettings(8 << 10, 8 << 10, 256 << 10, 2);
+
+  public ReplicationSettings(
+      long checkpointBytes, long keptLogBytes, long snapshotBytesPerSecond, int snapshotsAtOnce) {
+    this(checkpointBytes, keptLogBytes, snapshotBytesPerSecond, snapshotsAtOnce, PINNED_LOG_BYTES);
+  }
+
+  /** Smaller where the heap is. A restart holds the whole log since the checkpoint in memory. */
+  public ReplicationSettings within(long heapBytes) {
+    return new ReplicationSettings(
+        Math.min(checkpointBytes, heapBytes / 40),
+        Math.min(keptLogBytes, heapBytes / 16),
+        snapshotBytesPerSecond,
+        snapshotsAtOnce,
+        Math.min(pinnedLogBytes, heapBytes / 16));
+  }
 }

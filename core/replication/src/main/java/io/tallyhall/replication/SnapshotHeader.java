@@ -9,19 +9,21 @@ import io.tallyhall.raft.Membership;
  * Which state a snapshot holds: that of the group once {@code last} is applied.
  *
  * @param recordsAfter records of this entry and earlier ones may be left out; 0 if none is
+ * @param heapBytes what the state takes once it is restored
  */
-record SnapshotHeader(LogId last, Membership membership, Descriptor descriptor, long recordsAfter) {
+record SnapshotHeader(
+    LogId last, Membership membership, Descriptor descriptor, long recordsAfter, long heapBytes) {
   byte[] encode() {
     ByteWriter out = new ByteWriter();
     last.write(out);
     membership.write(out);
     descriptor.write(out);
-    return out.varint(recordsAfter).toArray();
+    return out.varint(recordsAfter).varint(heapBytes).toArray();
   }
 
   static SnapshotHeader decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     return new SnapshotHeader(
-        LogId.read(in), Membership.read(in), Descriptor.read(in), in.varint());
+        LogId.read(in), Membership.read(in), Descriptor.read(in), in.varint(), in.varint());
   }
 }

@@ -6,13 +6,16 @@ import io.tallyhall.platform.Peers;
 
 /**
  * One message of a snapshot's transfer. The sender numbers its chunks from 0, in the order of the
- * first six kinds, and repeats them until they are acknowledged.
+ * first seven kinds, and repeats them until they are acknowledged.
  *
  * @param transfer random, and different for each attempt
  */
 record SnapshotMessage(Kind kind, long group, long transfer, long number, byte[] payload) {
   /** Chunks that may be unacknowledged at one time. */
   static final int WINDOW = 8;
+
+  /** The most of an image that one chunk carries, however large its pieces are. */
+  static final int IMAGE_CHUNK_BYTES = 224 << 10;
 
   static final byte[] NOTHING = {};
 
@@ -22,6 +25,9 @@ record SnapshotMessage(Kind kind, long group, long transfer, long number, byte[]
     OFFER,
     HEADER,
     RECORDS,
+    /** Part of a piece of the image, which the next chunks continue. */
+    IMAGE_PART,
+    /** A piece of the image, or the rest of one. */
     IMAGE,
     END,
     /** In place of the image, when the records took so long that the log since was not kept. */

@@ -20,16 +20,21 @@ final class SnapshotReceiver implements IncomingSnapshot.Destination {
   private final Replicas replicas;
   private final SnapshotFiles files;
   private final RecordRepair repair;
+  private final StateMemory memory;
   private final Map<Long, IncomingSnapshot> byGroup = new LinkedHashMap<>();
 
   /** By group: records have been imported through this entry, though its state has not come. */
   private final Map<Long, Long> importedThrough = new HashMap<>();
 
-  SnapshotReceiver(Host host, Replicas replicas, SnapshotFiles files, RecordRepair repair) {
+  private long refusedForMemory;
+
+  SnapshotReceiver(
+      Host host, Replicas replicas, SnapshotFiles files, RecordRepair repair, StateMemory memory) {
     this.host = host;
     this.replicas = replicas;
     this.files = files;
     this.repair = repair;
+    this.memory = memory;
   }
 
   void receive(long from, SnapshotMessage chunk) {
@@ -111,7 +116,22 @@ final class SnapshotReceiver implements IncomingSnapshot.Destination {
       return false;
     }
     long index = header.last().index();
-    return index > replica.raft().applied().index() || repair.isMendedBy(replica, index);
+    boolean useful = index > replica.raft().applied().index() || repair.isMendedBy(replica, index);
+    return useful && fits(replica, header);
+  }
+
+  private boolean fits(LocalReplica replica, SnapshotHeader header) {
+    boolean fits = memory.fitsSnapshot(replica, header.heapBytes());
+    if (!fits && Long.bitCount(++refusedForMemory) == 1) {
+      LOG.warn(
+          "No memory for a snapshot of group {}: it takes {} bytes, and this node has used {} of"
+              + " its {} for state. Give the node a larger heap",
+          replica.group(),
+          header.heapBytes(),
+          memory.use().usedBytes(),
+          memory.use().budgetBytes());
+    }
+    return fits;
   }
 
   /** Its import would claim to have made whole the records of positions that it no longer owns. */

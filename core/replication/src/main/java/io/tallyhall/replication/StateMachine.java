@@ -10,7 +10,10 @@ import org.jspecify.annotations.Nullable;
 public interface StateMachine {
   /** The state at one instant, which another thread may encode while the replica goes on. */
   interface Image {
-    /** Emits pieces of about 256 KB at most, to be given to {@link Factory#restore} in order. */
+    /**
+     * Emits pieces, each of which is buffered whole, to be given to {@link Factory#restore} in
+     * order.
+     */
     void encode(Consumer<byte[]> pieces);
   }
 
@@ -38,6 +41,11 @@ public interface StateMachine {
 
   /** Takes well under a millisecond, however large the state. */
   Image freeze();
+
+  /** An estimate of the heap that callers have made this state take. Asked in most turns. */
+  default long heapBytes() {
+    return 0;
+  }
 
   /** This replica leads, and has applied everything from earlier terms. */
   void lead(Replica replica);

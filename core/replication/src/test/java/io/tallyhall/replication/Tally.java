@@ -7,11 +7,14 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.platform.Network;
 import io.tallyhall.storage.KeyRecords;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +32,11 @@ final class Tally implements StateMachine {
     boolean moved;
   }
 
+  static final long HEAP_BYTES_PER_KEY = 10_000;
+
+  /** From this key on, each makes a piece of the image larger than any frame may be. */
+  static final long FIRST_HUGE_KEY = 1L << 40;
+
   record Maker(KeyRecords records) implements Factory {
     @Override
     public StateMachine empty(Bounds bounds) {
@@ -38,7 +46,7 @@ final class Tally implements StateMachine {
     @Override
     public StateMachine restore(Bounds bounds, Iterator<byte[]> pieces) {
       TreeSet<Long> keys = new TreeSet<>();
-      pieces.forEachRemaining(piece -> keys.addAll(new ByteReader(piece).list(ByteReader::varint)));
+      pieces.forEachRemaining(piece -> keys.addAll(new ByteReader(piece).list(Tally::readKey)));
       return new Tally(bounds, records, keys);
     }
   }
@@ -96,9 +104,35 @@ final class Tally implements StateMachine {
     List<Long> frozen = List.copyOf(keys);
     return pieces -> {
       for (List<Long> some : frozen.stream().gather(Gatherers.windowFixed(32)).toList()) {
-        pieces.accept(new ByteWriter().list(some, (key, out) -> out.varint(key)).toArray());
+        pieces.accept(new ByteWriter().list(some, Tally::writeKey).toArray());
       }
     };
+  }
+
+  @Override
+  public long heapBytes() {
+    return keys.size() * HEAP_BYTES_PER_KEY;
+  }
+
+  private static void writeKey(long key, ByteWriter out) {
+    out.varint(key);
+    if (key >= FIRST_HUGE_KEY) {
+      out.bytes(ballast(key));
+    }
+  }
+
+  private static long readKey(ByteReader in) {
+    long key = in.varint();
+    if (key >= FIRST_HUGE_KEY) {
+      assertThat(Arrays.equals(in.bytes(), ballast(key))).isTrue();
+    }
+    return key;
+  }
+
+  private static byte[] ballast(long key) {
+    byte[] bytes = new byte[Network.MAX_FRAME_BYTES + 1];
+    new SplittableRandom(key).nextBytes(bytes);
+    return bytes;
   }
 
   @Override

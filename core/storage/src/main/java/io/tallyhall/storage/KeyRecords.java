@@ -46,4 +46,9 @@ public interface KeyRecords {
 
   /** False while memory or disk is short, when new decisions must be refused as busy. */
   boolean hasRoom();
+
+  /** Also false for a workspace whose records dwarf the room left, which is kept for the others. */
+  default boolean hasRoomFor(Position position) {
+    return hasRoom();
+  }
 }

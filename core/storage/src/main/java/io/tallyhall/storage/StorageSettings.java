@@ -17,10 +17,20 @@ public record StorageSettings(
     int blockBytes,
     long memoryBytes,
     long reserveBytes) {
+  private static final int HEAP_BYTES_PER_TABLE_RECORD = 4_096;
+
   public static final StorageSettings DEFAULT =
       new StorageSettings(256 << 10, 16 << 20, 1 << 18, 8 << 10, Long.MAX_VALUE, 256 << 20);
   public static final StorageSettings TINY =
       new StorageSettings(2 << 10, 8 << 10, 32, 96, Long.MAX_VALUE, 64 << 10);
+
+  /** Smaller where the heap is. A dozen tables of recent records can be in it at once. */
+  public StorageSettings within(long heapBytes) {
+    int records =
+        (int) Math.min(tableRecords, Long.highestOneBit(heapBytes / HEAP_BYTES_PER_TABLE_RECORD));
+    return new StorageSettings(
+        minSegmentBytes, maxSegmentBytes, records, blockBytes, memoryBytes, reserveBytes);
+  }
 
   public StorageSettings withMemoryBytes(long bytes) {
     return new StorageSettings(

@@ -9,13 +9,14 @@ import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.StateMemory;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * A question and reply with each companion once a second, carrying time of day, load and the
- * settings' version. This is all that the clock and leader balancing need, directory or not.
+ * A question and reply with each companion once a second, carrying time of day, load, memory and
+ * the settings' version. This is all that the clock and leader balancing need, directory or not.
  */
 public final class Pulses {
   /** {@code led} lists the sender's ranges that the receiver has a replica of. */
@@ -23,6 +24,7 @@ public final class Pulses {
       long wallMillis,
       boolean clockTrusted,
       Load load,
+      StateMemory.Use memory,
       List<RangeLoad> led,
       long settingsVersion) {}
 
@@ -34,13 +36,15 @@ public final class Pulses {
   private final Environment environment;
   private final Wiring node;
   private final LoadMeter meter;
+  private final StateMemory memory;
   private final Neighbourhood neighbourhood;
   private final Set<Long> spares = new TreeSet<>();
 
-  public Pulses(Wiring node, LoadMeter meter, Neighbourhood neighbourhood) {
+  public Pulses(Wiring node, LoadMeter meter, StateMemory memory, Neighbourhood neighbourhood) {
     this.environment = node.environment();
     this.node = node;
     this.meter = meter;
+    this.memory = memory;
     this.neighbourhood = neighbourhood;
     node.calls()
         .serve(
@@ -115,12 +119,14 @@ public final class Pulses {
         environment.clock().wallMillis(),
         node.clock().trustsOwnClock(),
         meter.expected(),
+        memory.use(),
         shared,
         node.settings().current().version());
   }
 
   private void hear(long from, Pulse pulse) {
     neighbourhood.hear(from, pulse.load());
+    memory.hear(from, pulse.memory());
     meter.hear(pulse.led());
     node.settings().hear(pulse.settingsVersion(), from);
   }

@@ -75,9 +75,17 @@ final class SplitCommand {
             new Splitter.Order(
                 range.group(), range.bounds(), missing, workspace.first(), request.stallMs()),
             CALL_TIMEOUT_MILLIS,
-            page -> {
-              if (page != null) {
-                node.routes().learn(page);
+            receipt -> {
+              if (receipt != null && receipt.noMemory()) {
+                reply.accept(
+                    new AdminReply.Failed(
+                        Status.BUSY,
+                        "a node of range "
+                            + range.group()
+                            + " has no memory for that many more ranges"));
+                return;
+              } else if (receipt != null) {
+                node.routes().learn(receipt.page());
               }
               node.finder().route(missing.getFirst());
               again.run();

@@ -124,8 +124,9 @@ final class Balancer {
       }
       double threshold = threshold(lead ? 1 : view.voters().size(), replica ? COPY_FACTOR : 1);
       double rate = tools.meter().rate(view.group());
+      long bytes = tools.host().memory().bytesOf(view.group());
       Offers.Offer offer =
-          new Offers.Offer(view.group(), rate, lead, replica, false, own, threshold);
+          new Offers.Offer(view.group(), rate, bytes, lead, replica, false, own, threshold);
       for (Neighbour taker : takers) {
         boolean stranger = !node.replicas().companions().contains(taker.member().id());
         double gain = offer.gain(taker.load()) / (stranger ? STRANGER_FACTOR : 1);

@@ -5,6 +5,7 @@ import io.tallyhall.cluster.load.LoadMeter;
 import io.tallyhall.cluster.load.Neighbourhood;
 import io.tallyhall.cluster.net.Method;
 import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.replication.StateMemory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -23,6 +24,7 @@ final class Offers {
   record Offer(
       long group,
       double rate,
+      long heapBytes,
       boolean lead,
       boolean replica,
       boolean needed,
@@ -59,13 +61,15 @@ final class Offers {
 
   private final Wiring node;
   private final LoadMeter meter;
+  private final StateMemory memory;
   private final Neighbourhood neighbourhood;
   private final Set<Long> refusers = new HashSet<>();
   private final Set<Long> offered = new HashSet<>();
 
-  Offers(Wiring node, LoadMeter meter, Neighbourhood neighbourhood) {
+  Offers(Wiring node, LoadMeter meter, StateMemory memory, Neighbourhood neighbourhood) {
     this.node = node;
     this.meter = meter;
+    this.memory = memory;
     this.neighbourhood = neighbourhood;
     node.calls()
         .serve(
@@ -113,6 +117,11 @@ final class Offers {
   private boolean accept(long giver, Offer offer) {
     Load load = meter.expected();
     if (!load.open() || (offer.replica() && meter.arriving() >= ARRIVALS_AT_ONCE)) {
+      return false;
+    }
+    // A copy that has been begun is counted already.
+    long growth = offer.heapBytes() - memory.bytesOf(offer.group());
+    if (offer.replica() && growth > 0 && !memory.fitsReplica(growth, offer.needed())) {
       return false;
     }
     Set<Long> companions = node.replicas().companions();

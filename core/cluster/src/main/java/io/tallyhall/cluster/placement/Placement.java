@@ -46,7 +46,7 @@ public final class Placement {
             meter,
             neighbourhood,
             liveness,
-            new Offers(node, meter, neighbourhood),
+            new Offers(node, meter, host.memory(), neighbourhood),
             new Mover(node, replicas),
             new MoveSteps(node, host, ranges, liveness, handover, replicas),
             new Splitter(node, host, ranges, handover));

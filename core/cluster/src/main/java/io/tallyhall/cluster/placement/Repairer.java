@@ -134,7 +134,8 @@ final class Repairer {
 
   private Offers.Offer needed(ReplicaView view, boolean lead) {
     double rate = tools.meter().rate(view.group());
-    return new Offers.Offer(view.group(), rate, lead, true, true, Load.NONE, 0);
+    long bytes = tools.host().memory().bytesOf(view.group());
+    return new Offers.Offer(view.group(), rate, bytes, lead, true, true, Load.NONE, 0);
   }
 
   /** The least overlap with the voters that stay; then a copy already begun; then the lightest. */

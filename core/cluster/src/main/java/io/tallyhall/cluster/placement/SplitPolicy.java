@@ -38,6 +38,9 @@ final class SplitPolicy {
   private static final long PATIENCE_MILLIS = 750;
   private static final long SIZE_CHECK_MILLIS = 2_000;
 
+  /** Keeps a range's accounts small enough to move to another node, and to copy in memory. */
+  private static final int RANGES_PER_STATE_BUDGET = 8;
+
   /** Every usage read asks every slice, so only a rate that threatens a node justifies more. */
   private static final int USUAL_MOST_WAYS = 64;
 
@@ -80,6 +83,9 @@ final class SplitPolicy {
         checkLoad(range, led, own, mean);
         if (checkSize && ranges.bytesWithin(range.bounds()) > settings.maxRangeBytes()) {
           split(range, bySize(range.bounds()), "size");
+        } else if (checkSize) {
+          long most = tools.host().memory().use().budgetBytes() / RANGES_PER_STATE_BUDGET;
+          led.accountsMidpoint(most).ifPresent(home -> split(range, List.of(home), "accounts"));
         }
       }
     }

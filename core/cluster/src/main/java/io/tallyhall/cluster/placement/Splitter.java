@@ -26,8 +26,11 @@ public final class Splitter {
   public record Order(
       long group, Bounds bounds, List<Position> points, Position stalled, long stallMillis) {}
 
-  public static final Method<Order, RangePage> SPLIT =
-      new Method<>("split", Order.class, RangePage.class);
+  /** The answer to an order; {@code noMemory} if the range's nodes cannot take more replicas. */
+  public record Receipt(RangePage page, boolean noMemory) {}
+
+  public static final Method<Order, Receipt> SPLIT =
+      new Method<>("split", Order.class, Receipt.class);
 
   private static final long PATIENCE_MILLIS = 5_000;
 
@@ -52,9 +55,12 @@ public final class Splitter {
         .serve(
             SPLIT,
             order -> {
-              propose(order);
-              return node.routes()
-                  .page(node.routes().within(order.bounds(), 2 * ReplicaHost.MAX_SPLIT_CHILDREN));
+              boolean noMemory = !propose(order) && lacksMemory(order);
+              return new Receipt(
+                  node.routes()
+                      .page(
+                          node.routes().within(order.bounds(), 2 * ReplicaHost.MAX_SPLIT_CHILDREN)),
+                  noMemory);
             });
   }
 
@@ -97,6 +103,13 @@ public final class Splitter {
     } else {
       deal.run();
     }
+  }
+
+  private boolean lacksMemory(Order order) {
+    ReplicaView view = host.view(order.group());
+    Bounds bounds = view == null || !view.serving() ? null : view.bounds();
+    int children = bounds == null ? 0 : Cuts.inside(bounds, order.points()).size();
+    return children > 0 && !host.memory().fitsSplit(order.group(), children);
   }
 
   private boolean propose(Order order) {

@@ -26,6 +26,9 @@ public final class RecordStore implements KeyRecords {
   /** How long records outlive their retention, to allow for clocks that disagree. */
   public static final long MARGIN_MS = TimeUnit.HOURS.toMillis(1);
 
+  /** A workspace's records may take this many times the room that is left. */
+  private static final int WORKSPACE_SHARE = 16;
+
   private static final long CHECK_DISK_EVERY_MS = 1_000;
   private static final long TIDY_EVERY_MS = 10_000;
 
@@ -49,6 +52,7 @@ public final class RecordStore implements KeyRecords {
   private final Merger merger;
   private final Retention retention;
   private long freeBytes;
+  private long mostBytesPerWorkspace = Long.MAX_VALUE;
   private boolean checkingDisk;
 
   private RecordStore(Environment environment, StorageSettings settings, LongSupplier retentionMs)
@@ -116,6 +120,13 @@ public final class RecordStore implements KeyRecords {
     return recent.hasRoom()
         && freeBytes >= settings.reserveBytes()
         && catalog.memoryBytes() <= settings.memoryBytes();
+  }
+
+  @Override
+  public boolean hasRoomFor(Position position) {
+    return hasRoom()
+        && (mostBytesPerWorkspace == Long.MAX_VALUE
+            || bytesWithin(Bounds.ofWorkspace(position)) <= mostBytesPerWorkspace);
   }
 
   /** Runs {@code done}, never inside this call, once all that was put so far is in synced files. */
@@ -229,9 +240,22 @@ public final class RecordStore implements KeyRecords {
               bytes -> {
                 checkingDisk = false;
                 freeBytes = bytes;
+                shareRoom();
               },
               DiskFailures::stopUnlessFull);
     }
+  }
+
+  /** The room is in bytes of files, for the disk or the filters, whichever will fill first. */
+  private void shareRoom() {
+    long stored = stats().diskBytes();
+    double indexed = (double) stored / Math.max(1, catalog.memoryBytes());
+    double room =
+        Math.min(
+            (double) freeBytes - settings.reserveBytes(),
+            indexed * (settings.memoryBytes() - catalog.memoryBytes()));
+    double most = WORKSPACE_SHARE * room;
+    mostBytesPerWorkspace = stored > most ? (long) most : Long.MAX_VALUE;
   }
 
   private void tidy(AgreedClock clock) {

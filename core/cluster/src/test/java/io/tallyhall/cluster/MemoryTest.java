@@ -1,0 +1,39 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import org.junit.jupiter.api.Test;
+
+class MemoryTest {
+  @Test
+  void aSplitThatAFollowerHasNoMemoryForIsRefusedWithTheReason() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode leader = cluster.leaderOf(Position.home("hot")).orElseThrow();
+    TestNode follower = cluster.node(leader.name.equals("n1") ? "n2" : "n1");
+    follower.host.memory().setBudget(1 << 20);
+    cluster.run(1_500);
+
+    AdminReply.Failed refusal =
+        cluster.admin(leader, new AdminRequest.Split("hot", 200, null, 0), AdminReply.Failed.class);
+    assertThat(refusal.status()).isEqualTo(Status.BUSY);
+    assertThat(refusal.message()).contains("no memory");
+    cluster.admin(leader, new AdminRequest.Split("hot", 8, null, 0), AdminReply.Ranges.class);
+  }
+
+  @Test
+  void balancingGivesANodeNoMoreReplicasThanItHasMemoryFor() {
+    TestCluster cluster = TestCluster.ready(3);
+    cluster.plan(1).startAll();
+    TestNode small = cluster.node("n4");
+    long budget = 100 << 10;
+    small.host.memory().setBudget(budget);
+    cluster.run(30_000);
+
+    assertThat(small.host.memory().use().usedBytes()).isBetween(1L, budget);
+    assertThat(cluster.isWhole(3)).isTrue();
+  }
+}

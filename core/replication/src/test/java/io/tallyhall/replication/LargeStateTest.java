@@ -1,0 +1,62 @@
+package io.tallyhall.replication;
+
+import static io.tallyhall.replication.TestCluster.RANGE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.platform.Network;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class LargeStateTest {
+  private static final long KEY = Tally.HEAP_BYTES_PER_KEY;
+
+  private final TestCluster cluster = new TestCluster(1, ReplicationSettings.DEFAULTS);
+  private final TestNode a = cluster.node(1);
+  private final TestNode d = cluster.node(4);
+
+  @Test
+  void aPieceLargerThanAFrameReachesANewReplicaAndSurvivesItsRestart() {
+    cluster.loses = packet -> packet.bytes().length > Network.MAX_FRAME_BYTES;
+    cluster.add(1, 10);
+    cluster.add(Tally.FIRST_HUGE_KEY, Tally.FIRST_HUGE_KEY + 1);
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, d.id));
+    cluster.lead(RANGE, host -> host.promote(RANGE, d.id));
+    d.cutPower();
+    d.start();
+    cluster.assertComplete(d);
+  }
+
+  @Test
+  void aNodeTakesNoSnapshotThatItsHeapCannotHold() {
+    cluster.add(0, 100);
+    d.host().memory().setBudget(50 * KEY);
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, d.id));
+    cluster.run(5_000);
+    assertThat(d.host().machine(RANGE)).isNull();
+
+    d.host().memory().setBudget(100 * KEY);
+    cluster.assertComplete(d);
+  }
+
+  @Test
+  void aLeaderHasTheRoomOfItsFullestFollower() {
+    StateMemory memory = a.host().memory();
+    memory.setBudget(1_000 * KEY);
+    memory.hear(2, new StateMemory.Use(70 * KEY, 100 * KEY));
+    memory.hear(3, new StateMemory.Use(70 * KEY, 200 * KEY));
+    memory.hear(d.id, new StateMemory.Use(KEY, KEY));
+    assertThat(memory.freeBytes(RANGE, 1)).isEqualTo(30 * KEY);
+    assertThat(memory.freeBytes(RANGE, 0.5)).isEqualTo(-20 * KEY);
+
+    cluster.add(0, 10);
+    assertThat(memory.freeBytes(RANGE, 1)).as("before its next report").isEqualTo(20 * KEY);
+  }
+
+  @Test
+  void aRangeIsNotSplitWhileAFollowerHasNoRoomForTheChild() {
+    a.host().memory().hear(3, new StateMemory.Use(KEY, KEY));
+    assertThat(a.host().split(RANGE, List.of(Tally.position(5)))).isFalse();
+    a.host().memory().hear(3, new StateMemory.Use(KEY, KEY + StateMemory.REPLICA_BYTES));
+    assertThat(a.host().split(RANGE, List.of(Tally.position(5)))).isTrue();
+  }
+}
