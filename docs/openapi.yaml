@@ -808,6 +808,7 @@ components:
         key: { $ref: "#/components/schemas/Echo" }
         amounts: { $ref: "#/components/schemas/Amounts" }
         shortfall: { $ref: "#/components/schemas/Amounts" }
+        decided_at: { $ref: "#/components/schemas/Instant", description: Only for a record. }
         replayed: { type: boolean }
         usage: { $ref: "#/components/schemas/UsageList" }
         usage_error: { $ref: "#/components/schemas/UsageError" }

@@ -32,8 +32,15 @@ public sealed interface Answer {
 
   /**
    * {@code amounts} fitted every limit; {@code shortfall} is the rest, on the meters that have any.
+   *
+   * @param decidedAtMs of a record; a commit's is in the answer to its reserve
    */
-  record Committed(Amounts amounts, Amounts shortfall, boolean replayed) implements Answer {
+  record Committed(Amounts amounts, Amounts shortfall, boolean replayed, @Nullable Long decidedAtMs)
+      implements Answer {
+    public Committed(Amounts amounts, Amounts shortfall, boolean replayed) {
+      this(amounts, shortfall, replayed, null);
+    }
+
     @Override
     public Status status() {
       return Status.COMMITTED;

@@ -58,6 +58,9 @@ public final class AnswerCodec {
       a.amounts().write(out.u8(COMMITTED));
       a.shortfall().write(out);
       out.bool(a.replayed());
+      if (version >= 2) {
+        Fields.writeOptional(a.decidedAtMs(), out, Fields::writeNumber);
+      }
     } else if (answer instanceof Answer.Closed a) {
       out.u8(CLOSED).u8(a.status().ordinal()).bool(a.replayed());
     } else if (answer instanceof Answer.Extended a) {
@@ -121,7 +124,12 @@ public final class AnswerCodec {
     return switch (tag) {
       case ALLOWED -> new Answer.Allowed(in.varint(), readHold(in), in.bool());
       case DENIED -> new Answer.Denied(in.varint(), in.string(), in.varint(), in.bool());
-      case COMMITTED -> new Answer.Committed(Amounts.read(in), Amounts.read(in), in.bool());
+      case COMMITTED ->
+          new Answer.Committed(
+              Amounts.read(in),
+              Amounts.read(in),
+              in.bool(),
+              version >= 2 ? Fields.readOptional(in, ByteReader::varint) : null);
       case CLOSED -> new Answer.Closed(in.oneOf(STATUSES), in.bool());
       case EXTENDED -> new Answer.Extended(in.varint());
       case CONFLICT -> new Answer.Conflict(in.string(), in.bool() ? in.oneOf(HOLD_STATES) : null);

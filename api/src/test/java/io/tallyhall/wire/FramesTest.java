@@ -107,6 +107,7 @@ class FramesTest {
               VERSION_ONE_ANSWERS.stream(),
               Stream.of(
                   FOUND_IN_FULL,
+                  new Answer.Committed(AMOUNTS, Amounts.NONE, false, 5L),
                   USAGE_WITH_OVERAGE,
                   new Answer.Grants(List.of(new Answer.Grant("monthly", "k", 4, -2)))))
           .toList();

@@ -41,6 +41,9 @@ final class AnswerJson {
       case Answer.Committed committed -> {
         amounts("amounts", committed.amounts());
         amountsIfAny("shortfall", committed.shortfall());
+        if (committed.decidedAtMs() != null) {
+          instant("decided_at", committed.decidedAtMs());
+        }
         replayed(committed.replayed());
       }
       case Answer.Closed closed -> replayed(closed.replayed());

@@ -60,6 +60,8 @@ final class EvidenceCollector {
       case RESERVED -> current.admitted.add(amount, first, last);
       case COMMITTED -> current.used.add(amount, first, last);
       case FREED -> current.freed.add(amount, first, last);
+      case OVERAGE -> current.overage.add(amount, first, last);
+      case USED_OR_OVERAGE -> current.usedOrOverage.add(amount, first, last);
       case DENIED -> probe(current.denials, first, last, amount);
       case FITTED -> {
         if (timed) {
@@ -77,7 +79,7 @@ final class EvidenceCollector {
         && !period.equals(new Period(usage.periodStartMs(), usage.periodEndMs()))) {
       findings.report(Promise.API, evidence.workspace, usage + " should span " + period);
     }
-    if (usage.used() < 0 || usage.held() < 0 || usage.remaining() < 0) {
+    if (usage.used() < 0 || usage.held() < 0 || usage.overage() < 0 || usage.remaining() < 0) {
       findings.report(Promise.P5, evidence.workspace, "a read gave " + usage);
     }
     current.readings.add(
@@ -87,6 +89,7 @@ final class EvidenceCollector {
             read.current() ? usage.limit() : -1,
             usage.used(),
             usage.held(),
+            usage.overage(),
             usage.closed()));
   }
 

@@ -16,6 +16,10 @@ final class FactLog {
     COMMITTED,
     /** The part of a hold that was given back. */
     FREED,
+    /** Work that did not fit. */
+    OVERAGE,
+    /** Work that did not fit one of its meter's several limits, and may have fitted this one. */
+    USED_OR_OVERAGE,
     DENIED,
     /** A check said that the amount fits. */
     FITTED,

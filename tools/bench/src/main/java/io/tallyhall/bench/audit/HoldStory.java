@@ -89,7 +89,7 @@ final class HoldStory {
       case Answer.Found found -> {
         seen(found.hold(), sentAt, now);
         if (found.hold() != null && found.hold().state() == HoldState.COMMITTED) {
-          charged(found.committed());
+          charged(found.committed(), found.shortfall());
         }
       }
       case Answer.Committed commit -> committed(attempt, commit, sentAt, now);
@@ -144,10 +144,8 @@ final class HoldStory {
       settle(Kind.COMMITTED, meter, within, decidedAtMs);
       settle(Kind.CHARGED, meter, charged - within, decidedAtMs);
       settle(Kind.FREED, meter, held.value(i) - within, decidedAtMs);
-      if (shortfall.get(meter) > 0) {
-        witness.fellShort(account, meter, decidedAtMs, commitSentAt, endHeardAt);
-      }
     }
+    witness.fellShort(account, shortfall, decidedAtMs, commitSentAt, endHeardAt);
   }
 
   void publishDoubt() {
@@ -160,8 +158,7 @@ final class HoldStory {
 
   private void committed(Decide attempt, Answer.Committed commit, long sentAt, long now) {
     seen(HoldState.COMMITTED, sentAt, now);
-    charged(commit.amounts());
-    shortfall = commit.shortfall();
+    charged(commit.amounts(), commit.shortfall());
     Amounts asked = attempt.amounts();
     for (int i = 0; i < asked.size(); i++) {
       String meter = asked.meter(i);
@@ -178,11 +175,12 @@ final class HoldStory {
     }
   }
 
-  private void charged(Amounts amounts) {
-    if (committed != null && !committed.equals(amounts)) {
+  private void charged(Amounts amounts, Amounts missing) {
+    if (committed != null && !(committed.equals(amounts) && shortfall.equals(missing))) {
       report(Promise.P1, "committed both " + committed + " and " + amounts);
     }
     committed = amounts;
+    shortfall = missing;
   }
 
   private void extended(Decide attempt, long sentAt, long now) {

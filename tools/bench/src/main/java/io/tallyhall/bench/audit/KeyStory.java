@@ -1,5 +1,7 @@
 package io.tallyhall.bench.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
@@ -25,7 +27,7 @@ public final class KeyStory {
   private final Account account;
   private final String key;
 
-  /** The first charge or reservation sent, and whether a different one followed. */
+  /** The first charge, reservation or record sent, and whether a different one followed. */
   private @Nullable Decide request;
 
   private boolean varied;
@@ -43,6 +45,11 @@ public final class KeyStory {
   private long decidedAtMs;
   private long heardAt = AuditSettings.NEVER;
   private @Nullable HoldStory hold;
+
+  /** Of a record: the part that fitted every limit, and the rest. */
+  private @Nullable Amounts recorded;
+
+  private Amounts shortfall = Amounts.NONE;
   private boolean finished;
 
   KeyStory(Witness witness, Account account, String key) {
@@ -65,7 +72,7 @@ public final class KeyStory {
         firstSentAt = Math.min(firstSentAt, now);
       }
     }
-    if (attempt.op() != Op.CHARGE && attempt.op() != Op.LOOKUP) {
+    if (attempt.op() == Op.RESERVE || attempt.op().settles()) {
       hold().sent(attempt, now);
     }
   }
@@ -81,7 +88,7 @@ public final class KeyStory {
     if (now - firstSentAt < RETENTION_NANOS || !isForgotten(answer)) {
       judge(attempt, answer, sentAt, now);
     }
-    if (hold != null) {
+    if (hold != null && attempt.op() != Op.RECORD) {
       hold.answered(attempt, answer, sentAt, now);
     }
     if (possibleDeciders == 0 && (decision == Status.ALLOWED || decision == Status.DENIED)) {
@@ -100,7 +107,8 @@ public final class KeyStory {
     if (finished || request == null) {
       return null;
     }
-    if (decision == null) {
+    // A record has no finish-only resend, but a release closes its key too.
+    if (decision == null && request.op() != Op.RECORD) {
       return varied && !hold().takeTurnToLookUp()
           ? Decide.lookup(account.workspace(), key)
           : request.asFinishOnly();
@@ -122,7 +130,10 @@ public final class KeyStory {
     if (!isKnown() && request != null) {
       witness.findings.keysInDoubt++;
     }
-    if (decision == Status.ALLOWED) {
+    if (recorded != null) {
+      witness.note(Kind.CHARGED, account, recorded, decidedAtMs, firstSentAt, heardAt);
+      witness.fellShort(account, shortfall, decidedAtMs, firstSentAt, heardAt);
+    } else if (decision == Status.ALLOWED) {
       Kind kind = reserved ? Kind.RESERVED : Kind.CHARGED;
       witness.note(kind, account, amounts, decidedAtMs, firstSentAt, heardAt);
       if (reserved) {
@@ -155,13 +166,22 @@ public final class KeyStory {
         decided(Status.DENIED, attempt.amounts(), false, denied.decidedAtMs(), now);
         original(attempt, denied.replayed());
       }
-      case Answer.Found found ->
-          decided(
-              found.decision(),
-              found.amounts(),
-              found.decision() == Status.ALLOWED && found.hold() != null,
-              found.decidedAtMs(),
-              now);
+      case Answer.Committed done when attempt.op() == Op.RECORD -> {
+        decided(Status.ALLOWED, attempt.amounts(), false, requireNonNull(done.decidedAtMs()), now);
+        original(attempt, done.replayed());
+        recorded(done.amounts(), done.shortfall());
+      }
+      case Answer.Found found -> {
+        decided(
+            found.decision(),
+            found.amounts(),
+            found.decision() == Status.ALLOWED && found.hold() != null,
+            found.decidedAtMs(),
+            now);
+        if (found.hold() == null && !found.committed().isEmpty()) {
+          recorded(found.committed(), found.shortfall());
+        }
+      }
       default -> judgeStatus(attempt, answer, sentAt, now);
     }
   }
@@ -210,6 +230,18 @@ public final class KeyStory {
     }
   }
 
+  private void recorded(Amounts fitted, Amounts missing) {
+    if (recorded != null && !recorded.equals(fitted)) {
+      report(Promise.P1, "recorded both " + recorded + " and " + fitted);
+    } else if (amounts.toMap().keySet().stream()
+        .anyMatch(meter -> fitted.get(meter) + missing.get(meter) != amounts.get(meter))) {
+      report(
+          Promise.API, "recorded %s and got %s, short by %s".formatted(amounts, fitted, missing));
+    }
+    recorded = fitted;
+    shortfall = missing;
+  }
+
   private void original(Decide attempt, boolean replayed) {
     if (replayed) {
       return;
@@ -227,13 +259,16 @@ public final class KeyStory {
     return switch (answer) {
       case Answer.Allowed allowed -> !(single && allowed.replayed());
       case Answer.Denied denied -> !(single && denied.replayed());
+      case Answer.Committed done -> !(single && done.replayed());
       case Answer.Retry _ -> false;
       default -> !single;
     };
   }
 
   private boolean isDecided(Decide attempt) {
-    return reserved == (attempt.op() == Op.RESERVE) && amounts.equals(attempt.amounts());
+    return reserved == (attempt.op() == Op.RESERVE)
+        && (recorded != null) == (attempt.op() == Op.RECORD)
+        && amounts.equals(attempt.amounts());
   }
 
   private boolean isKnown() {
@@ -259,6 +294,6 @@ public final class KeyStory {
   }
 
   private static boolean admits(Decide attempt) {
-    return attempt.op() == Op.CHARGE || attempt.op() == Op.RESERVE;
+    return attempt.op().admits() || attempt.op() == Op.RECORD;
   }
 }

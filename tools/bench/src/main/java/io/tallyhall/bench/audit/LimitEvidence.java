@@ -12,13 +12,16 @@ import java.util.TreeMap;
  */
 public final class LimitEvidence {
   /** A usage read between two ticks. {@code limit} is -1 if it is not about the current period. */
-  public record Reading(long from, long to, long limit, long used, long held, boolean closed) {}
+  public record Reading(
+      long from, long to, long limit, long used, long held, long overage, boolean closed) {}
 
   /** One period's part of the evidence. */
   public static final class OfPeriod {
     public final Flow admitted = new Flow();
     public final Flow used = new Flow();
     public final Flow freed = new Flow();
+    public final Flow overage = new Flow();
+    public final Flow usedOrOverage = new Flow();
 
     /** Triples of first tick, last tick and amount. */
     public final LongArrayList denials = new LongArrayList();
@@ -49,6 +52,8 @@ public final class LimitEvidence {
           ours.admitted.add(theirs.admitted);
           ours.used.add(theirs.used);
           ours.freed.add(theirs.freed);
+          ours.overage.add(theirs.overage);
+          ours.usedOrOverage.add(theirs.usedOrOverage);
           ours.denials.addAll(theirs.denials);
           ours.fits.addAll(theirs.fits);
           ours.readings.addAll(theirs.readings);

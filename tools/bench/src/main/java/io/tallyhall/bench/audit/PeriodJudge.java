@@ -1,5 +1,6 @@
 package io.tallyhall.bench.audit;
 
+import io.tallyhall.api.Rules;
 import io.tallyhall.bench.audit.LimitEvidence.Reading;
 import io.tallyhall.bench.audit.Violation.Promise;
 import java.util.Comparator;
@@ -17,6 +18,8 @@ final class PeriodJudge {
   private final Flow.Envelope admitted;
   private final Flow.Envelope used;
   private final Flow.Envelope freed;
+  private final Flow.Envelope overage;
+  private final Flow.Envelope usedOrOverage;
   private final SizeBounds size;
 
   PeriodJudge(LimitEvidence limit, long startMs, AuditSettings settings, Findings findings) {
@@ -28,6 +31,8 @@ final class PeriodJudge {
     admitted = period.admitted.envelope();
     used = period.used.envelope();
     freed = period.freed.envelope();
+    overage = period.overage.envelope();
+    usedOrOverage = period.usedOrOverage.envelope();
     size = new SizeBounds(limit, startMs, settings, this::mostTaken);
   }
 
@@ -49,7 +54,7 @@ final class PeriodJudge {
 
   /** What was used plus every hold that may have been open at some moment between the ticks. */
   private long mostTaken(long from, long to) {
-    return admitted.atMost(to) - freed.atLeast(from) + limit.inDoubt;
+    return admitted.atMost(to) + usedOrOverage.atMost(to) - freed.atLeast(from) + limit.inDoubt;
   }
 
   private long leastTaken(long from, long to) {
@@ -110,7 +115,7 @@ final class PeriodJudge {
     if (read.used() < used.atLeast(from)) {
       report(
           Promise.P7, from, to, read + " lacks usage: " + used.atLeast(from) + " was acknowledged");
-    } else if (read.used() > used.atMost(to) + limit.inDoubt) {
+    } else if (read.used() > used.atMost(to) + usedOrOverage.atMost(to) + limit.inDoubt) {
       report(Promise.P1, from, to, read + " has too much usage: keys explain " + used.atMost(to));
     } else if (taken < leastTaken(from, to)) {
       report(Promise.P7, from, to, read + " lacks holds: " + leastTaken(from, to) + " was taken");
@@ -121,6 +126,24 @@ final class PeriodJudge {
     } else if (read.limit() >= 0
         && (read.limit() < size.least(from, to) || read.limit() > size.most(from, to))) {
       report(Promise.P2, from, to, read + " has a limit that no change explains");
+    } else {
+      allWorkIsCounted(read);
+    }
+  }
+
+  /** Whatever the limit's size, {@code used + overage} is all the work reported. */
+  private void allWorkIsCounted(Reading read) {
+    long known = read.closed() ? settings.tick(AuditSettings.NEVER) : read.from();
+    long to = read.to();
+    long least = overage.atLeast(known);
+    long most = overage.atMost(to) + usedOrOverage.atMost(to) + limit.inDoubt;
+    long work = read.used() + read.overage();
+    if (read.overage() > most || work > used.atMost(to) + most) {
+      report(Promise.P1, read.from(), to, read + " counts more work than keys explain");
+    } else if (read.overage() < Rules.MAX_AMOUNT
+        && (read.overage() < least
+            || work < used.atLeast(known) + least + usedOrOverage.atLeast(known))) {
+      report(Promise.P7, read.from(), to, read + " lacks work that was acknowledged");
     }
   }
 

@@ -134,9 +134,16 @@ public final class Witness {
   }
 
   /** A shortfall says that one more unit did not fit, but not under which of a meter's limits. */
-  void fellShort(Account account, String meter, long decidedAtMs, long from, long to) {
-    if (account.limits.stream().filter(it -> it.spec().meter().equals(meter)).count() == 1) {
-      note(Kind.DENIED, account, meter, 1, decidedAtMs, from, to);
+  void fellShort(Account account, Amounts shortfall, long decidedAtMs, long from, long to) {
+    for (int i = 0; i < shortfall.size(); i++) {
+      String meter = shortfall.meter(i);
+      boolean alone =
+          account.limits.stream().filter(it -> it.spec().meter().equals(meter)).count() == 1;
+      Kind kind = alone ? Kind.OVERAGE : Kind.USED_OR_OVERAGE;
+      note(kind, account, meter, shortfall.value(i), decidedAtMs, from, to);
+      if (alone) {
+        note(Kind.DENIED, account, meter, 1, decidedAtMs, from, to);
+      }
     }
   }
 

@@ -13,9 +13,11 @@ import io.tallyhall.bench.workload.Group;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
-/** A first-time charge or reservation, and what follows it: resends, and a commit or release. */
+/**
+ * A first-time charge, reservation or record, and what follows it: resends, and a commit or
+ * release.
+ */
 final class FirstCall extends KeyedCall {
   /** A call to make some time after the decision. */
   private record Sequel(Decide request, long delayNanos) {}
@@ -27,11 +29,12 @@ final class FirstCall extends KeyedCall {
   }
 
   /** Makes all the request's draws now, so that they do not depend on the order of answers. */
-  static void start(GroupLoad load, Tenant tenant, Group.@Nullable Holds holds, long startAt) {
+  static void start(GroupLoad load, Tenant tenant, Op op, long startAt) {
+    Group.Holds holds = load.holdsOf(op);
     RandomGenerator draws = load.draws;
     long amount = load.plan.group.amount().draw(draws);
     long asked = holds == null ? amount : amount + holds.extra().draw(draws);
-    Decide request = load.newRequest(tenant, holds, asked, startAt);
+    Decide request = load.newRequest(tenant, op, asked, startAt);
     KeyStory story = load.lane.witness.newKey(tenant.account, request.key());
     FirstCall call = new FirstCall(load, request, story, startAt);
     if (holds != null) {
@@ -40,7 +43,7 @@ final class FirstCall extends KeyedCall {
     List<Client.Resend> resends = load.client.resendList();
     for (int i = 0; i < resends.size(); i++) {
       if (draws.nextDouble() < resends.get(i).share()) {
-        call.planResend(resends.get(i), tenant, holds, asked, startAt);
+        call.planResend(resends.get(i), tenant, asked, startAt);
       }
     }
     load.waiting++;
@@ -80,17 +83,19 @@ final class FirstCall extends KeyedCall {
     }
   }
 
-  private void planResend(
-      Client.Resend resend, Tenant tenant, Group.@Nullable Holds holds, long asked, long startAt) {
+  private void planResend(Client.Resend resend, Tenant tenant, long asked, long startAt) {
     long delayNanos = Lane.nanos((double) resend.delayMs().draw(load.draws));
     long afterSending = load.lane.now() + delayNanos;
-    switch (resend.kind()) {
+    // A record has no finish-only form, so it is resent plainly.
+    switch (decide.op() == Op.RECORD && resend.kind() != Client.ResendKind.CHANGED
+        ? Client.ResendKind.BLIND
+        : resend.kind()) {
       case BLIND -> then(decide, delayNanos);
       case CHANGED ->
           then(like(decide.op(), load.plan.amounts(asked, 1), decide.ttlMs()), delayNanos);
       case FINISH_ONLY -> resendAt(afterSending, decide.asFinishOnly());
       case ORPHAN -> {
-        Decide orphan = load.newRequest(tenant, holds, asked, startAt).asFinishOnly();
+        Decide orphan = load.newRequest(tenant, decide.op(), asked, startAt).asFinishOnly();
         load.unlessOver(afterSending, () -> load.sendOrphan(tenant, orphan, afterSending));
       }
     }

@@ -46,9 +46,12 @@ final class GroupLoad {
       check(tenant, startAt);
     } else if (kind < mix.check() + mix.usage()) {
       readUsage(tenant, startAt);
+    } else if (kind < mix.check() + mix.usage() + mix.reserve()) {
+      FirstCall.start(this, tenant, Op.RESERVE, startAt);
+    } else if (kind < mix.check() + mix.usage() + mix.reserve() + mix.record()) {
+      FirstCall.start(this, tenant, Op.RECORD, startAt);
     } else {
-      boolean reserves = kind < mix.check() + mix.usage() + mix.reserve();
-      FirstCall.start(this, tenant, reserves ? plan.group.holds() : null, startAt);
+      FirstCall.start(this, tenant, Op.CHARGE, startAt);
     }
   }
 
@@ -64,11 +67,17 @@ final class GroupLoad {
     }.start();
   }
 
-  /** A charge, or with {@code holds} a reservation, under a fresh key. */
-  Decide newRequest(Tenant tenant, Group.@Nullable Holds holds, long amount, long startAt) {
+  /** Null unless the call is a reservation. */
+  Group.@Nullable Holds holdsOf(Op op) {
+    return op == Op.RESERVE ? plan.group.holds() : null;
+  }
+
+  /** A charge, reservation or record under a fresh key. */
+  Decide newRequest(Tenant tenant, Op op, long amount, long startAt) {
+    Group.Holds holds = holdsOf(op);
     long epochMs = lane.epochMs(startAt);
     return new Decide(
-        holds == null ? Op.CHARGE : Op.RESERVE,
+        op,
         tenant.workspace(),
         plan.newKey(tenant, lane.nextKeyNumber(), epochMs),
         plan.amounts(amount, 0),

@@ -150,7 +150,9 @@ public final class GroupPlan {
   private void addTenants(Popularity popularity, Tenant.Sender[] senders, RandomGenerator seeds) {
     Group.Holds holds = group.holds();
     double spending =
-        group.mix().charge() + (holds == null ? 0 : group.mix().reserve() * holds.commit());
+        group.mix().charge()
+            + group.mix().record()
+            + (holds == null ? 0 : group.mix().reserve() * holds.commit());
     double meanAmount = group.amount().mean();
     long totalHistory = plan.scaled(group.history());
     double weightSoFar = 0;

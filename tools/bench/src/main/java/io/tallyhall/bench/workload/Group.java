@@ -37,9 +37,9 @@ public record Group(
     Checks.that(holds != null || mix.reserve() == 0, "holds is required with reserve");
   }
 
-  public record Mix(double check, double charge, double reserve, double usage) {
+  public record Mix(double check, double charge, double reserve, double record, double usage) {
     public Mix {
-      Checks.shares("the shares of mix", check, charge, reserve, usage);
+      Checks.shares("the shares of mix", check, charge, reserve, record, usage);
     }
   }
 

@@ -316,6 +316,78 @@ class AuditTest {
     assertThat(broken().tally("").denialsThatAlwaysFitted).isEqualTo(1);
   }
 
+  @Test
+  void workBeyondTheLimitIsCountedAsOverage() {
+    call(reserve("a", 10), HELD);
+    call(Decide.commit("w", "a", tokens(120)), committed(100, 20));
+    call(Decide.record("w", "b", tokens(5)), recorded(0, 5));
+    call(READ, usageWithOverage("tokens", 100, 100, 25));
+    broken();
+  }
+
+  @Test
+  void p7OverageThatIsLost() {
+    call(Decide.record("w", "a", tokens(120)), recorded(100, 20));
+    call(READ, usageWithOverage("tokens", 100, 100, 19));
+    broken(P7);
+  }
+
+  @Test
+  void p1OverageThatIsCountedTwice() {
+    call(Decide.record("w", "a", tokens(120)), recorded(100, 20));
+    call(READ, usageWithOverage("tokens", 100, 100, 40));
+    broken(P1);
+  }
+
+  @Test
+  void p8ARecordThatFallsShortWithBudgetLeft() {
+    call(Decide.record("w", "a", tokens(120)), recorded(99, 21));
+    broken(P8);
+  }
+
+  @Test
+  void aRoomyLimitTakesWhatATightOneDoesNot() {
+    overshootBesideARoomyLimit();
+    call(READ, usageWithOverage("bill", 1_000, 120, 0));
+    broken();
+  }
+
+  @Test
+  void p7ATightLimitThatShrinksARoomyOnesBill() {
+    overshootBesideARoomyLimit();
+    call(READ, usageWithOverage("bill", 1_000, 100, 0));
+    broken(P7);
+  }
+
+  private void overshootBesideARoomyLimit() {
+    call(
+        new Request.PutLimit("w", "bill", SPEC, 1_000, null, 1),
+        new Answer.Limit("bill", SPEC, 1_000, 1));
+    call(reserve("a", 10), HELD);
+    call(Decide.commit("w", "a", tokens(120)), committed(100, 20));
+  }
+
+  private static Answer recorded(long amount, long shortfall) {
+    return new Answer.Committed(tokens(amount), tokens(shortfall), false, NOON);
+  }
+
+  private static Answer usageWithOverage(String name, long limit, long used, long overage) {
+    return new Answer.Usage(
+        List.of(
+            new LimitUsage(
+                name,
+                "tokens",
+                limit,
+                used,
+                0,
+                limit,
+                NOON,
+                NOON + MINUTE,
+                false,
+                false,
+                overage)));
+  }
+
   private Findings broken(Promise... promises) {
     Findings findings = history.finish();
     assertThat(findings.counts.keySet()).as("%s", findings.examples).containsExactly(promises);
