@@ -56,6 +56,7 @@ final class Membership {
   private final Reporter reporter;
   private final Placement placement;
   private final Operator operator;
+  private final Availability availability;
   private final Admission admission;
   private boolean founded;
   private boolean started;
@@ -83,6 +84,7 @@ final class Membership {
         new Introductions(node, settings.founding().seeds(), file.content().self().revision() > 1);
     publisher = new Publisher(node);
     reporter = new Reporter(node, host, meter, neighbourhood);
+    availability = new Availability(node, reporter);
     placement =
         new Placement(node, host, ranges, meter, neighbourhood, settings.placement(), replicas);
     operator =
@@ -128,7 +130,10 @@ final class Membership {
   }
 
   boolean isReady() {
-    return started && !stopping && reporter.standing() != Standing.REMOVED;
+    return started
+        && !stopping
+        && reporter.standing() != Standing.REMOVED
+        && availability.isAvailable();
   }
 
   boolean knowsSettings() {
@@ -200,6 +205,7 @@ final class Membership {
       pulses.sendAll();
     }
     meter.measure();
+    availability.check();
     reporter.tick();
     checkStarted();
     if (placement.tick(reporter.standing() == Standing.DRAINING, stopping)) {

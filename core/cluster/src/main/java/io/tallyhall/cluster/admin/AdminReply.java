@@ -14,8 +14,12 @@ public sealed interface AdminReply {
 
   record Done(String message) implements AdminReply {}
 
-  /** In key order. */
-  record Ranges(List<RangeInfo> ranges) implements AdminReply {}
+  /** In key order; {@code stale} if the directory could not confirm them. */
+  record Ranges(List<RangeInfo> ranges, boolean stale) implements AdminReply {
+    public Ranges(List<RangeInfo> ranges) {
+      this(ranges, false);
+    }
+  }
 
   /** In order of name; {@code directoryLeader} is null while none is known. */
   record Nodes(List<NodeInfo> nodes, @Nullable String directoryLeader) implements AdminReply {}
@@ -23,18 +27,57 @@ public sealed interface AdminReply {
   /**
    * The cluster at a glance.
    *
+   * @param state {@code healthy}, {@code degraded}, {@code partly_unavailable} or {@code
+   *     unavailable}
+   * @param stale the directory has no leader, so only this node's own peers are known for certain
    * @param underReplicated ranges with fewer live replicas than they should have
-   * @param unavailable ranges that cannot decide, the directory (range 0) included
+   * @param unavailableRanges how many of the {@code ranges} cannot decide
+   * @param unavailable the first hundred of them, and the directory (range 0)
    */
   record Health(
+      String state,
+      boolean stale,
       int nodes,
       int nodesUp,
       int ranges,
       int underReplicated,
       int moving,
+      int unavailableRanges,
       @Nullable String directoryLeader,
       List<Wait> unavailable)
-      implements AdminReply {}
+      implements AdminReply {
+    public Health(
+        int nodes,
+        int nodesUp,
+        int ranges,
+        int underReplicated,
+        int moving,
+        int unavailableRanges,
+        @Nullable String directoryLeader,
+        List<Wait> unavailable) {
+      this(
+          stateOf(
+              unavailableRanges == ranges,
+              !unavailable.isEmpty(),
+              nodesUp < nodes || underReplicated > 0),
+          directoryLeader == null,
+          nodes,
+          nodesUp,
+          ranges,
+          underReplicated,
+          moving,
+          unavailableRanges,
+          directoryLeader,
+          unavailable);
+    }
+
+    private static String stateOf(boolean allWait, boolean someWait, boolean degraded) {
+      if (someWait) {
+        return allWait ? "unavailable" : "partly_unavailable";
+      }
+      return degraded ? "degraded" : "healthy";
+    }
+  }
 
   /**
    * One range.

@@ -51,6 +51,7 @@ public final class Diagnosis {
     int ranges = 0;
     int underReplicated = 0;
     int moving = 0;
+    int unavailable = 0;
     List<AdminReply.Wait> waits = new ArrayList<>();
     for (Descriptor group : groups) {
       int live = 0;
@@ -62,22 +63,25 @@ public final class Diagnosis {
       ranges += group.group() == ReplicaHost.DIRECTORY ? 0 : 1;
       underReplicated += live < Math.max(wantedReplicas, group.voters().size()) ? 1 : 0;
       moving += group.learners().isEmpty() ? 0 : 1;
-      if (waits.size() == MAX_WAITS) {
-        continue;
-      }
-      if (2 * (live - stuck.size()) <= group.voters().size()) {
-        waits.add(explain(group, stuck));
-      } else if (timeless.contains(group.leader()) && group.group() != ReplicaHost.DIRECTORY) {
-        waits.add(
-            waitOf(
-                group,
-                List.of(group.leader()),
-                "an agreed time: most of the clocks around %s disagree or are silent",
-                ""));
+      boolean isRange = group.group() != ReplicaHost.DIRECTORY;
+      boolean noMajority = 2 * (live - stuck.size()) <= group.voters().size();
+      if (noMajority || (isRange && timeless.contains(group.leader()))) {
+        unavailable += isRange ? 1 : 0;
+        if (waits.size() < MAX_WAITS) {
+          waits.add(noMajority ? explain(group, stuck) : waitForTime(group));
+        }
       }
     }
     return new AdminReply.Health(
-        nodes, up.size(), ranges, underReplicated, moving, directoryLeader, waits);
+        nodes, up.size(), ranges, underReplicated, moving, unavailable, directoryLeader, waits);
+  }
+
+  private AdminReply.Wait waitForTime(Descriptor group) {
+    return waitOf(
+        group,
+        List.of(group.leader()),
+        "an agreed time: most of the clocks around %s disagree, are silent or have jumped ahead",
+        "");
   }
 
   private AdminReply.Wait explain(Descriptor group, List<StuckOn> stuck) {

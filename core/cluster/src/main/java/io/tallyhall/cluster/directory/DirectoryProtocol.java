@@ -113,7 +113,12 @@ public final class DirectoryProtocol {
 
   public record Ids(List<Long> ids) {}
 
-  public record RangeListing(RangePage page, List<RangeLoad> loads) {}
+  /**
+   * @param leaderless ranges whose last known leader is down or no longer leads
+   * @param stale it comes from a replica that does not lead, and so gets no reports
+   */
+  public record RangeListing(
+      RangePage page, List<RangeLoad> loads, List<Long> leaderless, boolean stale) {}
 
   /** Asks for up to {@code max} nodes, from that name on. */
   public record NodesFrom(String name, int max) {}

@@ -49,7 +49,10 @@ record Listings(
   RangeListing ranges(Bounds bounds) {
     RangePage page = page(bounds);
     return new RangeListing(
-        page, page.ranges().stream().map(this::load).filter(Objects::nonNull).toList());
+        page,
+        page.ranges().stream().map(this::load).filter(Objects::nonNull).toList(),
+        page.ranges().stream().filter(this::hasLostItsLeader).map(Descriptor::group).toList(),
+        !state.isLeading());
   }
 
   NodeListing nodes(NodesFrom from) {
@@ -98,6 +101,14 @@ record Listings(
     Load load = report == null ? Load.NONE : report.load();
     String running = !listed.draining() ? "up" : isDrained(member.id()) ? "drained" : "draining";
     return ListedNode.of(member, attendance.isUp(member.id()) ? running : "down", load);
+  }
+
+  private boolean hasLostItsLeader(Descriptor range) {
+    Report report = attendance.report(range.leader());
+    return state.isLeading()
+        && (report == null
+            ? !attendance.isUp(range.leader())
+            : report.stuck().stream().anyMatch(stuck -> stuck.group() == range.group()));
   }
 
   private @Nullable RangeLoad load(Descriptor range) {

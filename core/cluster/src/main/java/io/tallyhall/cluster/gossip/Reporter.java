@@ -45,6 +45,7 @@ public final class Reporter {
   private long pauseMillis;
   private long retryMillis = FIRST_RETRY_MILLIS;
   private boolean reporting;
+  private boolean answered;
   private long reports;
 
   public Reporter(Wiring node, ReplicaHost host, LoadMeter meter, Neighbourhood neighbourhood) {
@@ -65,6 +66,11 @@ public final class Reporter {
   /** Null until the directory has answered. */
   public @Nullable Bulletin bulletin() {
     return latest;
+  }
+
+  /** Whether the directory answered the last report. */
+  public boolean wasAnswered() {
+    return answered;
   }
 
   public Standing standing() {
@@ -110,6 +116,7 @@ public final class Reporter {
 
   private void receive(@Nullable Bulletin bulletin) {
     reporting = false;
+    answered = bulletin != null;
     if (bulletin != null) {
       act(bulletin);
     }

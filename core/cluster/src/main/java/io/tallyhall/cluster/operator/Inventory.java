@@ -19,6 +19,7 @@ import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -51,7 +52,7 @@ final class Inventory {
   }
 
   void ranges(Bounds bounds, Consumer<AdminReply.Ranges> done) {
-    rangesFrom(bounds, new ArrayList<>(), done);
+    rangesFrom(bounds, new ArrayList<>(), false, done);
   }
 
   void nodes(Consumer<NodeListing> done) {
@@ -95,24 +96,41 @@ final class Inventory {
   }
 
   AdminReply.RangeInfo describe(Descriptor range, @Nullable RangeLoad load) {
+    return describe(range, load, range.leader() != Peers.NOBODY);
+  }
 
+  /** A descriptor keeps its last leader until there is a new one. A replica here knows better. */
+  private boolean hasLeader(Descriptor range, List<Long> listedLeaderless) {
+    ReplicaView local = node.replicas().view(range.group());
+    return range.leader() != Peers.NOBODY
+        && (local != null && local.term() >= range.term()
+            ? local.leader() != Peers.NOBODY
+            : !listedLeaderless.contains(range.group()));
+  }
+
+  private AdminReply.RangeInfo describe(Descriptor range, @Nullable RangeLoad load, boolean led) {
+    double rate =
+        load == null || node.replicas().leads(range.group())
+            ? Math.rint(meter.rate(range.group()))
+            : load.rate();
     return new AdminReply.RangeInfo(
         range.group(),
-        range.leader() == Peers.NOBODY ? null : node.nameOf(range.leader()),
+        led ? node.nameOf(range.leader()) : null,
         range.voters().stream().map(node::nameOf).toList(),
         range.learners().stream().map(node::nameOf).toList(),
         range.bounds().first().toString(),
         range.bounds().last().toString(),
         range.generation(),
-        load == null || node.replicas().leads(range.group())
-            ? Math.rint(meter.rate(range.group()))
-            : load.rate(),
+        led ? rate : 0,
         load == null ? 0 : load.bytes(),
         node.settings().isPinned(range.bounds()));
   }
 
   private void rangesFrom(
-      Bounds rest, List<AdminReply.RangeInfo> found, Consumer<AdminReply.Ranges> done) {
+      Bounds rest,
+      List<AdminReply.RangeInfo> found,
+      boolean staleSoFar,
+      Consumer<AdminReply.Ranges> done) {
     node.directory()
         .insist(
             DirectoryProtocol.LIST_RANGES,
@@ -121,6 +139,8 @@ final class Inventory {
             listing -> {
               Map<Long, RangeLoad> loads = new HashMap<>();
               Position next = null;
+              boolean stale = staleSoFar || listing == null || listing.stale();
+              List<Long> leaderless = listing == null ? List.of() : listing.leaderless();
               if (listing != null) {
                 List<Descriptor> page = listing.page().ranges();
                 node.routes().learn(listing.page());
@@ -130,12 +150,12 @@ final class Inventory {
               }
               Bounds covered = next == null ? rest : new Bounds(rest.first(), next.previous());
               for (Descriptor range : node.routes().within(covered, Integer.MAX_VALUE)) {
-                found.add(describe(range, loads.get(range.group())));
+                found.add(describe(range, loads.get(range.group()), hasLeader(range, leaderless)));
               }
               if (next == null) {
-                done.accept(new AdminReply.Ranges(found));
+                done.accept(new AdminReply.Ranges(found, stale));
               } else {
-                rangesFrom(new Bounds(next, rest.last()), found, done);
+                rangesFrom(new Bounds(next, rest.last()), found, stale, done);
               }
             });
   }
@@ -163,9 +183,10 @@ final class Inventory {
 
   private ListedNode describe(Member member) {
     Neighbourhood.Neighbour neighbour = neighbourhood.all().get(member.id());
-    Load load = neighbour == null ? Load.NONE : neighbour.load();
-    String state = node.book().isReachable(member.id()) ? "up" : "down";
-    return ListedNode.of(member, state, member.id() == node.self() ? meter.actual() : load);
+    boolean up = node.book().isReachable(member.id());
+    Load load = neighbour == null || !up ? Load.NONE : neighbour.load();
+    return ListedNode.of(
+        member, up ? "up" : "down", member.id() == node.self() ? meter.actual() : load);
   }
 
   private List<Member> nearby() {
@@ -220,6 +241,7 @@ final class Inventory {
         listed.ranges(),
         listed.underReplicated(),
         listed.moving(),
+        Math.max(listed.unavailableRanges(), near.unavailableRanges()),
         null,
         List.copyOf(waits.values()));
   }

@@ -89,7 +89,7 @@ public final class Rehearsal {
       scene();
       burst(i % 2 == 0 ? SCARCE : "quiet");
     }
-    if (split instanceof AdminReply.Ranges(List<AdminReply.RangeInfo> ranges)) {
+    if (split instanceof AdminReply.Ranges(List<AdminReply.RangeInfo> ranges, _)) {
       moveLeader(ranges.getLast());
     }
     send(new Request.Grant(SCARCE, METER, "grant", 20_000));

@@ -35,24 +35,37 @@ public final class ClusterCommands {
 
     @Override
     void show(JsonNode health, PrintWriter out) {
-      boolean whole =
-          health.path("nodes_up").asInt() == health.path("nodes").asInt()
-              && health.path("under_replicated").asInt() == 0;
       out.println(
-          !succeeded(health)
-              ? "unavailable in part"
-              : whole ? "healthy" : "degraded, but every range decides");
+          switch (health.path("state").asText()) {
+            case "healthy" -> "healthy";
+            case "degraded" -> "degraded, but every range decides";
+            case "unavailable" -> "unavailable: no range can decide";
+            default -> "unavailable in part";
+          });
       out.printf("nodes:      %s of %s up%n", health.path("nodes_up"), health.path("nodes"));
       out.printf(
-          "ranges:     %s and the directory (%s short of replicas, %s moving)%n",
-          health.path("ranges"), health.path("under_replicated"), health.path("moving"));
+          "ranges:     %s and the directory (%s unavailable, %s short of replicas, %s moving)%n",
+          health.path("ranges"),
+          health.path("unavailable_ranges"),
+          health.path("under_replicated"),
+          health.path("moving"));
       out.printf(
           "directory:  %s%n",
           health.hasNonNull("directory_leader")
               ? "led by " + health.path("directory_leader").asText()
-              : "no leader");
+              : "no leader, so these figures may be out of date");
       if (!succeeded(health)) {
         showWaits(health.path("unavailable"), out);
+        long listed =
+            health
+                .path("unavailable")
+                .valueStream()
+                .filter(wait -> wait.path("range").asLong() != 0)
+                .count();
+        long more = health.path("unavailable_ranges").asLong() - listed;
+        if (more > 0) {
+          out.printf("%n%d more ranges wait and are not listed%n", more);
+        }
       }
     }
 
@@ -119,6 +132,9 @@ public final class ClusterCommands {
           "requests_per_s",
           "bytes",
           "pinned");
+      if (answer.path("stale").asBoolean()) {
+        out.println("The directory did not confirm this list, so it may be out of date.");
+      }
     }
   }
 

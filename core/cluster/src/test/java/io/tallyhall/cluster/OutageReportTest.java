@@ -1,0 +1,76 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An outage must not look healthy. */
+class OutageReportTest {
+  @Test
+  void theLastOfThreeNodesSaysThatNothingDecides() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode survivor = cluster.node("n1");
+    cluster.demand.setSkewed(100, 150);
+    cluster.admin(survivor, new AdminRequest.Split("hot", 128, true, 0), AdminReply.Ranges.class);
+    cluster.run(3_000);
+    assertThat(health(cluster, survivor).state()).isEqualTo("healthy");
+
+    cluster.node("n2").kill();
+    for (int step = 0; step < 50; step++) {
+      cluster.run(100);
+      assertThat(survivor.isReady()).isTrue();
+    }
+    assertThat(health(cluster, survivor).state()).isEqualTo("degraded");
+
+    cluster.node("n3").kill();
+    cluster.run(5_000);
+    AdminReply.Health health = health(cluster, survivor);
+    assertThat(survivor.isReady()).isFalse();
+    assertThat(health.state()).isEqualTo("unavailable");
+    assertThat(health.unavailableRanges()).isEqualTo(health.ranges()).isGreaterThan(128);
+    AdminReply.Ranges listed = ranges(cluster, survivor);
+    assertThat(listed.stale()).isTrue();
+    assertThat(listed.ranges())
+        .hasSize(health.ranges())
+        .allMatch(range -> range.leader() == null && range.requestsPerS() == 0);
+
+    cluster.startAll().run(3_000);
+    assertThat(health(cluster, survivor).unavailableRanges()).isZero();
+  }
+
+  @Test
+  void aRangeElsewhereThatHasLostItsMajorityIsListedWithoutALeader() {
+    TestCluster cluster = TestCluster.ready(9);
+    TestNode asked = cluster.directoryLeader();
+    List<String> directory = cluster.directoryReplicas().stream().map(node -> node.name).toList();
+    AdminReply.RangeInfo victim =
+        ranges(cluster, asked).ranges().stream()
+            .filter(range -> range.replicas().stream().noneMatch(directory::contains))
+            .findFirst()
+            .orElseThrow();
+    victim.replicas().stream()
+        .filter(name -> !name.equals(victim.leader()))
+        .forEach(name -> cluster.node(name).kill());
+    cluster.run(5_000);
+
+    assertThat(asked.isReady()).isTrue();
+    assertThat(health(cluster, asked).state()).isEqualTo("partly_unavailable");
+    AdminReply.Ranges listed = ranges(cluster, asked);
+    assertThat(listed.stale()).isFalse();
+    assertThat(listed.ranges())
+        .filteredOn(range -> range.leader() == null)
+        .hasSize(health(cluster, asked).unavailableRanges())
+        .anyMatch(range -> range.id() == victim.id());
+  }
+
+  private static AdminReply.Health health(TestCluster cluster, TestNode asked) {
+    return cluster.admin(asked, new AdminRequest.ReadStatus(), AdminReply.Health.class);
+  }
+
+  private static AdminReply.Ranges ranges(TestCluster cluster, TestNode asked) {
+    return cluster.admin(asked, new AdminRequest.ListRanges(null), AdminReply.Ranges.class);
+  }
+}
