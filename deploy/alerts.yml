@@ -2,6 +2,17 @@
 groups:
   - name: tallyhall
     rules:
+      # The other alerts need a node that answers. This one also fires if the job has no targets.
+      - alert: TallyhallNoNodeReady
+        expr: absent(tallyhall_ready == 1)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "No node is up and ready, or none can be scraped."}
+      - alert: TallyhallSeveralNodesDown
+        expr: count(up{job="tallyhall"} == 0) > 1
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Ranges that lay only on these nodes have nobody to report them."}
       - alert: TallyhallRangeUnavailable
         expr: tallyhall_leaderless_replicas > 0
         for: 30s
@@ -14,11 +25,19 @@ groups:
         annotations: {summary: "Too few of this node's peers agree on the time."}
       - alert: TallyhallRefusing
         expr: >
-          sum(rate(tallyhall_attempts_total{status=~"busy|unknown"}[5m]))
+          sum(rate(tallyhall_attempts_total{status=~"busy|moving|unknown"}[5m]))
           / sum(rate(tallyhall_attempts_total[5m])) > 0.01
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Over 1% of attempts get no decision."}
+      # A request that reaches no leader makes no attempt.
+      - alert: TallyhallHttpFailing
+        expr: >
+          sum(rate(tallyhall_http_responses_total{code=~"5.."}[5m]))
+          / sum(rate(tallyhall_http_responses_total[5m])) > 0.01
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "Over 1% of HTTP requests get no answer that they can use."}
       - alert: TallyhallDiskFilling
         expr: predict_linear(tallyhall_disk_free_bytes[3h], 6 * 3600) < 1e9
         for: 15m
@@ -28,7 +47,7 @@ groups:
         expr: up{job="tallyhall"} == 0 or tallyhall_ready == 0
         for: 5m
         labels: {severity: ticket}
-        annotations: {summary: "A node is down or has not caught up."}
+        annotations: {summary: "A node is down, has not caught up, or sees no leader."}
       - alert: TallyhallIndexMemoryFilling
         expr: tallyhall_index_memory_bytes / tallyhall_index_memory_max_bytes > 0.8
         for: 15m

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -13,18 +13,19 @@ const PORT = process.env.CONSOLE_TEST_PORT ?? "7950";
 const ORIGIN = `http://127.0.0.1:${PORT}`;
 const HOSTILE = "<img src=x onerror=alert(1)>/é?#";
 const folder = mkdtempSync(join(tmpdir(), "tallyhall-console-"));
+const SCREENSHOTS = fileURLToPath(new URL("../../target/checks", import.meta.url));
 const surprises = [];
 let cluster;
 let browser;
 let page;
 
-async function api(method, path, body) {
+async function api(method, path, body, code = 200) {
   const response = await fetch(`${ORIGIN}/v1/${path}`, {
     method,
     headers: { "content-type": "application/json" },
     body: JSON.stringify(body),
   });
-  assert.equal(response.status, 200, await response.text());
+  assert.equal(response.status, code, await response.text());
 }
 
 const putLimit = (workspace) =>
@@ -34,6 +35,13 @@ const putLimit = (workspace) =>
   });
 const open = (view) => page.goto(`${ORIGIN}/console/#${view}`);
 const see = (text) => page.getByText(text).first().waitFor();
+const shown = () => page.locator("body").innerText();
+
+/** Node 0 serves the page. `dev` is still the parent of each node that is signalled. */
+function signal(name, ...which) {
+  const { nodes } = JSON.parse(readFileSync(join(folder, "cluster.json"), "utf8"));
+  for (const index of which) process.kill(nodes[index].pid, name);
+}
 
 before(async () => {
   const launcher = fileURLToPath(new URL("../../tallyhall", import.meta.url));
@@ -117,8 +125,49 @@ test("says that a resent key was charged once", async () => {
   await page.getByRole("button", { name: "Show" }).click();
   await see("Charged once: 1,400 tokens.");
   await open("key?workspace=shop&key=req_2");
-  await see("Nothing is recorded");
+  await see("Nothing is recorded under “req_2” in “shop”.");
   assert.equal(await page.locator("table").count(), 0);
+});
+
+test("tells a mistyped workspace, a stray space, a grant and a denial from an unknown key", async () => {
+  await api("POST", "workspaces/shop/limits/tokens/grants", { key: "evt_1", amount: 5_000 });
+  await api("POST", "charge", { workspace: "shop", key: "big", amounts: { tokens: 900_000 } }, 429);
+  for (const [query, expected] of [
+    ["workspace=Shop&key=req_1", "There is no workspace named “Shop”."],
+    ["workspace=shop&key=req_1+", "Charged once: 1,400 tokens."],
+    ["workspace=shop&key=evt_1", "Granted once: 5,000 added to “tokens”"],
+    ["workspace=+shop&key=req_1", "have a space at one end"],
+    ["workspace=shop&key=big", "900,000 tokens did not fit the limit “tokens”."],
+  ]) {
+    await open(`key?${query}`);
+    await see(expected);
+    assert.doesNotMatch(await shown(), /Nothing is recorded/);
+  }
+});
+
+test("keeps the selection, the focus and a slow click through refreshes", async () => {
+  const hold = (key) =>
+    api("POST", "reserve", { workspace: "desk", key, amounts: { tokens: 1 }, ttl_ms: 3_600_000 });
+  await putLimit("desk");
+  await hold("kept");
+  await open("workspace?workspace=desk");
+  const link = page.getByRole("link", { name: "kept" });
+  await link.focus();
+  await link.selectText();
+  for (const key of ["a", "b", "c", "d", "last"]) await hold(key);
+  await page.getByRole("link", { name: "last" }).waitFor();
+  assert.deepEqual(
+    await page.evaluate(() => [String(getSelection()), document.activeElement.textContent]),
+    ["kept", "kept"],
+  );
+
+  await page.evaluate(() => getSelection().empty());
+  await link.hover();
+  const refreshed = page.waitForResponse("**/desk/holds");
+  await page.mouse.down();
+  await refreshed;
+  await page.mouse.up();
+  await see("Not charged yet: 1 tokens are held.");
 });
 
 test("gives the server's reason for a refusal", async () => {
@@ -160,4 +209,54 @@ test("stays small with 3,000 nodes and 30,000 ranges", async () => {
   await open("keyspace");
   await see("30,000 ranges");
   assert.ok((await page.locator("*").count()) < 2_500);
+  await page.unrouteAll({ behavior: "wait" });
+});
+
+test("looks out of date while its node hangs, and recovers with it", async () => {
+  await open("nodes");
+  await see("3 of 3");
+  signal("SIGSTOP", 0);
+  try {
+    await see("This node is not answering.");
+    assert.match(await shown(), /Out of date since/);
+    assert.doesNotMatch(await shown(), /3 of 3|Healthy/);
+  } finally {
+    signal("SIGCONT", 0);
+  }
+  await see("3 of 3");
+  assert.equal(await page.getByRole("alert").count(), 0);
+});
+
+test("shows an outage as one, in every view", async () => {
+  await api("POST", "admin/split", { workspace: "wide", ways: 128 });
+  signal("SIGKILL", 1, 2);
+  await open("nodes");
+  await see("Unavailable: no range can decide");
+  const figure = (label) =>
+    page
+      .locator(".tile", { hasText: new RegExp(`\\d${label}$`) })
+      .locator("b")
+      .innerText();
+  const ranges = await figure("ranges");
+  assert.ok(Number(ranges) > 128);
+  assert.equal(await figure("unavailable"), ranges);
+  await page.screenshot({ path: join(SCREENSHOTS, "outage.png") });
+
+  await open("keyspace");
+  await see(`${ranges} ranges in key order, ${ranges} without a leader`);
+  await see("may be out of date");
+
+  await open("key?workspace=shop&key=req_1");
+  await see("Not known: the look-up failed.");
+  assert.doesNotMatch(await shown(), /nothing|not charged/i);
+  assert.equal((await fetch(`${ORIGIN}/health/ready`)).status, 503);
+});
+
+test("looks out of date once its node has died", async () => {
+  await open("nodes");
+  await see("1 of 3");
+  signal("SIGKILL", 0);
+  await see("This node is not answering.");
+  assert.doesNotMatch(await shown(), /of 3/);
+  await page.screenshot({ path: join(SCREENSHOTS, "stale.png") });
 });

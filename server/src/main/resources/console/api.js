@@ -1,8 +1,12 @@
 /** Calls to the node that served this page. The token lives only as long as the tab. */
+import { clickEnded } from "./patch.js";
 
 /** @typedef {Record<string, number>} Amounts */
 /** @typedef {{name: string, state: string, zone: string, host: string, replicas: number, leaders: number, requests_per_s: number}} NodeInfo */
 /** @typedef {{id: number, leader: string | null, replicas: string[], learners: string[], first: string, last: string, requests_per_s: number, bytes: number, pinned: boolean}} RangeInfo */
+
+/** The server's message for these speaks of charging, which misleads about a read. */
+const UNDECIDED = ["busy", "moving", "unknown"];
 
 /** @param {string} token */
 export function useToken(token) {
@@ -17,7 +21,7 @@ export function useToken(token) {
  */
 export async function call(path, { body, tolerated } = {}) {
   const token = sessionStorage.getItem("token");
-  const response = await fetch(`/v1/${path}`, {
+  const answer = await fetch(`/v1/${path}`, {
     method: body ? "POST" : "GET",
     headers: {
       "content-type": "application/json",
@@ -25,10 +29,16 @@ export async function call(path, { body, tolerated } = {}) {
     },
     body: body && JSON.stringify(body),
     signal: AbortSignal.timeout(15_000),
-  });
-  const answer = await response.json();
-  if (!response.ok && answer.status !== tolerated) {
-    throw new Error(`${answer.status}: ${answer.message}`);
+  })
+    .then(async (response) => ({ ...(await response.json()), ok: response.ok }))
+    .catch(() => Promise.reject(new Error("This node is not answering.")));
+  await clickEnded();
+  if (!answer.ok && answer.status !== tolerated) {
+    throw new Error(
+      UNDECIDED.includes(answer.status)
+        ? `The cluster cannot answer now (${answer.status}).`
+        : `${answer.status}: ${answer.message}`,
+    );
   }
   return answer;
 }

@@ -1,4 +1,4 @@
-/** Shows the view that the address names, and keeps it fresh. */
+/** Shows the view that the address names, keeps it fresh, and says when it is not. */
 import { useToken } from "./api.js";
 import { keyView } from "./views/key.js";
 import { keyspaceView } from "./views/keyspace.js";
@@ -11,6 +11,9 @@ const VIEWS = new Map([
   ["workspace", workspaceView],
   ["key", keyView],
 ]);
+const SHORTEST_PAUSE_MS = 1_000;
+const LONGEST_PAUSE_MS = 5_000;
+const OVERDUE_MS = 3_000;
 const problem = /** @type {HTMLElement} */ (document.getElementById("problem"));
 const token = /** @type {HTMLInputElement} */ (document.getElementById("token"));
 
@@ -21,22 +24,38 @@ async function show() {
   }
   const view = (VIEWS.get(name) ?? nodesView)(new URLSearchParams(query));
   document.querySelector("main")?.replaceChildren(view.root);
-  while (view.root.isConnected) {
-    const began = performance.now();
-    const failure = document.hidden
-      ? ""
-      : await view.refresh().then(
-          () => "",
-          (error) => error.message,
-        );
+  let updatedAt = "";
+  /** @param {string} failure */
+  const report = (failure) => {
     if (view.root.isConnected) {
-      problem.textContent = failure;
+      const text = failure && updatedAt ? `Out of date since ${updatedAt}. ${failure}` : failure;
+      if (problem.textContent !== text) {
+        problem.textContent = text;
+      }
       problem.hidden = !failure;
+      view.root.classList.toggle("stale", Boolean(failure));
     }
-    // A large cluster takes longer to list, and so is asked less often.
-    await new Promise((resume) =>
-      setTimeout(resume, Math.max(1_000, 5 * (performance.now() - began))),
-    );
+  };
+  report("");
+  while (view.root.isConnected) {
+    let pause = SHORTEST_PAUSE_MS;
+    if (document.hidden) {
+      report("Refreshing…");
+    } else {
+      const began = performance.now();
+      const overdue = setTimeout(report, OVERDUE_MS, "This node is not answering.");
+      try {
+        await view.refresh();
+        updatedAt = new Date().toLocaleTimeString("en-GB");
+        report("");
+        // A large cluster takes longer to list, and so is asked less often.
+        pause = Math.min(LONGEST_PAUSE_MS, Math.max(pause, 5 * (performance.now() - began)));
+      } catch (error) {
+        report(/** @type {Error} */ (error).message);
+      }
+      clearTimeout(overdue);
+    }
+    await new Promise((resume) => setTimeout(resume, pause));
   }
 }
 

@@ -1,4 +1,5 @@
 /** Builds elements from text nodes only, so that a name or a key can never become markup. */
+import { patch } from "./patch.js";
 
 /** @typedef {Node | string} Content */
 /** @typedef {{root: HTMLElement, refresh: () => Promise<void>}} View */
@@ -35,6 +36,15 @@ export function note(text) {
   return element("p", { className: "note" }, text);
 }
 
+/** For figures that the node gave, but could not confirm. */
+export function unconfirmed() {
+  return element(
+    "p",
+    { className: "warning" },
+    "The directory has no leader or does not answer, so these figures may be out of date.",
+  );
+}
+
 /** @param {string} text */
 export function heading(text) {
   return element("h2", {}, text);
@@ -64,12 +74,16 @@ export function table(rows, columns) {
     className: typeof field(sample) === "number" ? "number" : "",
   }));
   /** @param {Row} row */
-  const cells = (row) =>
-    fields
+  const line = (row) => {
+    const cells = fields
       .map((field) => field(row))
       .map((value, i) =>
         element("td", { ...aligned[i] }, typeof value === "number" ? count(value) : value),
       );
+    const made = element("tr", {}, ...cells);
+    made.dataset.key = cells[0]?.textContent;
+    return made;
+  };
   const grid = element(
     "table",
     {},
@@ -82,15 +96,11 @@ export function table(rows, columns) {
         ...Object.keys(columns).map((title, i) => element("th", { ...aligned[i] }, title)),
       ),
     ),
-    element(
-      "tbody",
-      {},
-      ...rows.slice(0, MOST_ROWS).map((row) => element("tr", {}, ...cells(row))),
-    ),
+    element("tbody", {}, ...rows.slice(0, MOST_ROWS).map(line)),
   );
-  return rows.length <= MOST_ROWS
-    ? grid
-    : element("div", {}, grid, note(`The first ${MOST_ROWS} of ${count(rows.length)}.`));
+  const cut =
+    rows.length > MOST_ROWS ? [note(`The first ${MOST_ROWS} of ${count(rows.length)}.`)] : [];
+  return element("div", {}, grid, ...cut);
 }
 
 /**
@@ -98,16 +108,14 @@ export function table(rows, columns) {
  * @template Row
  * @param {string} label
  * @param {(row: Row) => unknown[]} searched
- * @param {(rows: Row[]) => Content} draw
+ * @param {(rows: Row[]) => Node} draw
  */
 export function filtered(label, searched, draw) {
   /** @type {Row[]} */
   let all = [];
   const results = element("div", {});
   const redraw = () =>
-    results.replaceChildren(
-      draw(all.filter((row) => searched(row).join(" ").includes(box.value.trim()))),
-    );
+    patch(results, draw(all.filter((row) => searched(row).join(" ").includes(box.value.trim()))));
   const box = element("input", {
     type: "search",
     placeholder: label,

@@ -1,5 +1,6 @@
 import { call } from "../api.js";
-import { addressForm, amounts, element, note, table } from "../widgets.js";
+import { patch } from "../patch.js";
+import { address, addressForm, amounts, count, element, note, table } from "../widgets.js";
 
 /** @type {(parameters: URLSearchParams) => import("../widgets.js").View} */
 export const keyView = (parameters) => {
@@ -12,11 +13,12 @@ export const keyView = (parameters) => {
   );
   async function refresh() {
     if (workspace && key) {
-      const answer = await call("lookup", { body: { workspace, key }, tolerated: "not_found" });
-      result.replaceChildren(
-        element("p", { className: "verdict" }, verdict(answer)),
-        ...evidence(answer),
-      );
+      try {
+        patch(result, ...(await describe(workspace, key)));
+      } catch (error) {
+        patch(result, verdict("Not known: the look-up failed. The key may have been charged."));
+        throw error;
+      }
     }
   }
   return {
@@ -25,45 +27,101 @@ export const keyView = (parameters) => {
   };
 };
 
-/** @param {any} answer */
-function verdict(answer) {
-  switch (answer.hold ?? answer.decision) {
+/**
+ * @param {string} workspace
+ * @param {string} key
+ * @returns {Promise<Node[]>}
+ */
+async function describe(workspace, key) {
+  const [found, granted] = await Promise.all([
+    call("lookup", { body: { workspace, key }, tolerated: "not_found" }),
+    call(`workspaces/${encodeURIComponent(workspace)}/grants?key=${encodeURIComponent(key)}`, {
+      tolerated: "not_found",
+    }),
+  ]);
+  /** @type {Node[]} */
+  const grants = (granted.grants ?? []).map((/** @type {any} */ grant) =>
+    verdict(
+      `Granted once: ${count(grant.amount)} added to “${grant.name}”, in the period from ${grant.period_start}.`,
+    ),
+  );
+  if (found.status === "found") {
+    return [verdict(outcome(found)), ...grants, ...evidence(found)];
+  }
+  if (grants.length > 0) {
+    return grants;
+  }
+  const trimmed = { workspace: workspace.trim(), key: key.trim() };
+  if (trimmed.workspace && trimmed.key && trimmed.workspace + trimmed.key !== workspace + key) {
+    return [
+      element(
+        "p",
+        { className: "warning" },
+        `“${workspace}” and “${key}” have a space at one end, and match no record. This is the result for `,
+        element(
+          "a",
+          { href: address("key", trimmed) },
+          `“${trimmed.workspace}” and “${trimmed.key}”`,
+        ),
+        ":",
+      ),
+      ...(await describe(trimmed.workspace, trimmed.key)),
+    ];
+  }
+  return granted.status === "not_found"
+    ? [
+        verdict(`There is no workspace named “${workspace}”.`),
+        note("Check its spelling and letter case. This says nothing about the key."),
+      ]
+    : [
+        verdict(`Nothing is recorded under “${key}” in “${workspace}”.`),
+        note(
+          "Keys are compared exactly, and belong to one workspace. This one was never decided here, or is older than keys are kept (at least 24 hours).",
+        ),
+      ];
+}
+
+/** @param {string} text */
+function verdict(text) {
+  return element("p", { className: "verdict" }, text);
+}
+
+/** @param {any} found */
+function outcome(found) {
+  const asked = amounts(found.amounts ?? {});
+  const overage = found.shortfall ? ` Over a limit by ${amounts(found.shortfall)}.` : "";
+  switch (found.hold ?? found.decision) {
     case "allowed":
-      return `Charged once: ${amounts(answer.amounts)}.`;
+      return `Charged once: ${amounts(found.committed ?? found.amounts)}.${overage}`;
     case "committed":
-      return `Charged once: ${amounts(answer.committed)}, of a hold of ${amounts(answer.amounts)}.`;
+      return `Charged once: ${amounts(found.committed)}, of a hold of ${asked}.${overage}`;
     case "open":
-      return `Not charged yet: ${amounts(answer.amounts)} are held.`;
+      return `Not charged yet: ${asked} are held.`;
     case "released":
-      return "Not charged: the hold was released.";
+      return `Not charged: the hold of ${asked} was released.`;
     case "expired":
-      return "Not charged: the hold expired.";
+      return `Not charged under this key: the hold of ${asked} expired.`;
     case "denied":
-      return "Not charged: the request was denied.";
+      return `Not charged: ${asked} did not fit the limit “${found.limit}”.`;
     case "voided":
       return "Not charged: the key was closed before any original arrived.";
     default:
-      return "Nothing is recorded under this key.";
+      return `Recorded as ${found.hold ?? found.decision}.`;
   }
 }
 
-/** @param {any} answer */
-function evidence(answer) {
-  if (answer.status === "not_found") {
-    return [
-      note(
-        "It was never decided in this workspace, or it is older than keys are kept (at least 24 hours).",
-      ),
-    ];
-  }
+/** @param {any} found */
+function evidence(found) {
   return [
-    table([answer], {
-      Decision: (found) => found.decision,
-      "Decided at": (found) => found.decided_at,
-      Hold: (found) => found.hold ?? "none",
+    table([found], {
+      Decision: (it) => it.decision,
+      "Decided at": (it) => it.decided_at,
+      Hold: (it) => it.hold ?? "none",
     }),
     note(
-      "A key has one record, however often it is sent. Two charges for one job mean that the caller used two keys: look up the other one.",
+      found.hold === "expired"
+        ? "A client that finished the work after that has recorded it under “record:” and this key's SHA-256 in hexadecimal."
+        : "A key has one record, however often it is sent. Two charges for one job mean that the caller used two keys: look up the other one.",
     ),
   ];
 }

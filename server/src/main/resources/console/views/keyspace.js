@@ -1,5 +1,15 @@
 import { call } from "../api.js";
-import { addressForm, count, element, filtered, heading, note, table } from "../widgets.js";
+import { patch } from "../patch.js";
+import {
+  addressForm,
+  count,
+  element,
+  filtered,
+  heading,
+  note,
+  table,
+  unconfirmed,
+} from "../widgets.js";
 import { rangeChanges } from "./range-changes.js";
 
 /** @typedef {import("../api.js").RangeInfo} RangeInfo */
@@ -30,8 +40,8 @@ export const keyspaceView = (parameters) => {
   /** @type {RangeInfo[]} */
   let before = [];
   async function refresh() {
-    /** @type {{ranges: RangeInfo[]}} */
-    const { ranges } = await call(
+    /** @type {{ranges: RangeInfo[], stale: boolean}} */
+    const { ranges, stale } = await call(
       workspace ? `admin/ranges?workspace=${encodeURIComponent(workspace)}` : "admin/ranges",
     );
     const time = new Date().toLocaleTimeString("en-GB");
@@ -40,9 +50,11 @@ export const keyspaceView = (parameters) => {
         .slice(0, MOST_CHANGES)
         .map((change) => element("li", {}, `${time} ${change}`)),
     );
-    changes.replaceChildren(...[...changes.children].slice(0, MOST_CHANGES));
+    for (const old of [...changes.children].slice(MOST_CHANGES)) {
+      old.remove();
+    }
     before = ranges;
-    chart.replaceChildren(...loadChart(ranges));
+    patch(chart, ...(stale ? [unconfirmed()] : []), ...loadChart(ranges));
     list.show(ranges.toSorted((a, b) => b.requests_per_s - a.requests_per_s));
   }
   return {
@@ -88,7 +100,7 @@ function loadChart(ranges) {
       y: 100 - height,
       width: 0.84,
       height,
-      fill: colours.get(range.leader ?? "") ?? "gray",
+      fill: colours.get(range.leader ?? "") ?? "crimson",
     });
     bar
       .appendChild(shape("title", {}))
@@ -101,12 +113,15 @@ function loadChart(ranges) {
     leaders.length > MOST_IN_LEGEND
       ? []
       : [...colours].map(([name, colour]) => {
-          const swatch = element("span", {}, "■ ");
-          swatch.style.color = colour;
+          const swatch = shape("svg", { class: "swatch", fill: colour, viewBox: "0 0 1 1" });
+          swatch.append(shape("circle", { cx: 0.5, cy: 0.5, r: 0.5 }));
           return element("span", {}, swatch, name);
         });
+  const leaderless = ranges.filter((range) => range.leader === null).length;
   return [
-    heading(`${count(ranges.length)} ranges in key order`),
+    heading(
+      `${count(ranges.length)} ranges in key order${leaderless ? `, ${count(leaderless)} without a leader` : ""}`,
+    ),
     svg,
     element("div", { className: "legend" }, ...legend),
     note(

@@ -1,7 +1,18 @@
 import { call } from "../api.js";
-import { count, element, filtered, heading, table, tiles } from "../widgets.js";
+import { patch } from "../patch.js";
+import { count, element, filtered, heading, note, table, tiles, unconfirmed } from "../widgets.js";
 
 /** @typedef {import("../api.js").NodeInfo} NodeInfo */
+
+const MOST_NAMED = 3;
+
+/** @type {Record<string, string>} */
+const STATES = {
+  healthy: "Healthy",
+  degraded: "Degraded, but every range decides",
+  partly_unavailable: "Unavailable in part",
+  unavailable: "Unavailable: no range can decide",
+};
 
 /** @type {(parameters: URLSearchParams) => import("../widgets.js").View} */
 export const nodesView = () => {
@@ -23,25 +34,20 @@ export const nodesView = () => {
   async function refresh() {
     /** @type {[any, {nodes: NodeInfo[]}]} */
     const [status, { nodes }] = await Promise.all([call("admin/status"), call("admin/nodes")]);
-    health.replaceChildren(
+    patch(
+      health,
+      element("p", { className: `verdict ${status.state}` }, STATES[status.state] ?? status.state),
+      ...(status.stale ? [unconfirmed()] : []),
       tiles({
         "nodes up": `${count(status.nodes_up)} of ${count(status.nodes)}`,
         "requests a second": count(nodes.reduce((sum, node) => sum + node.requests_per_s, 0)),
         ranges: count(status.ranges),
         "short of replicas": count(status.under_replicated),
         moving: count(status.moving),
-        unavailable: count(status.unavailable.length),
+        unavailable: count(status.unavailable_ranges),
       }),
+      ...waits(status),
     );
-    if (status.unavailable.length > 0) {
-      health.append(
-        heading("Ranges that cannot decide"),
-        table(status.unavailable, {
-          Range: (wait) => String(wait.range),
-          "Waits for": (wait) => wait.waits_for,
-        }),
-      );
-    }
     // Trouble first: in a large cluster it would otherwise be below the rows that are shown.
     list.show(
       nodes.toSorted(
@@ -53,3 +59,25 @@ export const nodesView = () => {
   }
   return { root: element("section", {}, health, list.root), refresh };
 };
+
+/** @param {{unavailable: {range: number, waits_for: string}[], unavailable_ranges: number}} status */
+function waits({ unavailable, unavailable_ranges }) {
+  const unlisted = unavailable_ranges - unavailable.filter((wait) => wait.range !== 0).length;
+  // One dead node stops many ranges for one reason.
+  const reasons = [...Map.groupBy(unavailable, (wait) => wait.waits_for)];
+  return unavailable.length === 0
+    ? []
+    : [
+        heading("Ranges that cannot decide"),
+        table(reasons, {
+          "Waiting for": ([reason]) => reason,
+          Ranges: ([, each]) =>
+            each
+              .slice(0, MOST_NAMED)
+              .map((wait) => wait.range || "the directory")
+              .join(", ") +
+            (each.length > MOST_NAMED ? ` and ${each.length - MOST_NAMED} more` : ""),
+        }),
+        ...(unlisted > 0 ? [note(`${count(unlisted)} more ranges wait and are not listed.`)] : []),
+      ];
+}

@@ -1,4 +1,5 @@
 import { call, pages } from "../api.js";
+import { patch } from "../patch.js";
 import { address, addressForm, amounts, element, heading, note, table } from "../widgets.js";
 
 const MOST_LISTED = 50;
@@ -11,7 +12,7 @@ export const workspaceView = (parameters) => {
   return {
     root: element("section", {}, addressForm("workspace", parameters, ["workspace"]), details),
     refresh: async () =>
-      details.replaceChildren(...(await (workspace ? describe(workspace) : someWorkspaces()))),
+      patch(details, ...(await (workspace ? describe(workspace) : someWorkspaces()))),
   };
 };
 
@@ -41,6 +42,7 @@ async function describe(workspace) {
       Used: (limit) => limit.used,
       Held: (limit) => limit.held,
       Remaining: (limit) => limit.remaining,
+      Overage: (limit) => limit.overage,
       Resets: (limit) => limit.period_end ?? "never",
     }),
     heading("Allotments by range"),

@@ -1,0 +1,48 @@
+# promtool test rules deploy/alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: one node of three is down, and nobody is paged
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallyhall",instance="a"}', values: 1x5 0x30}
+      - {series: 'up{job="tallyhall",instance="b"}', values: 1x36}
+      - {series: 'tallyhall_ready{job="tallyhall",instance="b"}', values: 1x36}
+      - {series: 'tallyhall_attempts_total{status="allowed"}', values: 0+1000x36}
+      - {series: 'tallyhall_attempts_total{status="moving"}', values: 0+2x36}
+    promql_expr_test:
+      - expr: count by (alertname, severity) (ALERTS{alertstate="firing"})
+        eval_time: 30m
+        exp_samples: [{labels: '{alertname="TallyhallNodeDown",severity="ticket"}', value: 1}]
+  - name: every node is down
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallyhall",instance="a"}', values: 1x5 0x30}
+      - {series: 'up{job="tallyhall",instance="b"}', values: 1x5 0x30}
+      - {series: 'tallyhall_ready{job="tallyhall",instance="a"}', values: 1x5 stale}
+    promql_expr_test:
+      - expr: &pages count by (alertname) (ALERTS{alertstate="firing",severity="page"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TallyhallNoNodeReady"}', value: 1}
+          - {labels: '{alertname="TallyhallSeveralNodesDown"}', value: 1}
+  - name: service discovery has dropped every node
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tallyhall",instance="a"}', values: 1x5 stale}
+      - {series: 'tallyhall_ready{job="tallyhall",instance="a"}', values: 1x5 stale}
+    promql_expr_test:
+      - expr: *pages
+        eval_time: 10m
+        exp_samples: [{labels: '{alertname="TallyhallNoNodeReady"}', value: 1}]
+  - name: callers get only moving
+    interval: 1m
+    input_series:
+      - {series: 'tallyhall_ready{job="tallyhall",instance="a"}', values: 1x30}
+      - {series: 'tallyhall_attempts_total{status="moving"}', values: 0+100x30}
+      - {series: 'tallyhall_http_responses_total{code="503"}', values: 0+10x30}
+    promql_expr_test:
+      - expr: *pages
+        eval_time: 20m
+        exp_samples:
+          - {labels: '{alertname="TallyhallHttpFailing"}', value: 1}
+          - {labels: '{alertname="TallyhallRefusing"}', value: 1}
