@@ -2,9 +2,7 @@ package io.tallyhall.api;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import java.time.DateTimeException;
 import java.time.OffsetDateTime;
-import java.time.ZoneId;
 import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
@@ -16,11 +14,7 @@ public record LimitSpec(String meter, PeriodKind period, String timeZone, @Nulla
   public LimitSpec {
     Rules.checkName("meter", meter);
     Rules.checkInstant("anchor", anchorMs);
-    try {
-      timeZone = ZoneId.of(timeZone).getId();
-    } catch (DateTimeException e) {
-      throw new InvalidRequestException("time_zone must be an IANA zone such as Europe/Paris");
-    }
+    timeZone = ZoneNames.normalize(timeZone);
   }
 
   /** Calendar periods in UTC. */

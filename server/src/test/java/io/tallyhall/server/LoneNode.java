@@ -11,6 +11,7 @@ import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.JdkZones;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.server.runtime.FolderDisk;
@@ -57,12 +58,13 @@ final class LoneNode implements Clock, Workers, AutoCloseable {
         Node.open(
             SETTINGS,
             new Environment(
-                this,
-                new Timers(this),
-                new Random(start.toEpochMilli()),
-                (_, _, _) -> {},
-                disk,
-                this),
+                    this,
+                    new Timers(this),
+                    new Random(start.toEpochMilli()),
+                    (_, _, _) -> {},
+                    disk,
+                    this)
+                .withZones(new JdkZones()),
             tuning);
     turnUntil(node::isReady);
   }

@@ -6,8 +6,10 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Period;
 import io.tallyhall.ledger.plan.Plan;
 import java.math.BigInteger;
+import org.jspecify.annotations.Nullable;
 
 /** One step of a log entry. The leader has already looked its key up. */
 public sealed interface Command {
@@ -55,13 +57,27 @@ public sealed interface Command {
     Position home();
   }
 
-  /** A {@link Request.PutLimit}, {@link Request.DeleteLimit} or {@link Request.Grant}. */
-  record Change(Position home, Request.OnWorkspace request) implements OnAccount {
+  /**
+   * A {@link Request.PutLimit}, {@link Request.DeleteLimit} or {@link Request.Grant}.
+   *
+   * @param period a PUT's current period; null if its leader does not know the time zone
+   * @param version1 whether it is a PUT of version 1, under which a raise could lower the cap
+   */
+  record Change(
+      Position home, Request.OnWorkspace request, @Nullable Period period, boolean version1)
+      implements OnAccount {
+    public Change(Position home, Request.OnWorkspace request) {
+      this(home, request, null, false);
+    }
+
     @Override
     public String workspace() {
       return request.workspace();
     }
   }
+
+  /** Stores one of a limit's periods. Home's leader works it out, and the holders copy home's. */
+  record Open(Position home, String workspace, int limit, Period period) implements OnAccount {}
 
   /** A holder takes on home's plan. */
   record Adopt(Position home, String workspace, Plan plan) implements OnAccount {}

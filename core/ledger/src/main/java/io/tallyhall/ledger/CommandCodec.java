@@ -10,6 +10,7 @@ import io.tallyhall.ledger.budget.Link;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Period;
 import io.tallyhall.ledger.plan.Plan;
 import org.jspecify.annotations.Nullable;
 
@@ -24,13 +25,15 @@ public final class CommandCodec {
     EXTEND,
     REVIEW,
     CLOSE,
-    PUT,
+    VERSION_1_PUT,
     DELETE,
     GRANT,
     ADOPT,
     SETTLE,
     GIVE,
-    RECEIVE
+    RECEIVE,
+    PUT,
+    OPEN
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -59,6 +62,8 @@ public final class CommandCodec {
       case Command.Review(Position position) -> start(Tag.REVIEW, position, out);
       case Command.Close(Position position) -> start(Tag.CLOSE, position, out);
       case Command.Change change -> writeChange(change, out);
+      case Command.Open open ->
+          open.period().write(start(Tag.OPEN, open, out).varint(open.limit()));
       case Command.Adopt adopt -> adopt.plan().write(start(Tag.ADOPT, adopt, out));
       case Command.Settle settle -> start(Tag.SETTLE, settle, out).varint(settle.planVersion());
       case Command.Give give -> {
@@ -93,16 +98,10 @@ public final class CommandCodec {
       case EXTEND -> new Command.Extend(at, in.varint());
       case REVIEW -> new Command.Review(at);
       case CLOSE -> new Command.Close(at);
-      case PUT ->
-          new Command.Change(
-              at,
-              new Request.PutLimit(
-                  in.string(),
-                  in.string(),
-                  LimitSpec.read(in),
-                  in.varint(),
-                  readVersion(in),
-                  in.fixed64()));
+      case VERSION_1_PUT -> new Command.Change(at, readPut(in), null, true);
+      case PUT -> new Command.Change(at, readPut(in), in.bool() ? Period.read(in) : null, false);
+      case OPEN ->
+          new Command.Open(at, in.string(), in.upTo(Plan.MAX_LIMITS_EVER), Period.read(in));
       case DELETE ->
           new Command.Change(
               at, new Request.DeleteLimit(in.string(), in.string(), readVersion(in), in.fixed64()));
@@ -121,8 +120,12 @@ public final class CommandCodec {
   private static void writeChange(Command.Change change, ByteWriter out) {
     switch (change.request()) {
       case Request.PutLimit put -> {
-        put.spec().write(start(Tag.PUT, change, out).string(put.name()));
+        Tag tag = change.version1() ? Tag.VERSION_1_PUT : Tag.PUT;
+        put.spec().write(start(tag, change, out).string(put.name()));
         writeVersion(put.ifVersion(), out.varint(put.size())).fixed64(put.changeId());
+        if (!change.version1()) {
+          writePeriod(change.period(), out);
+        }
       }
       case Request.DeleteLimit delete ->
           writeVersion(delete.ifVersion(), start(Tag.DELETE, change, out).string(delete.name()))
@@ -143,6 +146,18 @@ public final class CommandCodec {
   private static ByteWriter start(Tag tag, Position position, ByteWriter out) {
     position.write(out.u8(tag.ordinal()));
     return out;
+  }
+
+  private static Request.PutLimit readPut(ByteReader in) {
+    return new Request.PutLimit(
+        in.string(), in.string(), LimitSpec.read(in), in.varint(), readVersion(in), in.fixed64());
+  }
+
+  private static void writePeriod(@Nullable Period period, ByteWriter out) {
+    out.bool(period != null);
+    if (period != null) {
+      period.write(out);
+    }
   }
 
   private static ByteWriter writeVersion(@Nullable Long version, ByteWriter out) {

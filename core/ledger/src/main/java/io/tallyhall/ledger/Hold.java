@@ -4,14 +4,17 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Period;
 import io.tallyhall.ledger.plan.Plan;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * An open reservation. It is range state until it ends, and only then gets its record.
  *
  * @param rank with the position's workspace hash, names the account
  * @param limits the ids of the limits that admitted it, which are those that settle it
+ * @param periods where each of them admitted it; a split may take it to a range without them
  */
 public record Hold(
     Position position,
@@ -19,11 +22,16 @@ public record Hold(
     byte[] key,
     Cost cost,
     int[] limits,
+    List<Period> periods,
     long decidedAtMs,
     long expiresAtMs)
     implements KeyState {
   Hold expiringAt(long timeMs) {
-    return new Hold(position, rank, key, cost, limits, decidedAtMs, timeMs);
+    return new Hold(position, rank, key, cost, limits, periods, decidedAtMs, timeMs);
+  }
+
+  Hold admittedIn(List<Period> newPeriods) {
+    return new Hold(position, rank, key, cost, limits, newPeriods, decidedAtMs, expiresAtMs);
   }
 
   void write(ByteWriter out) {
@@ -35,6 +43,9 @@ public record Hold(
       out.varint(limit);
     }
     out.varint(decidedAtMs).varint(expiresAtMs);
+    for (Period period : periods) {
+      out.varint(decidedAtMs - period.startMs()).varint(period.endMs() - decidedAtMs);
+    }
   }
 
   static Position positionOf(byte[] written) {
@@ -42,12 +53,22 @@ public record Hold(
   }
 
   static Hold read(ByteReader in) {
+    Hold hold = readWithoutPeriods(in);
+    Period[] periods = new Period[hold.limits.length];
+    Arrays.setAll(
+        periods, _ -> new Period(hold.decidedAtMs - in.varint(), hold.decidedAtMs + in.varint()));
+    return hold.admittedIn(List.of(periods));
+  }
+
+  /** All that version 1 wrote. */
+  static Hold readWithoutPeriods(ByteReader in) {
     return new Hold(
         Position.read(in),
         in.upTo(Integer.MAX_VALUE),
         in.bytes(),
         Cost.read(in),
         readLimits(in),
+        List.of(),
         in.varint(),
         in.varint());
   }

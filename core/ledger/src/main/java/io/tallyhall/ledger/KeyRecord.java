@@ -13,8 +13,19 @@ import io.tallyhall.ledger.plan.Plan;
 public sealed interface KeyRecord extends KeyState {
   record Charged(long decidedAtMs, Cost cost) implements KeyRecord {}
 
-  /** {@code limit} is the id of the limit that had no room. */
-  record Denied(long decidedAtMs, boolean reservation, Cost cost, int limit) implements KeyRecord {}
+  /**
+   * @param limit the id of the limit that had no room
+   * @param resetsAtMs the end of its period, which the record may outlive
+   */
+  record Denied(long decidedAtMs, boolean reservation, Cost cost, int limit, long resetsAtMs)
+      implements KeyRecord {
+    /** The {@code resetsAtMs} of a record that version 1 wrote. */
+    public static final long NOT_RECORDED = 0;
+
+    public Denied resettingAt(long timeMs) {
+      return new Denied(decidedAtMs, reservation, cost, limit, timeMs);
+    }
+  }
 
   /** A finish-only resend or a release came before any original. */
   record Voided(long decidedAtMs) implements KeyRecord {}
@@ -33,14 +44,16 @@ public sealed interface KeyRecord extends KeyState {
   /** The first byte of a stored record. The order is part of the disk format. */
   enum Kind {
     CHARGED,
-    CHARGE_DENIED,
-    RESERVE_DENIED,
+    VERSION_1_CHARGE_DENIED,
+    VERSION_1_RESERVE_DENIED,
     VOIDED,
     RELEASED,
     EXPIRED,
     COMMITTED,
     COMMITTED_SHORT,
-    LIMIT_CHANGE
+    LIMIT_CHANGE,
+    CHARGE_DENIED,
+    RESERVE_DENIED
   }
 
   /** The store keeps {@code endedAtMs} itself, so times are written relative to it. */
@@ -50,7 +63,7 @@ public sealed interface KeyRecord extends KeyState {
       case Denied denied -> {
         denied.cost.write(
             out.u8((denied.reservation ? Kind.RESERVE_DENIED : Kind.CHARGE_DENIED).ordinal()));
-        out.varint(denied.limit);
+        out.varint(denied.limit).varint(denied.resetsAtMs - endedAtMs);
       }
       case Voided _ -> out.u8(Kind.VOIDED.ordinal());
       case Unused unused -> {
@@ -80,9 +93,11 @@ public sealed interface KeyRecord extends KeyState {
     Kind kind = in.oneOf(Kind.values());
     return switch (kind) {
       case CHARGED -> new Charged(endedAtMs, Cost.read(in));
+      case VERSION_1_CHARGE_DENIED, VERSION_1_RESERVE_DENIED ->
+          readDenial(endedAtMs, kind == Kind.VERSION_1_RESERVE_DENIED, in);
       case CHARGE_DENIED, RESERVE_DENIED ->
-          new Denied(
-              endedAtMs, kind == Kind.RESERVE_DENIED, Cost.read(in), in.upTo(Plan.MAX_LIMITS_EVER));
+          readDenial(endedAtMs, kind == Kind.RESERVE_DENIED, in)
+              .resettingAt(endedAtMs + in.varint());
       case VOIDED -> new Voided(endedAtMs);
       case RELEASED, EXPIRED -> {
         long decidedAtMs = endedAtMs - in.varint();
@@ -102,5 +117,10 @@ public sealed interface KeyRecord extends KeyState {
       }
       case LIMIT_CHANGE -> new LimitChange(endedAtMs, PastChange.read(in), in.varint());
     };
+  }
+
+  private static Denied readDenial(long endedAtMs, boolean reservation, ByteReader in) {
+    return new Denied(
+        endedAtMs, reservation, Cost.read(in), in.upTo(Plan.MAX_LIMITS_EVER), Denied.NOT_RECORDED);
   }
 }

@@ -9,8 +9,11 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.plan.Cost;
+import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -94,13 +97,19 @@ public final class Ledger {
     };
   }
 
-  /** What must be free here for the command to be decided at {@code nowMs}, given its proof. */
-  public List<Units> needs(Command.Spending command, long nowMs) {
+  /**
+   * What must be free here for the command to be decided at {@code nowMs}, given its proof. Null if
+   * a period that it needs has not been opened here.
+   */
+  public @Nullable List<Units> needs(Command.Spending command, long nowMs) {
     List<Units> needs = new ArrayList<>(2);
     switch (command) {
       case Command.Admit admit -> {
         Account account = accounts.get(admit.position(), admit.rank());
         int[] limits = account.plan().limitsOn(admit.cost());
+        if (!account.hasPeriods(limits, nowMs)) {
+          return null;
+        }
         if (Spend.denyingLimit(account, limits, admit.cost(), nowMs, admit.proof()) == Spend.NONE) {
           for (int limit : limits) {
             needs.add(
@@ -113,6 +122,9 @@ public final class Ledger {
         Hold hold = holds.get(commit.position());
         if (hold != null) {
           Account account = accounts.get(hold.position(), hold.rank());
+          if (!account.hasPeriods(hold.limits(), hold.decidedAtMs())) {
+            return null;
+          }
           Cost charged = Spend.chargeable(account, hold, commit);
           for (int limit : hold.limits()) {
             needs.add(
@@ -128,7 +140,8 @@ public final class Ledger {
 
   /** Whether this holder alone has enough for the cost at {@code nowMs}. */
   public static boolean hasFree(Account account, Cost cost, long nowMs) {
-    return Spend.isFree(account, account.plan().limitsOn(cost), cost, nowMs);
+    int[] limits = account.plan().limitsOn(cost);
+    return account.hasPeriods(limits, nowMs) && Spend.isFree(account, limits, cost, nowMs);
   }
 
   /** Keeps what lies before the first child. No hold or record is visited. */
@@ -180,14 +193,19 @@ public final class Ledger {
     boolean reservation = admit.ttlMs() != 0;
     if (limits.length == 0) {
       return Outcome.Plain.NO_LIMIT;
+    } else if (!account.hasPeriods(limits, timeMs)) {
+      return Outcome.Plain.NO_PERIOD;
     } else if (!Spend.isFree(account, limits, cost, timeMs)) {
       int limit = Spend.denyingLimit(account, limits, cost, timeMs, admit.proof());
-      return limit == Spend.NONE
-          ? Outcome.Plain.SHORT
-          : record(admit.position(), new KeyRecord.Denied(timeMs, reservation, cost, limit));
+      if (limit == Spend.NONE) {
+        return Outcome.Plain.SHORT;
+      }
+      long resetsAtMs = account.peek(limit, timeMs).period().endMs();
+      return record(
+          admit.position(), new KeyRecord.Denied(timeMs, reservation, cost, limit, resetsAtMs));
     }
     for (int limit : limits) {
-      Allotment allotment = account.touch(limit, timeMs, timeMs);
+      Allotment allotment = account.touch(limit, timeMs);
       long amount = Spend.amountOn(account, limit, cost);
       if (reservation) {
         allotment.hold(amount);
@@ -203,13 +221,14 @@ public final class Ledger {
                 admit.key(),
                 cost,
                 limits,
+                Arrays.stream(limits).mapToObj(id -> account.peek(id, timeMs).period()).toList(),
                 timeMs,
                 timeMs + admit.ttlMs()))
         : record(admit.position(), new KeyRecord.Charged(timeMs, cost));
   }
 
   private Outcome commit(Hold hold, Command.Commit commit) {
-    Account account = accounts.get(hold.position(), hold.rank());
+    Account account = withPeriodsOf(hold);
     Cost charged = Spend.chargeable(account, hold, commit);
     for (int limit : hold.limits()) {
       long excess = Spend.excessOn(account, limit, hold, charged);
@@ -238,15 +257,23 @@ public final class Ledger {
 
   /** A hold is settled in the period that admitted it. */
   private void end(Hold hold, @Nullable Cost charged) {
-    Account account = accounts.edit(accounts.get(hold.position(), hold.rank()));
+    Account account = withPeriodsOf(hold);
     for (int limit : hold.limits()) {
       account
-          .touch(limit, hold.decidedAtMs(), timeMs)
+          .touch(limit, hold.decidedAtMs())
           .settle(
               Spend.amountOn(account, limit, hold.cost()),
               charged == null ? 0 : Spend.amountOn(account, limit, charged));
     }
     holds.remove(hold.position());
+  }
+
+  private Account withPeriodsOf(Hold hold) {
+    Account account = accounts.edit(accounts.get(hold.position(), hold.rank()));
+    for (int i = 0; i < hold.limits().length; i++) {
+      account.open(hold.limits()[i], hold.periods().get(i), hold.decidedAtMs(), timeMs);
+    }
+    return account;
   }
 
   private Hold keep(Hold hold) {
@@ -272,19 +299,26 @@ public final class Ledger {
     Account account = found == null ? accounts.blank(home, command.workspace(), bounds) : found;
     switch (command) {
       case Command.Change change -> {
-        return new LimitChanges(accounts, account, records, timeMs).apply(change.request());
+        return new LimitChanges(accounts, account, records, change, timeMs).apply();
       }
+      case Command.Open open -> accounts.edit(account).open(open.limit(), open.period(), timeMs);
       case Command.Adopt adopt -> accounts.edit(account).adopt(adopt.plan());
       case Command.Settle settle -> accounts.edit(account).settle(settle.planVersion());
-      case Command.Give give ->
-          allotment(account, give.units().budget()).give(give.peer(), give.units().amount());
-      case Command.Receive receive ->
-          allotment(account, receive.budget()).receive(receive.peer(), receive.total());
+      case Command.Give(_, _, Position peer, Units units) -> {
+        return transfer(account, units.budget(), own -> own.give(peer, units.amount()));
+      }
+      case Command.Receive(_, _, Position peer, Budget budget, BigInteger total) -> {
+        return transfer(account, budget, own -> own.receive(peer, total));
+      }
     }
     return Outcome.Plain.DONE;
   }
 
-  private Allotment allotment(Account account, Budget budget) {
-    return accounts.edit(account).touch(budget.limit(), budget.periodStartMs(), timeMs);
+  private Outcome transfer(Account account, Budget budget, Consumer<Allotment> action) {
+    if (!account.has(budget)) {
+      return Outcome.Plain.NO_PERIOD;
+    }
+    action.accept(accounts.edit(account).touch(budget.limit(), budget.periodStartMs()));
+    return Outcome.Plain.DONE;
   }
 }

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /** A ledger at one instant, for checkpoints and snapshots. Any one thread may encode it. */
 public final class LedgerImage {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final int PIECE_BYTES = 128 << 10;
 
   /** The order is part of the disk format. */
@@ -51,10 +51,12 @@ public final class LedgerImage {
     }
   }
 
-  public static Ledger restore(Bounds bounds, Ledger.RecordSink records, Iterator<byte[]> pieces) {
+  /** {@code version1} is used only for an image of that version. */
+  public static Ledger restore(
+      Bounds bounds, Ledger.RecordSink records, Version1 version1, Iterator<byte[]> pieces) {
     ByteReader head = new ByteReader(pieces.hasNext() ? pieces.next() : new byte[0]);
     int format = head.u8();
-    if (format != FORMAT) {
+    if (format != FORMAT && format != Version1.FORMAT) {
       throw new MalformedException("ledger format " + format + " is unknown to this release");
     }
     Ledger ledger = new Ledger(bounds, records);
@@ -63,7 +65,10 @@ public final class LedgerImage {
       for (ByteReader in = new ByteReader(pieces.next()); in.remaining() > 0; ) {
         switch (in.oneOf(Item.values())) {
           case ACCOUNT -> ledger.accounts().put(Account.read(in));
-          case HOLD -> ledger.holds().put(Hold.read(in));
+          case HOLD ->
+              ledger
+                  .holds()
+                  .put(format == Version1.FORMAT ? version1.readHold(ledger, in) : Hold.read(in));
         }
       }
     }

@@ -10,6 +10,7 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.Period;
 import io.tallyhall.ledger.plan.Plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,24 +19,36 @@ import org.jspecify.annotations.Nullable;
 final class LimitChanges {
   private final Accounts accounts;
   private final Ledger.RecordSink records;
+  private final Command.Change change;
   private final long nowMs;
   private Account account;
 
-  LimitChanges(Accounts accounts, Account account, Ledger.RecordSink records, long nowMs) {
+  LimitChanges(
+      Accounts accounts,
+      Account account,
+      Ledger.RecordSink records,
+      Command.Change change,
+      long nowMs) {
     this.accounts = accounts;
     this.account = account;
     this.records = records;
+    this.change = change;
     this.nowMs = nowMs;
   }
 
   /** A change is remembered twice: its record lasts for the retention, its place here by count. */
-  Outcome.Changed apply(Request.OnWorkspace request) {
+  Outcome apply() {
+    Request.OnWorkspace request = change.request();
     long changeId = PastChange.idOf(request);
     Answer earlier = account.answerTo(changeId);
     if (earlier != null) {
       return outcomeOf(earlier);
     }
-    Outcome.Changed changed = outcomeOf(make(request));
+    Answer answer = make(request);
+    if (answer == null) {
+      return Outcome.Plain.NO_PERIOD;
+    }
+    Outcome.Changed changed = outcomeOf(answer);
     Position recordAt = PastChange.positionOf(request);
     if (recordAt != null) {
       PastChange past = new PastChange(changeId, changed.answer());
@@ -46,7 +59,8 @@ final class LimitChanges {
     return changed;
   }
 
-  private Answer make(Request request) {
+  /** Null if the change needs the current period, which is not at hand. */
+  private @Nullable Answer make(Request request) {
     return switch (request) {
       case Request.PutLimit put -> put(put);
       case Request.DeleteLimit delete -> delete(delete);
@@ -60,8 +74,12 @@ final class LimitChanges {
     return new Outcome.Changed(answer, refused ? 0 : account.plan().version());
   }
 
-  private Answer put(Request.PutLimit put) {
+  private @Nullable Answer put(Request.PutLimit put) {
     Plan plan = account.plan();
+    Limit same = plan.find(put.name(), put.spec());
+    if (same == null && change.period() == null) {
+      return invalid("time_zone must be an IANA zone that the nodes know, such as Europe/Paris");
+    }
     Limit live = plan.live(put.name());
     Answer conflict = versionConflict(put.ifVersion(), live);
     if (conflict != null) {
@@ -82,10 +100,22 @@ final class LimitChanges {
               + Plan.MAX_LIMITS_EVER
               + " different limits, deleted ones included");
     }
+    Period period =
+        same != null && account.hasPeriod(limit.id(), nowMs)
+            ? account.peek(limit.id(), nowMs).period()
+            : change.period();
+    if (period == null || !period.contains(nowMs)) {
+      return null;
+    }
     define(limit);
-    account.touch(limit.id(), nowMs, nowMs);
+    account.open(limit.id(), period, nowMs, nowMs);
     for (Allotment allotment : account.periods(limit.id()).all()) {
-      if (allotment.period().endMs() > nowMs) {
+      if (allotment.period().endMs() <= nowMs) {
+        continue;
+      }
+      if (change.version1()) {
+        allotment.resizeAsVersion1(limit.size(), account.plan().version());
+      } else {
         allotment.resize(limit.size(), account.plan().version());
       }
     }
@@ -96,16 +126,10 @@ final class LimitChanges {
   /** The same limit put again resumes its ledger, and a name's version never repeats. */
   private Limit successor(Request.PutLimit put) {
     Plan plan = account.plan();
-    int id = plan.limits().size();
-    long createdAtMs = nowMs;
-    long version = 0;
-    for (Limit namesake : namesakes(put.name())) {
-      version = Math.max(version, namesake.version());
-      if (namesake.spec().equals(put.spec())) {
-        id = namesake.id();
-        createdAtMs = namesake.createdAtMs();
-      }
-    }
+    Limit same = plan.find(put.name(), put.spec());
+    int id = same == null ? plan.limits().size() : same.id();
+    long createdAtMs = same == null ? nowMs : same.createdAtMs();
+    long version = namesakes(put.name()).stream().mapToLong(Limit::version).max().orElse(0);
     return new Limit(
         id,
         put.name(),
@@ -132,7 +156,7 @@ final class LimitChanges {
     return deleted.view();
   }
 
-  private Answer grant(Request.Grant grant) {
+  private @Nullable Answer grant(Request.Grant grant) {
     for (Limit namesake : namesakes(grant.name())) {
       for (Allotment allotment : account.periods(namesake.id()).all()) {
         Long granted = allotment.pool().grants().get(grant.key());
@@ -146,6 +170,8 @@ final class LimitChanges {
     Limit live = account.plan().live(grant.name());
     if (live == null) {
       return noSuchLimit(grant.name());
+    } else if (!account.hasPeriod(live.id(), nowMs)) {
+      return null;
     }
     Pool pool = account.peek(live.id(), nowMs).pool();
     if (pool.cap() + grant.amount() > Rules.MAX_AMOUNT) {
@@ -154,7 +180,7 @@ final class LimitChanges {
       return invalid("key: a limit may have " + Pool.MAX_GRANTS + " grants in one period");
     }
     define(live.changed(live.size(), true));
-    Allotment allotment = account.touch(live.id(), nowMs, nowMs);
+    Allotment allotment = account.touch(live.id(), nowMs);
     allotment.grant(grant.key(), grant.amount());
     settleIfAlone();
     return new Answer.Granted(grant.amount(), allotment.period().startMs(), false);

@@ -13,6 +13,8 @@ public sealed interface Outcome permits KeyState, Outcome.Plain, Outcome.Changed
     HOLD_GONE,
     /** A limit was deleted after the command was proposed. */
     NO_LIMIT,
+    /** The entry's time lies in a period that has not been opened here. */
+    NO_PERIOD,
     /** This holder has too little, and no proof that the others have too. */
     SHORT
   }

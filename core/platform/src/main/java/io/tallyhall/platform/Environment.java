@@ -10,7 +10,8 @@ public record Environment(
     Network network,
     Disk disk,
     Workers workers,
-    Memory memory) {
+    Memory memory,
+    Zones zones) {
   public Environment(
       Clock clock,
       Timers timers,
@@ -18,6 +19,21 @@ public record Environment(
       Network network,
       Disk disk,
       Workers workers) {
-    this(clock, timers, random, network, disk, workers, Memory.PLAIN);
+    this(clock, timers, random, network, disk, workers, Memory.PLAIN, Zones.UTC_ONLY);
+  }
+
+  public Environment(
+      Clock clock,
+      Timers timers,
+      RandomGenerator random,
+      Network network,
+      Disk disk,
+      Workers workers,
+      Memory memory) {
+    this(clock, timers, random, network, disk, workers, memory, new JdkZones());
+  }
+
+  public Environment withZones(Zones table) {
+    return new Environment(clock, timers, random, network, disk, workers, memory, table);
   }
 }

@@ -28,6 +28,7 @@ public final class RangeMachine implements StateMachine {
       String workspace,
       String ledger,
       long periodStartMs,
+      long periodEndMs,
       long minted,
       long free,
       long held,
@@ -50,9 +51,14 @@ public final class RangeMachine implements StateMachine {
     if (proposal instanceof Batch batch) {
       requireNonNull(leader).term().apply(batch);
     } else {
-      Batch.applyEncoded(command, ledger);
+      Batch.applyEncoded(command, ledger, service.version1());
     }
     service.noteStamp(ledger.timeMs());
+  }
+
+  @Override
+  public void prepareVersion1Split(List<Bounds> children) {
+    service.version1().prepareSplit(ledger, children);
   }
 
   @Override
@@ -109,6 +115,7 @@ public final class RangeMachine implements StateMachine {
         account.name(),
         limit.name() + "#" + limit.id(),
         allotment.period().startMs(),
+        allotment.period().endMs(),
         allotment.pool().cap(),
         figures.free(),
         figures.held(),

@@ -10,6 +10,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.LedgerImage;
+import io.tallyhall.ledger.Version1;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.range.leader.Call;
@@ -46,6 +47,7 @@ public final class RangeService {
   private final Function<Position, @Nullable Route> routes;
   private final AtomicLong latestStampMs = new AtomicLong();
   private final Node surroundings;
+  private final Version1 version1;
   private final TreeMap<Position, RangeLeader> byFirstPosition = new TreeMap<>();
   private final Map<Long, RangeLeader> byRange = new HashMap<>();
   private final ByteWriter payload = new ByteWriter();
@@ -65,6 +67,7 @@ public final class RangeService {
     this.courier = courier;
     this.routes = routes;
     surroundings = new Node(agreedClock);
+    version1 = new Version1(surroundings.calendar());
     environment.timers().every(IDLE_TICK_MS, this::tick);
   }
 
@@ -84,7 +87,8 @@ public final class RangeService {
       @Override
       public StateMachine restore(Bounds bounds, Iterator<byte[]> pieces) {
         return new RangeMachine(
-            LedgerImage.restore(bounds, RangeService.this::store, pieces), RangeService.this);
+            LedgerImage.restore(bounds, RangeService.this::store, version1, pieces),
+            RangeService.this);
       }
     };
   }
@@ -133,6 +137,10 @@ public final class RangeService {
   /** Snapshots are restored on other threads. */
   void noteStamp(long stampMs) {
     latestStampMs.accumulateAndGet(stampMs, Math::max);
+  }
+
+  Version1 version1() {
+    return version1;
   }
 
   RangeLeader lead(Ledger ledger, Replica replica) {

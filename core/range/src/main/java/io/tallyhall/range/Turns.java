@@ -4,6 +4,7 @@ import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.range.leader.Surroundings;
 import io.tallyhall.range.leader.Term;
+import io.tallyhall.range.periods.NodeCalendar;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ abstract class Turns implements Surroundings {
 
   private final Environment node;
   private final AgreedClock agreedClock;
+  private final NodeCalendar calendar;
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Runnable> nextTurnTasks = new ArrayList<>();
   private final ArrayDeque<Term> awake = new ArrayDeque<>();
@@ -37,6 +39,12 @@ abstract class Turns implements Surroundings {
   Turns(Environment node, AgreedClock agreedClock) {
     this.node = node;
     this.agreedClock = agreedClock;
+    this.calendar = new NodeCalendar(node.zones());
+  }
+
+  @Override
+  public NodeCalendar calendar() {
+    return calendar;
   }
 
   @Override

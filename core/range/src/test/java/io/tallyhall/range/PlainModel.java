@@ -81,8 +81,9 @@ final class PlainModel {
   private String put(Request.PutLimit put) {
     Counter counter = ever.computeIfAbsent(put.name(), _ -> new Counter(put.spec().meter()));
     if (live.put(put.name(), counter) == null || counter.size != put.size()) {
+      long floor = put.size() < counter.size ? counter.used + counter.held : counter.limit;
       counter.size = put.size();
-      counter.limit = Math.max(put.size() + counter.granted, counter.used + counter.held);
+      counter.limit = Math.max(put.size() + counter.granted, floor);
     }
     return "OK";
   }

@@ -15,6 +15,7 @@ import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
+import io.tallyhall.platform.Zones;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.storage.KeyRecords;
@@ -35,7 +36,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords {
 
   record Mail(Position to, byte[] letter) {}
 
-  /** One range, with a follower that applies only the encoded entries. */
+  /** One range, with a follower that applies only the encoded entries, and knows no zone. */
   final class Range implements Replica {
     final long id = ranges.size() + 1;
     final ArrayDeque<Runnable> log = new ArrayDeque<>();
@@ -66,10 +67,11 @@ final class Rig implements Clock, AgreedClock, KeyRecords {
     @Override
     public void propose(byte[] command, Object proposal) {
       int proposedIn = term;
+      entriesLogged++;
       log.add(
           () -> {
             machine.apply(command, proposedIn == term ? proposal : null);
-            follower.apply(command, null);
+            withoutZones(() -> follower.apply(command, null));
           });
     }
 
@@ -91,6 +93,8 @@ final class Rig implements Clock, AgreedClock, KeyRecords {
   final List<Runnable> diskReads = new ArrayList<>();
   final RangeService service;
   Predicate<Mail> delivers = _ -> true;
+  Zones zones = Zones.UTC_ONLY;
+  int entriesLogged;
   boolean slowDisk;
   boolean timeAgreed = true;
   private final Map<Position, Stored> stored = new HashMap<>();
@@ -101,7 +105,8 @@ final class Rig implements Clock, AgreedClock, KeyRecords {
 
   Rig() {
     Environment environment =
-        new Environment(this, timers, new SplittableRandom(1), null, null, null);
+        new Environment(this, timers, new SplittableRandom(1), null, null, null)
+            .withZones(name -> zones.find(name));
     service =
         new RangeService(
             environment, this, this, (to, letter) -> mail.add(new Mail(to, letter)), _ -> null);
@@ -244,6 +249,13 @@ final class Rig implements Clock, AgreedClock, KeyRecords {
       }
     }
     assertThat(imbalance.values()).allMatch(difference -> difference == 0);
+  }
+
+  private void withoutZones(Runnable action) {
+    Zones leaders = zones;
+    zones = _ -> null;
+    action.run();
+    zones = leaders;
   }
 
   private static List<byte[]> imageOf(StateMachine machine) {

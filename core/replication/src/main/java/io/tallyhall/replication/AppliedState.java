@@ -55,6 +55,9 @@ final class AppliedState {
       throw new IllegalStateException("split " + entry + " was made for other bounds");
     }
     descriptor = descriptor.narrowed(entry, bounds.getFirst().first());
+    if (split.format() == 1) {
+      machine.prepareVersion1Split(bounds);
+    }
     List<StateMachine> machines = machine.split(bounds);
     List<Child> children = new ArrayList<>();
     for (int i = 0; i < bounds.size(); i++) {

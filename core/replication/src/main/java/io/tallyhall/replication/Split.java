@@ -8,8 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
 
-/** The one log entry that narrows a parent and makes its children. */
-record Split(long firstLeader, List<Child> children) {
+/**
+ * The one log entry that narrows a parent and makes its children.
+ *
+ * @param format the last byte, which version 1 did not have
+ */
+record Split(long firstLeader, List<Child> children, int format) {
+  private static final int FORMAT = 2;
+
   /** Group ids stay exact as JSON numbers. */
   private static final long GROUP_BOUND = 1L << 53;
 
@@ -33,7 +39,7 @@ record Split(long firstLeader, List<Child> children) {
       Position last = i + 1 < points.size() ? points.get(i + 1).previous() : bounds.last();
       children.add(new Child(random.nextLong(1, GROUP_BOUND), new Bounds(points.get(i), last)));
     }
-    return new Split(firstLeader, children);
+    return new Split(firstLeader, children, FORMAT);
   }
 
   byte[] encode() {
@@ -41,11 +47,14 @@ record Split(long firstLeader, List<Child> children) {
     for (Child child : children) {
       child.bounds().write(out.fixed64(child.group()));
     }
-    return out.toArray();
+    return out.u8(format).toArray();
   }
 
   static Split decode(byte[] command) {
     ByteReader in = new ByteReader(command);
-    return new Split(in.fixed64(), in.list(_ -> new Child(in.fixed64(), Bounds.read(in))));
+    return new Split(
+        in.fixed64(),
+        in.list(_ -> new Child(in.fixed64(), Bounds.read(in))),
+        in.remaining() == 0 ? 1 : in.upTo(FORMAT));
   }
 }

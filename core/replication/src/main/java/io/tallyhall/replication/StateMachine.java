@@ -39,6 +39,9 @@ public interface StateMachine {
    */
   List<StateMachine> split(List<Bounds> children);
 
+  /** Called just before {@link #split} if version 1 logged the split. */
+  default void prepareVersion1Split(List<Bounds> children) {}
+
   /** Takes well under a millisecond, however large the state. */
   Image freeze();
 

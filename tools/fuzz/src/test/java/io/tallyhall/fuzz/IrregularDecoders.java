@@ -6,6 +6,9 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.LedgerImage;
+import io.tallyhall.ledger.Version1;
+import io.tallyhall.platform.Zones;
+import io.tallyhall.range.periods.NodeCalendar;
 import io.tallyhall.wire.Frames;
 import io.tallyhall.wire.Hello;
 import java.util.List;
@@ -42,10 +45,17 @@ final class IrregularDecoders {
             "ledger.KeyRecord.read",
             bytes -> KeyRecord.read(1_000, new ByteReader(bytes)),
             record -> Decoders.written(out -> ((KeyRecord) record).write(1_000, out))),
-        new Decoder(
-            "ledger.LedgerImage.restore",
-            bytes ->
-                LedgerImage.restore(
-                    Bounds.ALL, (_, _, _) -> {}, List.of(new byte[] {1, 0}, bytes).iterator())));
+        image("ledger.LedgerImage.restore", 2),
+        image("ledger.LedgerImage.restore, version 1", Version1.FORMAT));
+  }
+
+  private static Decoder image(String name, int format) {
+    Version1 version1 = new Version1(new NodeCalendar(Zones.UTC_ONLY));
+    byte[] head = {(byte) format, 0};
+    return new Decoder(
+        name,
+        bytes ->
+            LedgerImage.restore(
+                Bounds.ALL, (_, _, _) -> {}, version1, List.of(head, bytes).iterator()));
   }
 }

@@ -57,12 +57,7 @@ final class Traffic {
     runMillis(5_000);
     ask(
         new Request.PutLimit(
-            WORKSPACE,
-            "daily",
-            new LimitSpec("tokens", PeriodKind.DAY, "Europe/Paris", 0L),
-            100,
-            null,
-            1));
+            WORKSPACE, "daily", new LimitSpec("tokens", PeriodKind.DAY, "UTC", 0L), 100, null, 1));
     nodes.getFirst().admin(new AdminRequest.Split(WORKSPACE, 2, true, 0), _ -> {});
     runMillis(1_000);
     decide();

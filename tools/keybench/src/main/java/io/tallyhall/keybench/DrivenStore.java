@@ -6,6 +6,7 @@ import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.platform.Zones;
 import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.runtime.HugePages;
 import io.tallyhall.server.runtime.WorkerThreads;
@@ -195,7 +196,8 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
             (_, _, _) -> {},
             disk,
             this::submit,
-            new HugePages());
+            new HugePages(),
+            Zones.UTC_ONLY);
     return RecordStore.open(environment, StorageSettings.DEFAULT, this, () -> Keys.DAY_MS);
   }
 

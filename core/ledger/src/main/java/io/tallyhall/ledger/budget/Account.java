@@ -1,10 +1,14 @@
 package io.tallyhall.ledger.budget;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.Period;
 import io.tallyhall.ledger.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,14 +87,42 @@ public final class Account {
     return periodsByLimit.get(limit);
   }
 
+  public boolean hasPeriod(int limit, long timeMs) {
+    return periods(limit).find(timeMs) != null;
+  }
+
+  public boolean hasPeriods(int[] limits, long timeMs) {
+    for (int limit : limits) {
+      if (!hasPeriod(limit, timeMs)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public boolean has(Budget budget) {
+    return periods(budget.limit()).startingAt(budget.periodStartMs()) != null;
+  }
+
+  /** The period must be stored: see {@link #hasPeriod}. */
   public Allotment peek(int limit, long timeMs) {
-    return periods(limit).peek(plan.limit(limit), isHome(), timeMs);
+    return requireNonNull(periods(limit).find(timeMs));
   }
 
+  /** A budget that is not stored here has no figures, no links and a period of no length. */
   public Allotment peek(Budget budget) {
-    return peek(budget.limit(), budget.periodStartMs());
+    long startMs = budget.periodStartMs();
+    Allotment stored = periods(budget.limit()).startingAt(startMs);
+    return stored == null ? Allotment.unspent(new Period(startMs, startMs), Pool.NONE, 0) : stored;
   }
 
+  /** What is here for the instant, or will be once its period is opened. For reading only. */
+  public Allotment preview(int limit, long timeMs) {
+    Allotment stored = periods(limit).find(timeMs);
+    return stored == null ? unspent(limit, periods(limit).gapAround(timeMs), timeMs) : stored;
+  }
+
+  /** The period must be stored. */
   public Budget budgetAt(int limit, long timeMs) {
     return new Budget(limit, peek(limit, timeMs).period().startMs());
   }
@@ -102,13 +134,34 @@ public final class Account {
         : slot.workspace() + plan.warm() + (periods(0).find(timeMs) == null ? 0 : 1);
   }
 
-  /** The allotment for the period that holds {@code timeMs}, ready to be changed. */
-  public Allotment touch(int limit, long timeMs, long nowMs) {
+  /** The allotment of the stored period that holds {@code timeMs}, ready to be changed. */
+  public Allotment touch(int limit, long timeMs) {
+    return periods(limit).touch(timeMs);
+  }
+
+  /** Stores the period as far as it lies in the gap around {@code timeMs}, if there is one. */
+  public void open(int limit, Period period, long timeMs, long nowMs) {
     Periods periods = periods(limit);
     if (periods.find(timeMs) == null) {
+      Period opened =
+          requireNonNullElse(
+              plan.limit(limit).lifetime(), period.within(periods.gapAround(timeMs)));
       periods.forgetOld(!shared, nowMs);
+      periods.keep(unspent(limit, opened, timeMs));
     }
-    return periods.touch(plan.limit(limit), isHome(), timeMs);
+  }
+
+  /** Home keeps what it has stored; any other holder takes the period exactly as given. */
+  public void open(int limit, Period period, long nowMs) {
+    if (!isHome() && !period.isEndless()) {
+      periods(limit).conformTo(period);
+    }
+    open(limit, period, period.middleMs(), nowMs);
+  }
+
+  private Allotment unspent(int limit, Period period, long timeMs) {
+    Pool pool = isHome() ? Pool.of(periods(limit).sizeAt(plan.limit(limit), timeMs)) : Pool.NONE;
+    return Allotment.unspent(period, pool, pool.cap());
   }
 
   public void adopt(Plan newer) {
@@ -159,7 +212,6 @@ public final class Account {
     Account child = new Account(name, slot, first, true);
     child.adopt(plan);
     for (Limit limit : plan.live()) {
-      touch(limit.id(), nowMs, nowMs);
       for (Allotment allotment : periods(limit.id()).all()) {
         if (allotment.period().endMs() > nowMs) {
           child.periods(limit.id()).keep(allotment.divide(fraction));

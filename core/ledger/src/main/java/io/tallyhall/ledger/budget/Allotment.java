@@ -102,9 +102,21 @@ public final class Allotment {
     }
   }
 
-  /** At home. A cut takes what the pool has now, and the rest as holders return it. */
+  /**
+   * At home. A cut takes what the pool has now, and the rest as holders return it. Any other change
+   * takes nothing, even if an earlier cut stopped above the new size.
+   */
   public void resize(long size, long planVersion) {
-    long target = pool.capFor(size);
+    long floor = size < pool.size() ? 0 : pool.capOncePaid();
+    aimAt(Math.max(floor, pool.capFor(size)), size, planVersion);
+  }
+
+  /** As {@link #resize}, except that a raise too may lower the cap. */
+  public void resizeAsVersion1(long size, long planVersion) {
+    aimAt(pool.capFor(size), size, planVersion);
+  }
+
+  private void aimAt(long target, long size, long planVersion) {
     long cap = Math.max(target, pool.cap());
     free += cap - pool.cap();
     pool = new Pool(size, cap, cap - target, planVersion, pool.grants());
@@ -135,14 +147,14 @@ public final class Allotment {
     return unspent(period, Pool.NONE, share);
   }
 
-  Allotment copy() {
-    Allotment copy = new Allotment(period, pool, figures());
+  Allotment copyAs(Period newPeriod) {
+    Allotment copy = new Allotment(newPeriod, pool, figures());
     copy.links.putAll(links);
     return copy;
   }
 
   void write(ByteWriter out) {
-    out.varint(period.startMs()).varint(period.endMs());
+    period.write(out);
     pool.write(out);
     figures().write(out);
     out.list(
@@ -154,8 +166,7 @@ public final class Allotment {
   }
 
   static Allotment read(ByteReader in) {
-    Allotment allotment =
-        new Allotment(new Period(in.varint(), in.varint()), Pool.read(in), Figures.read(in));
+    Allotment allotment = new Allotment(Period.read(in), Pool.read(in), Figures.read(in));
     for (int left = in.count(); left > 0; left--) {
       allotment.links.put(Position.read(in), Link.read(in));
     }

@@ -1,5 +1,8 @@
 package io.tallyhall.ledger.budget;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -7,11 +10,15 @@ import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.ledger.plan.Period;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One holder's allotments of one limit, over time. An untouched period takes no room. */
+/**
+ * One holder's allotments of one limit, over time. A period is stored once a command has opened it,
+ * and stored periods never overlap. Nothing was admitted in the gaps between them.
+ */
 public final class Periods {
   /** How far back usage can be read, the current period included. */
   public static final int READABLE = 41;
@@ -22,27 +29,50 @@ public final class Periods {
   private final TreeMap<Long, Allotment> byStart = new TreeMap<>();
   private @Nullable Allotment lastUsed;
 
+  /** The stored periods of the limit that the PUT would change; none if it makes a new one. */
+  public static Periods changedBy(Request.PutLimit put, @Nullable Account account) {
+    Limit same = account == null ? null : account.plan().find(put.name(), put.spec());
+    return account == null || same == null ? new Periods() : account.periods(same.id());
+  }
+
   public Collection<Allotment> all() {
     return byStart.values();
   }
 
-  /** For reading only: an untouched period's allotment is made up and not kept. */
-  Allotment peek(Limit limit, boolean home, long timeMs) {
-    Allotment kept = find(timeMs);
-    if (kept != null) {
-      return kept;
-    }
-    Period period = limit.periodAt(timeMs);
-    Pool pool = home ? Pool.of(sizeAt(limit, timeMs)) : Pool.NONE;
-    return Allotment.unspent(period, pool, pool.cap());
+  /**
+   * From the stored end before the instant to the stored start after it; open where there is none.
+   */
+  public Period gapAround(long timeMs) {
+    Map.Entry<Long, Allotment> before = byStart.floorEntry(timeMs);
+    Long after = byStart.higherKey(timeMs);
+    return new Period(
+        before == null ? Period.ALL_TIME.startMs() : before.getValue().period().endMs(),
+        after == null ? Period.ALL_TIME.endMs() : after);
   }
 
-  Allotment touch(Limit limit, boolean home, long timeMs) {
-    Allotment allotment = find(timeMs);
-    if (allotment == null) {
-      allotment = peek(limit, home, timeMs);
-      keep(allotment);
+  @Nullable Allotment startingAt(long startMs) {
+    return lastUsed != null && lastUsed.period().startMs() == startMs
+        ? lastUsed
+        : byStart.get(startMs);
+  }
+
+  /**
+   * Makes way for one of home's periods. They can differ from a holder's only where version 1, in
+   * which each holder worked out its own, ran on nodes with different zone rules.
+   */
+  void conformTo(Period homes) {
+    for (Allotment own : List.copyOf(all())) {
+      Period period = own.period();
+      if (period.overlaps(homes) && !period.equals(homes)) {
+        byStart.remove(period.startMs());
+        keep(own.copyAs(period.contains(homes.middleMs()) ? homes : period.outside(homes)));
+        lastUsed = null;
+      }
     }
+  }
+
+  Allotment touch(long timeMs) {
+    Allotment allotment = requireNonNull(find(timeMs));
     // A store costs the collector more than a comparison does.
     if (!allotment.equals(lastUsed)) {
       lastUsed = allotment;
@@ -72,7 +102,7 @@ public final class Periods {
 
   Periods copy() {
     Periods copy = new Periods();
-    all().forEach(allotment -> copy.keep(allotment.copy()));
+    all().forEach(allotment -> copy.keep(allotment.copyAs(allotment.period())));
     return copy;
   }
 
@@ -86,7 +116,8 @@ public final class Periods {
     return periods;
   }
 
-  @Nullable Allotment find(long timeMs) {
+  /** The allotment of the stored period that holds the instant. */
+  public @Nullable Allotment find(long timeMs) {
     if (lastUsed != null && lastUsed.period().contains(timeMs)) {
       return lastUsed;
     }
@@ -94,8 +125,8 @@ public final class Periods {
     return nearest != null && nearest.period().contains(timeMs) ? nearest : null;
   }
 
-  /** Every change touches its own period, so an untouched one has the size of the one before. */
-  private long sizeAt(Limit limit, long timeMs) {
+  /** At home. Every change opens its own period, so a gap has the size of the period before it. */
+  long sizeAt(Limit limit, long timeMs) {
     Allotment nearest = nearest(timeMs);
     return nearest == null ? limit.size() : nearest.pool().size();
   }

@@ -2,8 +2,10 @@ package io.tallyhall.ledger.plan;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A limit's definition. A deleted one stays, so that its usage and its keys' records keep meaning.
@@ -20,8 +22,12 @@ public record Limit(
     long size,
     long version,
     boolean live) {
-  public Period periodAt(long timeMs) {
-    return Calendar.periodAt(spec, createdAtMs, timeMs);
+  /** The one period of a lifetime limit; null for every other kind. */
+  public @Nullable Period lifetime() {
+    Long anchorMs = spec.anchorMs();
+    return spec.period() == PeriodKind.LIFETIME
+        ? new Period(anchorMs == null ? createdAtMs : anchorMs, Answer.NEVER)
+        : null;
   }
 
   /** The next version. */

@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.plan;
 
 import io.tallyhall.api.Amounts;
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.ArrayList;
@@ -60,6 +61,14 @@ public final class Plan {
   public @Nullable Limit live(String name) {
     return limits.stream()
         .filter(limit -> limit.live() && limit.name().equals(name))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** The limit, live or deleted, that a PUT of that name and spec would change. */
+  public @Nullable Limit find(String name, LimitSpec spec) {
+    return limits.stream()
+        .filter(limit -> limit.name().equals(name) && limit.spec().equals(spec))
         .findAny()
         .orElse(null);
   }

@@ -1,4 +1,4 @@
-/** What a workspace's limits are and how their periods fall. Everything here is immutable. */
+/** What a workspace's limits are. Everything here is immutable. */
 @NullMarked
 package io.tallyhall.ledger.plan;
 

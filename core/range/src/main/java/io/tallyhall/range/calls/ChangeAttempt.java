@@ -8,13 +8,15 @@ import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.PastChange;
+import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.Period;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.escrow.Reader;
 import io.tallyhall.range.leader.Call;
 import io.tallyhall.range.leader.CallStep;
+import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.Term;
 import io.tallyhall.storage.KeyRecords;
 import java.util.List;
@@ -27,6 +29,9 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
   private final Set<Position> inFlight;
   private final Request.OnWorkspace request;
   private final @Nullable Position recordAt;
+
+  /** The reason to give if the change turns out to need a period that could not be opened. */
+  private @Nullable String unknownZone;
 
   /** A change is {@code inFlight} from look-up to apply, so two copies cannot both find it new. */
   ChangeAttempt(
@@ -78,8 +83,10 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
   @Override
   public void applied(Outcome outcome) {
     release();
-    Account account = term.ledger().accounts().find(call.position(), request.workspace());
-    if (!(outcome instanceof Outcome.Changed changed)) {
+    Account account = account();
+    if (outcome == Outcome.Plain.NO_PERIOD && unknownZone != null) {
+      term.refuseAsBusy(call, unknownZone);
+    } else if (!(outcome instanceof Outcome.Changed changed)) {
       term.node().aimAgain(call);
     } else if (account == null || account.settledVersion() >= changed.planVersion()) {
       call.reply(changed.answer());
@@ -101,7 +108,23 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
   }
 
   private void propose() {
-    term.submit(new Command.Change(call.position(), request), this);
+    Account account = account();
+    Period period = null;
+    if (request instanceof Request.PutLimit put) {
+      period = term.periods().find(account, put);
+      unknownZone = period == null ? PeriodOpener.unknownZone(put.spec()) : null;
+    } else if (request instanceof Request.Grant grant && account != null) {
+      Limit live = account.plan().live(grant.name());
+      unknownZone =
+          live == null
+              ? null
+              : term.periods().openCurrent(account, live.id(), PeriodOpener.AHEAD_MS);
+    }
+    term.submit(new Command.Change(call.position(), request, period, false), this);
+  }
+
+  private @Nullable Account account() {
+    return term.ledger().accounts().find(call.position(), request.workspace());
   }
 
   /** A look-up is good for one range and one term. */
@@ -134,7 +157,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     }
 
     @Override
-    protected List<Budget> budgets(Account account, long timeMs) {
+    protected List<Moment> moments(Account account, long timeMs) {
       return List.of();
     }
 

@@ -32,12 +32,12 @@ final class CheckReader extends Reader {
   }
 
   @Override
-  protected List<Budget> budgets(Account account, long timeMs) {
+  protected List<Moment> moments(Account account, long timeMs) {
     Cost cost = account.plan().costOf(amounts);
     return cost == null
         ? List.of()
         : Arrays.stream(account.plan().limitsOn(cost))
-            .mapToObj(limit -> account.budgetAt(limit, timeMs))
+            .mapToObj(limit -> new Moment(limit, timeMs))
             .toList();
   }
 
@@ -50,7 +50,8 @@ final class CheckReader extends Reader {
     for (Budget budget : budgets(account, timeMs)) {
       Limit limit = account.plan().limit(budget.limit());
       if (requireNonNull(census.total(budget)).remaining() < amounts.get(limit.spec().meter())) {
-        return Replies.denied(limit, timeMs, false);
+        return new Answer.Denied(
+            timeMs, limit.name(), account.peek(budget).period().endMs(), false);
       }
     }
     return new Answer.Allowed(timeMs, null, false);

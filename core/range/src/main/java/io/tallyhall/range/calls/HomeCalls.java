@@ -30,6 +30,10 @@ public final class HomeCalls {
 
   public void check(Call call, Request.Decide request) {
     CheckReader reader = new CheckReader(term, call, request.amounts());
+    Account known = account(call, request);
+    if (known != null && !reader.openPeriods(known)) {
+      return;
+    }
     term.read(
         call,
         () -> {
@@ -47,6 +51,9 @@ public final class HomeCalls {
   public void usage(Call call, Request.ReadUsage request) {
     UsageReader reader = new UsageReader(term, call, request);
     Account known = account(call, request);
+    if (known != null && !reader.openPeriods(known)) {
+      return;
+    }
     if (known != null && known.isShared()) {
       // The census is itself a linearizable read of home.
       escrow.home(known).await(reader);

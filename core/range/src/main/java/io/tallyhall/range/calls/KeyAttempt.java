@@ -16,10 +16,12 @@ import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Period;
 import io.tallyhall.ledger.plan.Plan;
 import io.tallyhall.range.escrow.Parked;
 import io.tallyhall.range.leader.Call;
 import io.tallyhall.range.leader.CallStep;
+import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.Term;
 import io.tallyhall.storage.KeyRecords;
 import java.nio.charset.StandardCharsets;
@@ -67,14 +69,21 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   /** A record never changes, so even a deposed leader may replay it. */
   @Override
   public void found(KeyRecords.Stored stored) {
-    if (stillOwned()) {
-      reply(
-          Replies.to(
-              request,
-              KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload())),
-              plan(),
-              false));
+    if (!stillOwned()) {
+      return;
     }
+    KeyRecord record = KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload()));
+    if (record instanceof KeyRecord.Denied denied
+        && denied.resetsAtMs() == KeyRecord.Denied.NOT_RECORDED) {
+      Period period =
+          term.periods().find(requireNonNull(account()), denied.limit(), denied.decidedAtMs());
+      if (period == null) {
+        refuse(PeriodOpener.unknownZone(plan().limit(denied.limit()).spec()));
+        return;
+      }
+      record = denied.resettingAt(period.endMs());
+    }
+    reply(Replies.to(request, record, plan(), false));
   }
 
   @Override
@@ -114,7 +123,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     switch ((Outcome.Plain) outcome) {
       case DONE, NO_LIMIT -> answerUnused();
       case SHORT -> park((Command.Spending) requireNonNull(command));
-      case MOVED, HOLD_GONE -> startOver();
+      case MOVED, HOLD_GONE, NO_PERIOD -> startOver();
     }
   }
 
@@ -155,6 +164,11 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     } else if (request.op() == Op.RESERVE
         && term.ledger().holds().size() >= term.node().holdsPerRange()) {
       refuse("busy: too many holds are open");
+      return;
+    }
+    String unknownZone = account.isHome() ? term.periods().openCurrent(account, cost) : null;
+    if (unknownZone != null) {
+      refuse(unknownZone);
       return;
     }
     byte[] key =

@@ -84,7 +84,7 @@ public final class Listings {
     }
     List<Answer.Share> shares = new ArrayList<>();
     for (Limit limit : account.plan().live()) {
-      Figures figures = account.peek(limit.id(), ledger.timeMs()).figures();
+      Figures figures = account.preview(limit.id(), ledger.timeMs()).figures();
       shares.add(new Answer.Share(limit.name(), figures.free(), figures.used()));
     }
     return new Answer.Allotments(

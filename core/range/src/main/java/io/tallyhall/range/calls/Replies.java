@@ -10,7 +10,6 @@ import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
 import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.ledger.plan.Plan;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -44,11 +43,6 @@ final class Replies {
     return new Answer.Refused(Status.NO_LIMIT, "the workspace has no limit on the meter " + meter);
   }
 
-  static Answer denied(Limit limit, long decidedAtMs, boolean replayed) {
-    return new Answer.Denied(
-        decidedAtMs, limit.name(), limit.periodAt(decidedAtMs).endMs(), replayed);
-  }
-
   private static Answer decision(
       Request.Decide request, KeyState state, Plan plan, boolean replayed) {
     Cost cost = costOf(state);
@@ -60,7 +54,8 @@ final class Replies {
       return mismatch("this key was used with the amounts " + plan.amountsOf(cost));
     }
     return state instanceof KeyRecord.Denied denied
-        ? denied(plan.limit(denied.limit()), state.decidedAtMs(), replayed)
+        ? new Answer.Denied(
+            denied.decidedAtMs(), plan.limit(denied.limit()).name(), denied.resetsAtMs(), replayed)
         : allowed(state, replayed);
   }
 

@@ -34,10 +34,10 @@ final class UsageReader extends Reader {
 
   /** Leaves out a limit for which the instant is not in a readable period. */
   @Override
-  protected List<Budget> budgets(Account account, long timeMs) {
+  protected List<Moment> moments(Account account, long timeMs) {
     return limits(account).stream()
-        .filter(limit -> atMs == null || isReadable(limit, atMs, timeMs))
-        .map(limit -> account.budgetAt(limit.id(), atMs == null ? timeMs : atMs))
+        .filter(limit -> atMs == null || isReadable(account, limit.id(), atMs, timeMs))
+        .map(limit -> new Moment(limit.id(), atMs == null ? timeMs : atMs))
         .toList();
   }
 
@@ -93,14 +93,20 @@ final class UsageReader extends Reader {
     }
     return pool.period().isEndless()
         ? Math.min(cap, pool.pool().capFor(limit.size()))
-        : account.peek(limit.id(), pool.period().endMs()).pool().capOncePaid();
+        : account.preview(limit.id(), pool.period().endMs()).pool().capOncePaid();
   }
 
-  private static boolean isReadable(Limit limit, long atMs, long nowMs) {
-    Period period = limit.periodAt(nowMs);
-    for (int back = 1; back < Periods.READABLE && atMs < period.startMs(); back++) {
-      period = limit.periodAt(period.startMs() - 1);
+  /** Without the zone the periods cannot be counted, and any stored one in the past may be read. */
+  private boolean isReadable(Account account, int limit, long instantMs, long nowMs) {
+    Period period = term.periods().find(account, limit, nowMs);
+    for (int back = 1;
+        period != null
+            && back < Periods.READABLE
+            && !period.isEndless()
+            && instantMs < period.startMs();
+        back++) {
+      period = term.periods().find(account, limit, period.startMs() - 1);
     }
-    return period.contains(atMs);
+    return period == null ? instantMs <= nowMs : period.contains(instantMs);
   }
 }

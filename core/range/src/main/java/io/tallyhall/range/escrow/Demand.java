@@ -8,11 +8,12 @@ import io.tallyhall.ledger.plan.Plan;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** How much of each limit a holder has lately been asked for, and so how much it wants free. */
 final class Demand {
   /** Holders keep this much demand in hand, which rides out an election at home. */
-  private static final long HORIZON_MS = 8_000;
+  static final long HORIZON_MS = 8_000;
 
   private static final double MEMORY_MS = 1_000;
 
@@ -36,12 +37,25 @@ final class Demand {
   Map<Budget, Long> wants(Account account, long nowMs) {
     Map<Budget, Long> wants = new LinkedHashMap<>();
     for (int limit = 0; limit < recent.length; limit++) {
-      long want = Math.min(Rules.MAX_AMOUNT, (long) (recent[limit] * HORIZON_MS / MEMORY_MS));
-      if (want > 0 && account.plan().limit(limit).live()) {
-        wants.put(account.budgetAt(limit, nowMs), want);
-        wants.put(account.budgetAt(limit, nowMs + HORIZON_MS), want);
+      long want = want(account, limit);
+      for (long timeMs : new long[] {nowMs, nowMs + HORIZON_MS}) {
+        if (want > 0 && account.hasPeriod(limit, timeMs)) {
+          wants.put(account.budgetAt(limit, timeMs), want);
+        }
       }
     }
     return wants;
+  }
+
+  /** Whether {@link #wants} leaves out a period that home has yet to name. */
+  boolean lacksPeriod(Account account, long nowMs) {
+    return IntStream.range(0, recent.length)
+        .anyMatch(
+            limit -> want(account, limit) > 0 && !account.hasPeriod(limit, nowMs + HORIZON_MS));
+  }
+
+  private long want(Account account, int limit) {
+    long want = Math.min(Rules.MAX_AMOUNT, (long) (recent[limit] * HORIZON_MS / MEMORY_MS));
+    return want > 0 && account.plan().limit(limit).live() ? want : 0;
   }
 }

@@ -71,7 +71,9 @@ public final class Holder {
       return admit;
     }
     Command.Spending proven = admit.with(byUsageAlone);
-    return term.ledger().needs(proven, term.nowMs()).isEmpty() ? proven : null;
+    List<Units> needs = term.ledger().needs(proven, term.nowMs());
+    // At home, a period that is not stored yet is opened by the same entry.
+    return (needs == null ? account.isHome() : needs.isEmpty()) ? proven : null;
   }
 
   public void park(Parked request) {
@@ -111,6 +113,10 @@ public final class Holder {
     learn(notice.latest(), notice.covered());
     Map<Budget, Long> arriving = new HashMap<>();
     for (Letter.Funding funding : notice.fundings()) {
+      if (!account.isHome() && !account.peek(funding.budget()).period().equals(funding.period())) {
+        term.periods().log(account, funding.limit(), funding.period());
+        unreportedClaims = true;
+      }
       long due = account.peek(funding.budget()).link(home).dueFrom(funding.given());
       if (due > 0) {
         term.submit(new Command.Receive(home, workspace, home, funding.budget(), funding.given()));
@@ -146,10 +152,12 @@ public final class Holder {
       serveParked(account, new HashMap<>());
     }
     Map<Budget, Long> wants = demand.wants(account, term.nowMs());
+    boolean lacksPeriod = demand.lacksPeriod(account, term.nowMs());
     boolean runningLow =
         !account.isHome()
-            && wants.entrySet().stream()
-                .anyMatch(want -> account.peek(want.getKey()).free() < want.getValue() / 2);
+            && (lacksPeriod
+                || wants.entrySet().stream()
+                    .anyMatch(want -> account.peek(want.getKey()).free() < want.getValue() / 2));
 
     if ((!parked.isEmpty() && sinceReport >= ASK_AGAIN_NANOS)
         || (runningLow && sinceReport >= TOP_UP_NANOS)) {
@@ -157,7 +165,7 @@ public final class Holder {
     } else if (sinceReport >= ASK_AGAIN_NANOS) {
       expectingNotice = false;
     }
-    return !parked.isEmpty() || !wants.isEmpty();
+    return !parked.isEmpty() || !wants.isEmpty() || lacksPeriod;
   }
 
   /** After a split, or the end of the term. */
@@ -189,6 +197,9 @@ public final class Holder {
     dismiss(
         request -> {
           List<Units> needs = term.ledger().needs(request.command, term.nowMs());
+          if (needs == null) {
+            return false;
+          }
           for (Units need : needs) {
             if (need.amount()
                 > account.peek(need.budget()).free() + spare.getOrDefault(need.budget(), 0L)) {
@@ -249,8 +260,10 @@ public final class Holder {
         oldest.hasNext() && claims.size() < MAX_CLAIMS_PER_REPORT; ) {
       Parked request = oldest.next();
       List<Units> needs = term.ledger().needs(request.command, term.nowMs());
-      needs.forEach(need -> wants.putIfAbsent(need.budget(), 0L));
-      claims.add(new Letter.Claim(request.sinceMs, needs));
+      if (needs != null) {
+        needs.forEach(need -> wants.putIfAbsent(need.budget(), 0L));
+        claims.add(new Letter.Claim(request.sinceMs, needs));
+      }
     }
     List<Letter.Standing> standings = new ArrayList<>();
     wants.forEach(

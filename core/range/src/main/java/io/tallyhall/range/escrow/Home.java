@@ -5,6 +5,7 @@ import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.range.leader.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -144,6 +146,9 @@ public final class Home {
     if (account == null) {
       return;
     }
+    for (Limit limit : account.plan().live()) {
+      term.periods().openCurrent(account, limit.id(), Demand.HORIZON_MS);
+    }
     List<Letter.Report> reports = List.copyOf(unserved.values());
     unserved.clear();
     Map<Budget, Long> pools = new HashMap<>();
@@ -167,7 +172,7 @@ public final class Home {
     }
     stepping = true;
     Runnable end = () -> endStep(reports, settling);
-    if (commands.isEmpty()) {
+    if (commands.isEmpty() && !term.periods().isLogging()) {
       end.run();
     } else {
       term.afterLog(end);
@@ -219,8 +224,11 @@ public final class Home {
     }
     for (Letter.Report report : served) {
       if (needsNotice(account, report)) {
-        List<Budget> budgets = report.standings().stream().map(Letter.Standing::budget).toList();
-        notify(account, report.bounds().first(), Letter.NO_CENSUS, budgets, Set.of());
+        // A holder cannot ask for a period that it has not been told of.
+        Set<Budget> budgets = liveBudgets(account, term.nowMs());
+        budgets.addAll(liveBudgets(account, term.nowMs() + Demand.HORIZON_MS));
+        report.standings().forEach(standing -> budgets.add(standing.budget()));
+        notify(account, report.bounds().first(), Letter.NO_CENSUS, List.copyOf(budgets), Set.of());
       }
     }
     if (stepWanted) {
@@ -259,7 +267,10 @@ public final class Home {
     long nowMs = term.nowMs();
     Set<Budget> budgets = new LinkedHashSet<>(claimed);
     claimed.clear();
-    account.plan().live().forEach(limit -> budgets.add(account.budgetAt(limit.id(), nowMs)));
+    // One that home does not have would be counted with a cap of 0, and so prove a denial.
+    budgets.removeIf(budget -> !account.has(budget));
+    budgets.addAll(liveBudgets(account, nowMs));
+    waiting.removeIf(reader -> !reader.openPeriods(account));
     waiting.forEach(reader -> budgets.addAll(reader.budgets(account, nowMs)));
     beingCounted.addAll(waiting);
     waiting.clear();
@@ -281,6 +292,13 @@ public final class Home {
     }
   }
 
+  private static Set<Budget> liveBudgets(Account account, long timeMs) {
+    return account.plan().live().stream()
+        .filter(limit -> account.hasPeriod(limit.id(), timeMs))
+        .map(limit -> account.budgetAt(limit.id(), timeMs))
+        .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
   private void endCount() {
     waiting.addAll(beingCounted);
     beingCounted.clear();
@@ -297,10 +315,12 @@ public final class Home {
         holders.computeIfAbsent(holder, _ -> new Heard()).planVersion == account.plan().version();
     List<Letter.Funding> fundings =
         budgets.stream()
+            .filter(account::has)
             .map(
                 budget ->
                     new Letter.Funding(
-                        budget,
+                        budget.limit(),
+                        account.peek(budget).period(),
                         account.peek(budget).link(holder).given(),
                         recalled.contains(budget)))
             .toList();

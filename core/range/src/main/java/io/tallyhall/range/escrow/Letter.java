@@ -8,6 +8,7 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Figures;
 import io.tallyhall.ledger.budget.Link;
 import io.tallyhall.ledger.budget.Units;
+import io.tallyhall.ledger.plan.Period;
 import io.tallyhall.ledger.plan.Plan;
 import java.math.BigInteger;
 import java.util.List;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What home and a holder tell each other. */
 sealed interface Letter {
-  int FORMAT = 1;
+  int FORMAT = 2;
 
   /** The census number of a letter that is neither a question nor its answer. */
   long NO_CENSUS = 0;
@@ -36,7 +37,11 @@ sealed interface Letter {
   /**
    * One budget in a notice; on {@code recall} the holder returns what its parked requests leave.
    */
-  record Funding(Budget budget, BigInteger given, boolean recall) {}
+  record Funding(int limit, Period period, BigInteger given, boolean recall) {
+    Budget budget() {
+      return new Budget(limit, period.startMs());
+    }
+  }
 
   /**
    * From home to a holder.
@@ -73,7 +78,7 @@ sealed interface Letter {
           .list(
               fundings,
               (funding, to) -> {
-                funding.budget().write(to);
+                funding.period().write(to.varint(funding.limit()));
                 Link.writeTotal(funding.given(), to);
                 to.bool(funding.recall());
               });
@@ -89,7 +94,13 @@ sealed interface Letter {
           in.bool() ? Plan.read(in) : null,
           in.varint(),
           in.fixed64(),
-          in.list(from -> new Funding(Budget.read(from), Link.readTotal(from), from.bool())),
+          in.list(
+              from ->
+                  new Funding(
+                      from.upTo(Plan.MAX_LIMITS_EVER),
+                      Period.read(from),
+                      Link.readTotal(from),
+                      from.bool())),
           Census.read(in),
           Ticket.read(in));
     }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A call at home that waits for a census that begins after it arrived. */
 public abstract class Reader {
+  /** Names the period of that limit that holds the instant, whether it is stored yet or not. */
+  public record Moment(int limit, long timeMs) {}
+
   protected final Term term;
   protected final Call call;
   final long sinceNanos;
@@ -21,7 +24,27 @@ public abstract class Reader {
   }
 
   /** What must be counted, if the call is answered at {@code timeMs}. */
-  protected abstract List<Budget> budgets(Account account, long timeMs);
+  protected abstract List<Moment> moments(Account account, long timeMs);
+
+  /** Those of {@link #moments} whose periods are stored. */
+  protected List<Budget> budgets(Account account, long timeMs) {
+    return moments(account, timeMs).stream()
+        .filter(moment -> account.hasPeriod(moment.limit(), moment.timeMs()))
+        .map(moment -> account.budgetAt(moment.limit(), moment.timeMs()))
+        .toList();
+  }
+
+  /** Logs the periods that the answer needs, so that they never change. False if it has refused. */
+  public boolean openPeriods(Account account) {
+    for (Moment moment : moments(account, term.nowMs())) {
+      String unknownZone = term.periods().open(account, moment.limit(), moment.timeMs());
+      if (unknownZone != null) {
+        term.refuseAsBusy(call, unknownZone);
+        return false;
+      }
+    }
+    return true;
+  }
 
   /** Null to wait for the next census. The census has every one of {@link #budgets}. */
   protected abstract @Nullable Answer answer(Account account, Census census, long timeMs);
@@ -46,17 +69,27 @@ public abstract class Reader {
       return null;
     }
     long timeMs = term.ledger().timeMs();
+    if (!hasPeriods(account, timeMs)) {
+      term.node().aimAgain(call);
+      return null;
+    }
     return answer(account, Census.local(account, budgets(account, timeMs), timeMs), timeMs);
   }
 
   /** False if the period or the plan has changed under the census. */
   boolean tryAnswer(Account account, Census census, long timeMs) {
     boolean counted =
-        budgets(account, timeMs).stream().allMatch(budget -> census.total(budget) != null);
+        hasPeriods(account, timeMs)
+            && budgets(account, timeMs).stream().allMatch(budget -> census.total(budget) != null);
     Answer answer = counted ? answer(account, census, timeMs) : null;
     if (answer != null) {
       call.reply(answer);
     }
     return answer != null;
+  }
+
+  private boolean hasPeriods(Account account, long timeMs) {
+    return moments(account, timeMs).stream()
+        .allMatch(moment -> account.hasPeriod(moment.limit(), moment.timeMs()));
   }
 }

@@ -7,13 +7,14 @@ import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.CommandCodec;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.Version1;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one log entry: a format, a stamp, then the commands. */
 public final class Batch {
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /** Commands are applied this many at a time, so that their cache misses can overlap. */
   private static final int GROUP = 32;
@@ -57,10 +58,10 @@ public final class Batch {
   }
 
   /** On every other replica. */
-  public static void applyEncoded(byte[] entry, Ledger ledger) {
+  public static void applyEncoded(byte[] entry, Ledger ledger, Version1 version1) {
     ByteReader in = new ByteReader(entry);
     int format = in.u8();
-    if (format != FORMAT) {
+    if (format != FORMAT && format != Version1.FORMAT) {
       throw new MalformedException("entry format " + format + " is unknown to this release");
     }
     ledger.advanceTo(in.varint());
@@ -71,7 +72,7 @@ public final class Batch {
         group.add(CommandCodec.read(in));
       }
       ledger.warm(0, group.size(), group::get);
-      group.forEach(ledger::apply);
+      group.forEach(format == Version1.FORMAT ? old -> version1.apply(ledger, old) : ledger::apply);
     }
   }
 }

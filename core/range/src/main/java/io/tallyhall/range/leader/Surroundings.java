@@ -1,5 +1,6 @@
 package io.tallyhall.range.leader;
 
+import io.tallyhall.range.periods.NodeCalendar;
 import io.tallyhall.replication.Courier;
 import io.tallyhall.storage.KeyRecords;
 import java.util.random.RandomGenerator;
@@ -19,6 +20,8 @@ public interface Surroundings {
   long holdsPerRange();
 
   RandomGenerator random();
+
+  NodeCalendar calendar();
 
   KeyRecords records();
 

@@ -39,6 +39,7 @@ public final class Term {
   private final Replica replica;
   private final Surroundings node;
   private final ReturnTimes returnTimes = new ReturnTimes();
+  private final PeriodOpener periods = new PeriodOpener(this);
   private final ArrayDeque<Batch.Item> queued = new ArrayDeque<>();
   private final ArrayDeque<Batch> inFlight = new ArrayDeque<>();
   private final ByteWriter entry = new ByteWriter();
@@ -63,6 +64,10 @@ public final class Term {
 
   public Surroundings node() {
     return node;
+  }
+
+  public PeriodOpener periods() {
+    return periods;
   }
 
   public long range() {

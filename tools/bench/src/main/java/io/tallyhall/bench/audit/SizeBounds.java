@@ -68,9 +68,20 @@ final class SizeBounds {
     long most = 0;
     for (Span span : spans) {
       if (span.first <= Math.max(to, firstPut) && from <= span.last) {
-        most = Math.max(most, span.most);
+        most = Math.max(most, mostAfterRaisesTo(span, Math.max(to, firstPut)));
       }
     }
     return most + granted.atMost(to);
+  }
+
+  /** A raise leaves the limit where an earlier cut stopped, if that is higher. */
+  private long mostAfterRaisesTo(Span size, long to) {
+    long most = size.most;
+    for (Span earlier : spans) {
+      if (earlier.first <= to && earlier.least <= size.least) {
+        most = Math.max(most, earlier.most);
+      }
+    }
+    return most;
   }
 }

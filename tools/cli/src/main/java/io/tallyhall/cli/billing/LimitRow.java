@@ -53,10 +53,9 @@ public record LimitRow(String place, String workspace, String name, long limit, 
     String meter = field.apply("meter").isEmpty() ? name : field.apply("meter");
     String zone = field.apply("time_zone").isEmpty() ? "UTC" : field.apply("time_zone");
     LimitSpec spec = new LimitSpec(meter, period(field.apply("period")), zone, null);
+    ZoneId zoneId = knownZone(zone);
     if (!field.apply("anchor").isEmpty()) {
-      spec =
-          new LimitSpec(
-              meter, spec.period(), zone, anchorMs(field.apply("anchor"), ZoneId.of(zone)));
+      spec = new LimitSpec(meter, spec.period(), zone, anchorMs(field.apply("anchor"), zoneId));
     }
     return new LimitRow(
         place, field.apply("workspace"), name, whole(field.apply("limit"), thousands), spec);
@@ -116,6 +115,15 @@ public record LimitRow(String place, String workspace, String name, long limit, 
       throw bad("limit", text, "must be at most " + Rules.MAX_AMOUNT);
     }
     return Long.parseLong(digits);
+  }
+
+  /** Checked here, so that a misspelt zone stops an import before it has changed anything. */
+  private static ZoneId knownZone(String name) {
+    try {
+      return ZoneId.of(name);
+    } catch (DateTimeException e) {
+      throw new InvalidRequestException("time_zone must be an IANA zone such as Europe/Paris");
+    }
   }
 
   /** Without an offset, the time is local to the limit's zone. */

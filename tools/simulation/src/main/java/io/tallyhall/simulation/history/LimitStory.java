@@ -17,11 +17,11 @@ final class LimitStory {
   /**
    * A put or delete that was made between two instants.
    *
-   * @param cut the put that set the size, if the limit was ever larger before it
+   * @param cut the last put, up to this change, that made the limit smaller
    */
   record Change(boolean exists, long size, @Nullable Cut cut, long askedAt, long seenAt) {}
 
-  /** A cut that was made between two instants. A delete leaves it where it stopped. */
+  /** A cut that was made between two instants. A delete or a raise leaves it where it stopped. */
   record Cut(long askedAt, long seenAt) {}
 
   final String name;
@@ -50,8 +50,8 @@ final class LimitStory {
       return; // It changed nothing, so an earlier cut still stands where it stopped.
     }
     long askedAt = attempts.getFirst().start();
-    boolean cuts = changes.stream().anyMatch(earlier -> earlier.size() > size);
-    Cut cut = !exists ? changes.getLast().cut() : cuts ? new Cut(askedAt, done.end()) : null;
+    Change last = changes.isEmpty() ? null : changes.getLast();
+    Cut cut = last == null ? null : size < last.size() ? new Cut(askedAt, done.end()) : last.cut();
     changes.add(new Change(exists, size, cut, askedAt, done.end()));
   }
 
@@ -84,6 +84,12 @@ final class LimitStory {
       }
     }
     return inForce;
+  }
+
+  boolean mayBeCut(long from, long to) {
+    return changes.stream()
+        .map(Change::cut)
+        .anyMatch(cut -> cut != null && cut.askedAt() < to && from < cut.seenAt());
   }
 
   boolean mayExist(long from, long to) {

@@ -13,7 +13,7 @@ import java.util.List;
 
 /** The promises about one workspace's reads of usage and limits: P2, P5 and P7. */
 final class ReadCheck {
-  private record Reading(Account account, long used, long end) {}
+  private record Reading(Account account, long used, long limit, long start, long end) {}
 
   private final Collection<LimitStory> limits;
   private final List<Reading> readings = new ArrayList<>();
@@ -65,9 +65,12 @@ final class ReadCheck {
     for (Reading earlier : readings) {
       if (earlier.account.equals(account) && earlier.end < from) {
         leastUsed = Math.max(leastUsed, earlier.used);
+        if (!limit.mayBeCut(earlier.start, to)) {
+          within(read, "P2", account, "limit", usage.limit(), earlier.limit, NEVER);
+        }
       }
     }
-    readings.add(new Reading(account, usage.used(), to));
+    readings.add(new Reading(account, usage.used(), usage.limit(), from, to));
     if (usage.closed()) {
       leastUsed = Math.max(leastUsed, account.sum(spending -> spending.leastUsed(NEVER)));
     }

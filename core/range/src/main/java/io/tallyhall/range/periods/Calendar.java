@@ -1,7 +1,7 @@
-package io.tallyhall.ledger.plan;
+package io.tallyhall.range.periods;
 
-import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.ledger.plan.Period;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -13,16 +13,15 @@ import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.function.LongUnaryOperator;
 
-/** Finds the period that holds an instant. A limit's periods tile time with no gap or overlap. */
-public final class Calendar {
+/** A limit's periods under one zone's rules. They tile time with no gap or overlap. */
+final class Calendar {
   /** The first day of a week, a month and a year. */
   private static final LocalDateTime ORIGIN = LocalDate.of(2001, 1, 1).atStartOfDay();
 
   private Calendar() {}
 
-  /** {@code createdAtMs} is where a lifetime without an anchor starts. */
-  public static Period periodAt(LimitSpec spec, long createdAtMs, long timeMs) {
-    ZoneId zone = ZoneId.of(spec.timeZone());
+  /** The ledger says where a lifetime starts. */
+  static Period periodAt(LimitSpec spec, ZoneId zone, long timeMs) {
     Long anchorMs = spec.anchorMs();
     ZonedDateTime origin =
         anchorMs == null ? ORIGIN.atZone(zone) : Instant.ofEpochMilli(anchorMs).atZone(zone);
@@ -33,7 +32,7 @@ public final class Calendar {
       case WEEK -> onTheCalendar(origin, ChronoUnit.WEEKS, timeMs);
       case MONTH -> onTheCalendar(origin, ChronoUnit.MONTHS, timeMs);
       case YEAR -> onTheCalendar(origin, ChronoUnit.YEARS, timeMs);
-      case LIFETIME -> new Period(anchorMs == null ? createdAtMs : anchorMs, Answer.NEVER);
+      case LIFETIME -> Period.ALL_TIME;
     };
   }
 

@@ -1,9 +1,10 @@
-package io.tallyhall.ledger.plan;
+package io.tallyhall.range.periods;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.ledger.plan.Period;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Random;
@@ -28,7 +29,7 @@ class CalendarTest {
   void findsThePeriod(
       PeriodKind kind, String zone, Instant anchor, Instant at, Instant start, Instant end) {
     LimitSpec spec = new LimitSpec("m", kind, zone, anchor == null ? null : anchor.toEpochMilli());
-    assertThat(Calendar.periodAt(spec, 0, at.toEpochMilli()))
+    assertThat(Calendar.periodAt(spec, ZoneId.of(zone), at.toEpochMilli()))
         .isEqualTo(new Period(start.toEpochMilli(), end.toEpochMilli()));
   }
 
@@ -56,16 +57,17 @@ class CalendarTest {
               PeriodKind.values()[random.nextInt(6)],
               zone,
               random.nextBoolean() ? null : around);
-      Period period = Calendar.periodAt(spec, 0, at);
+      Period period = Calendar.periodAt(spec, ZoneId.of(zone), at);
 
       assertThat(period.contains(at)).as("%s at %d", spec, at).isTrue();
-      assertThat(Calendar.periodAt(spec, 0, period.startMs()))
+      assertThat(Calendar.periodAt(spec, ZoneId.of(zone), period.startMs()))
           .as("%s at %d", spec, at)
           .isEqualTo(period);
-      assertThat(Calendar.periodAt(spec, 0, period.endMs() - 1))
+      assertThat(Calendar.periodAt(spec, ZoneId.of(zone), period.endMs() - 1))
           .as("%s at %d", spec, at)
           .isEqualTo(period);
-      assertThat(Calendar.periodAt(spec, 0, period.endMs()).startMs()).isEqualTo(period.endMs());
+      assertThat(Calendar.periodAt(spec, ZoneId.of(zone), period.endMs()).startMs())
+          .isEqualTo(period.endMs());
     }
   }
 }

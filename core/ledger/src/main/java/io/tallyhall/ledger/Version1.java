@@ -1,0 +1,179 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Periods;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.budget.Units;
+import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.Period;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replays what version 1 wrote. It logged no periods, so those that are not stored must be worked
+ * out from this node's zone rules. This is the only part of the ledger that depends on the node.
+ */
+public final class Version1 {
+  /** The first byte of its entries and images. */
+  public static final int FORMAT = 1;
+
+  /** The node's own calendar. */
+  public interface LocalCalendar {
+    /**
+     * The stored period that holds the instant, or a new one; null if that needs an unknown zone.
+     */
+    @Nullable Period periodAt(LimitSpec spec, Periods stored, long timeMs);
+  }
+
+  private final LocalCalendar calendar;
+
+  public Version1(LocalCalendar calendar) {
+    this.calendar = calendar;
+  }
+
+  /** Opens the periods that the command needs, and applies it. */
+  public void apply(Ledger ledger, Command command) {
+    Command ready =
+        switch (command) {
+          case Command.OnKey onKey when !ledger.bounds().contains(onKey.position()) -> onKey;
+          case Command.Admit admit -> prepare(ledger, admit);
+          case Command.Commit commit -> prepare(ledger, commit);
+          case Command.OnAccount onAccount -> prepare(ledger, onAccount);
+          default -> command;
+        };
+    ledger.apply(ready);
+  }
+
+  /** A split that cut a workspace shared out its current periods, stored or not. */
+  public void prepareSplit(Ledger ledger, List<Bounds> children) {
+    for (Bounds child : children) {
+      Position first = child.first();
+      if (!first.equals(first.firstOfWorkspace())) {
+        for (Account account : ledger.accounts().sharingHash(first)) {
+          account
+              .plan()
+              .live()
+              .forEach(limit -> open(ledger, account, limit.id(), ledger.timeMs()));
+        }
+      }
+    }
+  }
+
+  /** An image has its accounts before its holds. */
+  Hold readHold(Ledger ledger, ByteReader in) {
+    Hold hold = Hold.readWithoutPeriods(in);
+    List<Account> accounts = ledger.accounts().sharingHash(hold.position());
+    if (hold.rank() >= accounts.size()) {
+      throw new MalformedException("a hold has no account");
+    }
+    Account account = accounts.get(hold.rank());
+    return hold.admittedIn(
+        Arrays.stream(hold.limits())
+            .mapToObj(limit -> periodAt(account, limit, hold.decidedAtMs()))
+            .toList());
+  }
+
+  private Command prepare(Ledger ledger, Command.Admit admit) {
+    Account account = ledger.accounts().get(admit.position(), admit.rank());
+    for (int limit : account.plan().limitsOn(admit.cost())) {
+      open(ledger, account, limit, ledger.timeMs());
+    }
+    return admit.with(local(account, admit.proof()));
+  }
+
+  private Command prepare(Ledger ledger, Command.Commit commit) {
+    Hold hold = ledger.holds().get(commit.position());
+    // Only a retry has a proof, so it is marked as kept open already.
+    return hold == null || commit.proof().equals(Proof.NONE)
+        ? commit
+        : commit.with(local(ledger.accounts().get(hold.position(), hold.rank()), commit.proof()));
+  }
+
+  private Command prepare(Ledger ledger, Command.OnAccount command) {
+    Position home = command.home();
+    String workspace = command.workspace();
+    Account account = ledger.accounts().find(home, workspace);
+    if (command instanceof Command.Change change) {
+      return ledger.bounds().contains(home) ? prepare(ledger, account, change) : change;
+    } else if (account != null && command instanceof Command.Give give) {
+      Budget budget = open(ledger, account, give.units().budget());
+      return new Command.Give(
+          home, workspace, give.peer(), new Units(budget, give.units().amount()));
+    } else if (account != null && command instanceof Command.Receive receive) {
+      Budget budget = open(ledger, account, receive.budget());
+      return new Command.Receive(home, workspace, receive.peer(), budget, receive.total());
+    }
+    return command;
+  }
+
+  private Command prepare(Ledger ledger, @Nullable Account account, Command.Change change) {
+    if (change.request() instanceof Request.PutLimit put) {
+      Period period = periodAt(put.spec(), Periods.changedBy(put, account), ledger.timeMs());
+      return new Command.Change(change.home(), put, period, true);
+    } else if (account != null && change.request() instanceof Request.Grant grant) {
+      Limit live = account.plan().live(grant.name());
+      if (live != null) {
+        open(ledger, account, live.id(), ledger.timeMs());
+      }
+    }
+    return change;
+  }
+
+  private Budget open(Ledger ledger, Account account, Budget logged) {
+    Budget budget = local(account, logged);
+    open(ledger, account, budget.limit(), budget.periodStartMs());
+    return budget;
+  }
+
+  private void open(Ledger ledger, Account account, int limit, long timeMs) {
+    if (!account.hasPeriod(limit, timeMs)) {
+      Period period = periodAt(account, limit, timeMs);
+      ledger.apply(
+          new Command.Open(account.slot().firstOfWorkspace(), account.name(), limit, period));
+    }
+  }
+
+  private Proof local(Account account, Proof logged) {
+    return new Proof(
+        logged.planVersion(),
+        logged.rooms().stream()
+            .filter(room -> room.budget().limit() < account.plan().limits().size())
+            .map(room -> new Units(local(account, room.budget()), room.amount()))
+            .toList());
+  }
+
+  /** Other zone rules may have put the logged start a little before or after the one here. */
+  private Budget local(Account account, Budget logged) {
+    Period period = periodAt(account, logged.limit(), logged.periodStartMs());
+    return new Budget(logged.limit(), period.boundaryNear(logged.periodStartMs()));
+  }
+
+  private Period periodAt(Account account, int limit, long timeMs) {
+    if (limit >= account.plan().limits().size()) {
+      throw new MalformedException("the workspace has no limit with the id " + limit);
+    }
+    Period lifetime = account.plan().limit(limit).lifetime();
+    return lifetime == null
+        ? periodAt(account.plan().limit(limit).spec(), account.periods(limit), timeMs)
+        : lifetime;
+  }
+
+  private Period periodAt(LimitSpec spec, Periods stored, long timeMs) {
+    Period period = calendar.periodAt(spec, stored, timeMs);
+    if (period == null) {
+      throw new MalformedException(
+          "data of release 0.1 needs the time zone "
+              + spec.timeZone()
+              + "; start this node on a JDK that has it");
+    }
+    return period;
+  }
+}

@@ -1,0 +1,89 @@
+package io.tallyhall.range.leader;
+
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Request;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Periods;
+import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Period;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs a period when a call at home first needs it. The command goes ahead of the call's own step,
+ * in the same entry. The methods that open return null, or the reason to refuse the call as busy.
+ */
+public final class PeriodOpener {
+  /** Longer than a step waits for its entry, so the entry's time lies in an opened period. */
+  public static final long AHEAD_MS = 2 * Term.MAX_WAIT_NANOS / 1_000_000;
+
+  private final Term term;
+  private final Set<Command.Open> inFlight = new HashSet<>();
+
+  PeriodOpener(Term term) {
+    this.term = term;
+  }
+
+  public static String unknownZone(LimitSpec spec) {
+    return "busy: the JDK of the range's leader lacks the time zone " + spec.timeZone();
+  }
+
+  /** The current periods of all the limits on that cost. */
+  public @Nullable String openCurrent(Account account, Cost cost) {
+    for (int limit : account.plan().limitsOn(cost)) {
+      String refusal = openCurrent(account, limit, AHEAD_MS);
+      if (refusal != null) {
+        return refusal;
+      }
+    }
+    return null;
+  }
+
+  /** The current period, and the next if it starts within {@code aheadMs}. */
+  public @Nullable String openCurrent(Account account, int limit, long aheadMs) {
+    long nowMs = term.nowMs();
+    String refusal = open(account, limit, nowMs);
+    open(account, limit, nowMs + aheadMs);
+    return refusal;
+  }
+
+  public @Nullable String open(Account account, int limit, long timeMs) {
+    if (account.hasPeriod(limit, timeMs)) {
+      return null;
+    }
+    Period period = find(account, limit, timeMs);
+    if (period == null) {
+      return unknownZone(account.plan().limit(limit).spec());
+    }
+    log(account, limit, period);
+    return null;
+  }
+
+  /** Any holder may log a period that home has stored. */
+  public void log(Account account, int limit, Period period) {
+    var open = new Command.Open(account.slot().firstOfWorkspace(), account.name(), limit, period);
+    if (inFlight.add(open)) {
+      term.submit(open, _ -> inFlight.remove(open));
+    }
+  }
+
+  public boolean isLogging() {
+    return !inFlight.isEmpty();
+  }
+
+  /** The stored period, or the one that would be opened; null if that needs an unknown zone. */
+  public @Nullable Period find(Account account, int limit, long timeMs) {
+    return term.node()
+        .calendar()
+        .periodAt(account.plan().limit(limit).spec(), account.periods(limit), timeMs);
+  }
+
+  /** The current period of the limit that the PUT changes or makes, as {@link #find} gives it. */
+  public @Nullable Period find(@Nullable Account account, Request.PutLimit put) {
+    return term.node()
+        .calendar()
+        .periodAt(put.spec(), Periods.changedBy(put, account), term.nowMs());
+  }
+}
