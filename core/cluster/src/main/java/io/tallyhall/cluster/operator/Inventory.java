@@ -103,7 +103,7 @@ final class Inventory {
   private boolean hasLeader(Descriptor range, List<Long> listedLeaderless) {
     ReplicaView local = node.replicas().view(range.group());
     return range.leader() != Peers.NOBODY
-        && (local != null && local.term() >= range.term()
+        && ((local != null && local.term() >= range.term())
             ? local.leader() != Peers.NOBODY
             : !listedLeaderless.contains(range.group()));
   }
