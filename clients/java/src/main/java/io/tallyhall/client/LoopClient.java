@@ -43,6 +43,7 @@ public final class LoopClient implements AutoCloseable {
         new Bootstrap()
             .group(loop)
             .channel(channelType)
+            .resolver(BackgroundResolver.SHARED)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
     LoopScheduler scheduler = new LoopScheduler(loop);
     RandomGenerator random = new SplittableRandom();

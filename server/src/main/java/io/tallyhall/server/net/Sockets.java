@@ -2,9 +2,11 @@ package io.tallyhall.server.net;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -12,13 +14,15 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tallyhall.client.BackgroundResolver;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -32,8 +36,9 @@ public final class Sockets {
   public static final Class<NioSocketChannel> CHANNEL_TYPE = NioSocketChannel.class;
 
   private static final int CONNECT_TIMEOUT_MS = 1_000;
+  private static final int LINGER_SECONDS = 2;
 
-  /** Name look-ups and handshakes take milliseconds, which no I/O thread can spare. */
+  /** TLS handshakes take milliseconds, which no I/O thread can spare. */
   private static final Executor SLOW_WORK =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("connect").factory());
 
@@ -112,27 +117,47 @@ public final class Sockets {
       @Nullable SslContext tls,
       Consumer<Channel> prepare,
       Consumer<Throwable> failed) {
-    Bootstrap bootstrap =
-        new Bootstrap()
-            .group(loop)
-            .channel(CHANNEL_TYPE)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-            .handler(initializer(tls, prepare));
-    SLOW_WORK.execute(
-        () -> {
-          try {
-            bootstrap
-                .connect(address.resolve())
-                .addListener(
-                    dialled -> {
-                      if (!dialled.isSuccess()) {
-                        loop.execute(() -> failed.accept(dialled.cause()));
-                      }
-                    });
-          } catch (UnknownHostException e) {
-            loop.execute(() -> failed.accept(e));
+    new Bootstrap()
+        .group(loop)
+        .channel(CHANNEL_TYPE)
+        .resolver(BackgroundResolver.SHARED)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+        .handler(initializer(tls, prepare))
+        .connect(address.host(), address.port())
+        .addListener(
+            dialled -> {
+              if (!dialled.isSuccess()) {
+                loop.execute(() -> failed.accept(dialled.cause()));
+              }
+            });
+  }
+
+  /**
+   * Sends what was written, and then the end of the stream. Closing at once would reset a
+   * connection that has unread input, and the caller could lose its last answer.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public static void closeAfterWrites(Channel channel) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    ChannelFuture sent =
+        tls == null ? channel.writeAndFlush(Unpooled.EMPTY_BUFFER) : tls.closeOutbound();
+    sent.addListener(
+        _ -> {
+          DuplexChannel socket = (DuplexChannel) channel;
+          if (socket.isInputShutdown()) {
+            socket.close();
+          } else {
+            socket.shutdownOutput();
+            whileOpen(socket, LINGER_SECONDS, socket::close);
           }
         });
+  }
+
+  /** Closes without TLS's farewell, which would wait behind the unsent data. Any thread may. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public static void abort(Channel channel) {
+    ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);
+    (tls == null ? channel : tls).close();
   }
 
   /** Closes every socket, after what was already handed to these threads. */
