@@ -39,6 +39,7 @@ final class Refusals {
     return request instanceof Request.ReadUsage
         || request instanceof Request.ListLimits
         || request instanceof Request.FindGrants
+        || request instanceof Request.FindGrants
         || request instanceof Request.ListHolds
         || request instanceof Request.ReadAllotments
         || request instanceof Request.ListWorkspaces

@@ -1,15 +1,14 @@
 package io.tallyhall.server;
 
 import io.netty.channel.EventLoop;
-import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.client.ClientSettings;
 import io.tallyhall.client.LoopClient;
+import io.tallyhall.routing.Resender;
 import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.net.Partition;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.NodeLink;
-import java.util.function.Consumer;
 
 /** Forwards one I/O thread's HTTP requests, through the client library that callers use too. */
 final class Forwarding implements Forwarder {
@@ -29,13 +28,11 @@ final class Forwarding implements Forwarder {
   }
 
   @Override
-  public void send(Request request, Consumer<Answer> answer) {
+  public void send(Request request, Resender.Listener answer) {
     if (partition.cutsServers()) {
-      link.attempt(request, request.position(), TIMEOUT_MS, answer);
+      link.attempt(request, request.position(), TIMEOUT_MS, given -> answer.ended(given, false));
     } else {
-      client
-          .resender()
-          .forward(request, request.position(), TIMEOUT_MS, (given, _) -> answer.accept(given));
+      client.resender().forward(request, request.position(), TIMEOUT_MS, answer);
     }
   }
 }

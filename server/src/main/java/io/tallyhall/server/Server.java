@@ -10,17 +10,17 @@ import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
 import io.tallyhall.platform.Environment;
-import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.server.binary.BinaryConnection;
 import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.http.HttpApi;
 import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.net.Address;
+import io.tallyhall.server.net.CallerMemory;
+import io.tallyhall.server.net.ConnectionLimit;
 import io.tallyhall.server.net.Partition;
 import io.tallyhall.server.net.PeerNetwork;
 import io.tallyhall.server.net.PeerReceiver;
-import io.tallyhall.server.net.Quota;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.DecisionThread;
 import io.tallyhall.server.runtime.FolderDisk;
@@ -52,6 +52,7 @@ import org.slf4j.LoggerFactory;
 public final class Server {
   private static final Logger log = LoggerFactory.getLogger(Server.class);
   private static final int MAX_FORWARDED_PER_THREAD = 65_536;
+  private static final int MAX_PEER_CONNECTIONS = 10_000;
   private static final long STOP_POLL_MS = 10;
   private static final long MAX_HAND_OVER_MS = 5_500;
 
@@ -118,13 +119,13 @@ public final class Server {
   }
 
   private RunningNode openNode(DecisionThread thread) throws IOException {
-
-    Network network =
+    PeerNetwork network =
         new PeerNetwork(
             peerSockets,
             tls(Credentials::toNodes),
             partition,
             address -> node.connectionLost(address));
+    metrics.gauge("peer_unsent_bytes", "Frames that wait for peers", network::unsentBytes);
     Environment environment =
         new Environment(
             clock,
@@ -154,25 +155,43 @@ public final class Server {
       links.put(loop, link);
       forwarders.put(loop, new Forwarding(loop, forwarding, link, partition));
     }
-    peerSockets.listen(
-        bindAddress(settings, self.peer()),
-        tls(Credentials::forPeers),
-        channel -> PeerReceiver.serve(channel, partition, node::receive));
-    listenToClients(
+    CallerMemory memory = callerMemory();
+    listen(
+        peerSockets,
+        "peer",
+        self.peer(),
+        Credentials::forPeers,
+        (channel, admitted) -> {
+          if (admitted) {
+            PeerReceiver.serve(channel, partition, node::receive);
+          } else {
+            Sockets.abort(channel);
+          }
+        });
+    listen(
+        clientSockets,
         "binary",
         self.binary(),
+        Credentials::forClients,
         (channel, admitted) ->
             BinaryConnection.serve(
                 channel,
+                memory.open(channel),
                 requireNonNull(links.get(channel.eventLoop())),
                 tokens,
                 partition,
                 admitted));
-    listenToClients(
+    listen(
+        clientSockets,
         "http",
         self.http(),
+        Credentials::forClients,
         (channel, admitted) ->
-            http.serve(channel, requireNonNull(forwarders.get(channel.eventLoop())), admitted));
+            http.serve(
+                channel,
+                memory.open(channel),
+                requireNonNull(forwarders.get(channel.eventLoop())),
+                admitted));
     node.start(tokens::update);
     log.info(
         "{} serves HTTP on {}, the binary protocol on {} and peers on {}, {} TLS",
@@ -183,21 +202,35 @@ public final class Server {
         credentials == null ? "without" : "with");
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private void listenToClients(String port, String advertised, BiConsumer<Channel, Boolean> serve)
+  private void listen(
+      Sockets sockets,
+      String port,
+      String advertised,
+      Function<Credentials, SslContext> tlsUse,
+      BiConsumer<Channel, Boolean> serve)
       throws IOException {
-    Quota connections = new Quota(settings.maxConnections());
-    metrics.gauge(port + "_connections", "Open connections to this port", connections::taken);
-    clientSockets.listen(
+    ConnectionLimit connections =
+        new ConnectionLimit(
+            sockets.equals(peerSockets) ? MAX_PEER_CONNECTIONS : settings.maxConnections());
+    metrics.gauge(port + "_connections", "Open connections to this port", connections::open);
+    sockets.listen(
         bindAddress(settings, advertised),
-        tls(Credentials::forClients),
-        channel -> {
-          boolean admitted = connections.tryTake(1);
-          if (admitted) {
-            channel.closeFuture().addListener(_ -> connections.giveBack(1));
-          }
-          serve.accept(channel, admitted);
-        });
+        tls(tlsUse),
+        channel -> connections.accept(channel, serve));
+  }
+
+  private CallerMemory callerMemory() {
+    CallerMemory memory =
+        new CallerMemory(CallerMemory.boundFor(Runtime.getRuntime().maxMemory()), clock::nanos);
+    metrics.gauge(
+        "caller_memory_bytes", "Requests that have not run, and unread answers", memory::heldBytes);
+    metrics.gauge(
+        "caller_memory_max_bytes", "Beyond this, connections are closed", memory::maxBytes);
+    metrics.counter(
+        "tallyhall_connections_evicted_total",
+        "Connections closed for holding too much memory",
+        memory::evictions);
+    return memory;
   }
 
   private @Nullable SslContext tls(Function<Credentials, SslContext> use) {

@@ -85,7 +85,10 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             TimeUnit.SECONDS.toNanos(HELLO_TIMEOUT_SECONDS),
             () -> {
               if (!greeted) {
-                end("it sent no hello; is this a node's binary port?");
+                end(
+                    connecting.isSuccess()
+                        ? "it sent no hello; is this a node's binary port?"
+                        : "its name was not looked up, or it was not reached, in time");
               }
             });
   }
@@ -168,7 +171,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
       end("it is not reading");
       return;
     }
-    ByteBuf frames = socket.alloc().ioBuffer(requests.size());
+    ByteBuf frames;
+    try {
+      frames = socket.alloc().ioBuffer(requests.size());
+    } catch (OutOfMemoryError e) {
+      // Left open, the connection would gather requests that nothing flushes.
+      end(String.valueOf(e.getMessage()));
+      return;
+    }
     requests.drainTo(frames::writeBytes);
     write(socket, frames);
   }

@@ -13,6 +13,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.Partition;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.NodeLink;
@@ -36,6 +37,9 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** Clients close an unused connection sooner, and ping on one that owes them answers. */
   private static final int MAX_SECONDS_WITHOUT_FRAME = 60;
+
+  /** Gathered answers are not yet counted as this caller's memory, so more are sent at once. */
+  private static final int MAX_GATHERED_BYTES = 256 << 10;
 
   private static final Access NO_ROOM =
       new Access.None(
@@ -72,14 +76,25 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** A connection that is not {@code admitted} is answered {@code busy}, and soon closed. */
   public static void serve(
-      Channel channel, NodeLink node, Tokens tokens, Partition partition, boolean admitted) {
+      Channel channel,
+      CallerMemory.Share memory,
+      NodeLink node,
+      Tokens tokens,
+      Partition partition,
+      boolean admitted) {
     var connection = new BinaryConnection(channel, node, tokens, partition, admitted);
     int length = Frames.LENGTH_BYTES;
     channel
         .pipeline()
         .addLast(
             new LengthFieldBasedFrameDecoder(
-                Frames.MAX_REQUEST_FRAME_BYTES + length, 0, length, 0, length),
+                Frames.MAX_REQUEST_FRAME_BYTES + length, 0, length, 0, length) {
+              @Override
+              public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+                super.channelReadComplete(context);
+                memory.setUndecoded(internalBuffer().capacity());
+              }
+            },
             connection);
     Sockets.whileOpen(channel, CHECK_SECONDS, connection::checkProgress);
   }
@@ -153,20 +168,32 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   private void answer(long id, Answer answer) {
+    if (!channel.isOpen()) {
+      return;
+    }
     if (answers.isEmpty()) {
       channel.eventLoop().execute(flush);
     }
     answers.answer(id, answer);
+    if (answers.size() > MAX_GATHERED_BYTES) {
+      flush();
+    }
   }
 
+  /** After a failure the caller must learn that answers are lost, so the connection closes. */
   private void flush() {
-    answers.drainTo(
-        (bytes, offset, length) -> {
-          if (channel.isActive() && !isCutOff()) {
-            ByteBuf frames = channel.alloc().ioBuffer(length).writeBytes(bytes, offset, length);
-            channel.writeAndFlush(frames, channel.voidPromise());
-          }
-        });
+    try {
+      answers.drainTo(
+          (bytes, offset, length) -> {
+            if (channel.isActive() && !isCutOff()) {
+              ByteBuf frames = channel.alloc().ioBuffer(length).writeBytes(bytes, offset, length);
+              channel.writeAndFlush(frames, channel.voidPromise());
+            }
+          });
+    } catch (OutOfMemoryError e) {
+      log.warn("Closing the connection from {}: {}", channel.remoteAddress(), e.getMessage());
+      Sockets.abort(channel);
+    }
   }
 
   private boolean isCutOff() {
@@ -175,6 +202,10 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private void checkProgress() {
     silentSeconds += CHECK_SECONDS;
+    if (greeted && answers.isEmpty()) {
+      // The writer keeps the room of its largest round, which adds up over many connections.
+      answers = new FrameWriter(version);
+    }
     if (!greeted || !admitted || silentSeconds > MAX_SECONDS_WITHOUT_FRAME) {
       channel.close();
     }

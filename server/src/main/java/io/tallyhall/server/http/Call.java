@@ -20,7 +20,7 @@ record Call(
     Map<String, String> parameters,
     byte[] content,
     Access access,
-    Forwarder forwarder,
+    ForwardedCalls forwarded,
     EventLoop thread,
     Consumer<FullHttpResponse> responder) {
   private static final String KEY_HEADER = "Idempotency-Key";
@@ -77,9 +77,14 @@ record Call(
 
   /** Forwards the request if the caller may make it. */
   void ask(Request request, Consumer<Answer> answer) {
+    ask(request, 0, answer);
+  }
+
+  /** The same for the item at that place in a batch. */
+  void ask(Request request, int item, Consumer<Answer> answer) {
     Answer refusal = access.refuse(request);
     if (refusal == null) {
-      forwarder.send(request, answer);
+      forwarded.send(request, item, answer);
     } else {
       answer.accept(refusal);
     }

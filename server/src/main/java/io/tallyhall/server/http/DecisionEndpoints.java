@@ -83,6 +83,7 @@ final class DecisionEndpoints {
     decide(
         call,
         request,
+        0,
         includeUsage,
         outcome -> call.reply(Reply.of(outcome.answer(), outcome::write)));
   }
@@ -93,13 +94,13 @@ final class DecisionEndpoints {
     Batch batch = new Batch(call, items.size());
     for (int i = 0; i < items.size(); i++) {
       int index = i;
-      decideItem(call, items.get(i), outcome -> batch.complete(index, outcome));
+      decideItem(call, items.get(i), index, outcome -> batch.complete(index, outcome));
     }
     batch.countDown();
   }
 
   /** A bad item is answered {@code invalid} in its place, and does not spoil the others. */
-  private static void decideItem(Call call, JsonNode item, Consumer<Outcome> done) {
+  private static void decideItem(Call call, JsonNode item, int index, Consumer<Outcome> done) {
     Request.Decide request;
     boolean includeUsage;
     try {
@@ -114,7 +115,7 @@ final class DecisionEndpoints {
       done.accept(new Outcome(echo, Echo.refusal(e), null));
       return;
     }
-    decide(call, request, includeUsage, done);
+    decide(call, request, index, includeUsage, done);
   }
 
   private static JsonFields bodyOf(JsonNode item) {
@@ -138,10 +139,11 @@ final class DecisionEndpoints {
   }
 
   private static void decide(
-      Call call, Request.Decide request, boolean includeUsage, Consumer<Outcome> done) {
+      Call call, Request.Decide request, int index, boolean includeUsage, Consumer<Outcome> done) {
     Echo echo = new Echo(request.workspace(), request.key());
     call.ask(
         request,
+        index,
         answer -> {
           if (includeUsage
               && !(answer instanceof Answer.Retry)

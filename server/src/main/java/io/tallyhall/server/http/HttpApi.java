@@ -1,10 +1,10 @@
 package io.tallyhall.server.http;
 
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpServerCodec;
-import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.channel.ChannelOption;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.tallyhall.server.metrics.Metrics;
+import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.Partition;
 import io.tallyhall.server.net.Quota;
 import io.tallyhall.server.runtime.RunningNode;
@@ -14,11 +14,8 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** A node's HTTP port: its endpoints, and what all its connections share. */
 public final class HttpApi {
-  /** For the bodies of all requests that have not been answered. */
+  /** For the large bodies of all requests that are running. */
   private static final long MAX_BUFFERED_BYTES = 32 << 20;
-
-  /** A connection stops reading long before this, but one read can hold thousands of requests. */
-  private static final int MAX_DECODED_AHEAD = 8_192;
 
   final Routes routes = new Routes();
   final Quota bufferedBytes = new Quota(MAX_BUFFERED_BYTES);
@@ -33,6 +30,7 @@ public final class HttpApi {
     this.tokens = tokens;
     this.partition = partition;
     this.metrics = metrics;
+    metrics.gauge("http_body_bytes", "Large bodies of running requests", bufferedBytes::taken);
     DecisionEndpoints.addTo(routes);
     WorkspaceEndpoints.addTo(routes);
     AdminEndpoints.addTo(routes, node);
@@ -51,14 +49,16 @@ public final class HttpApi {
   }
 
   /** A connection that is not {@code admitted} has its first request refused, and is closed. */
-  public void serve(Channel channel, Forwarder forwarder, boolean admitted) {
-    HttpConnection connection = new HttpConnection(this, channel, forwarder, admitted);
+  public void serve(
+      Channel channel, CallerMemory.Share memory, Forwarder forwarder, boolean admitted) {
+    HttpConnection connection = new HttpConnection(this, channel, memory, forwarder, admitted);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel
         .pipeline()
         .addLast(
             connection.headWatcher(),
-            new HttpServerCodec(new HttpDecoderConfig(), MAX_DECODED_AHEAD),
-            new HttpServerKeepAliveHandler(),
+            new RequestDecoder(memory),
+            new HttpResponseEncoder(),
             connection);
   }
 }

@@ -5,6 +5,8 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
@@ -16,6 +18,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.tallyhall.api.Status;
+import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.security.Access;
 import io.tallyhall.server.security.StoredToken;
@@ -26,31 +29,51 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One HTTP connection: answers in the order of its requests, and bounds its time and memory. */
+/**
+ * One HTTP connection. Its requests run one at a time, in order, and only while the caller reads
+ * the answers. None runs after an answer that closes the connection.
+ */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
+
+  /** Reading pauses here. What the last read held is still queued. */
   private static final int MAX_PIPELINED = 64;
+
   private static final int CHECK_SECONDS = 2;
   private static final int MAX_SENDING_SECONDS = 10;
 
   /** Longer than the 60 s after which common load balancers and clients let go themselves. */
   private static final int MAX_IDLE_SECONDS = 120;
 
+  /** Far longer than any call takes, a split or a move included. */
+  private static final int MAX_RUNNING_SECONDS = 600;
+
   private final HttpApi api;
   private final Channel channel;
+  private final CallerMemory.Share memory;
   private final Forwarder forwarder;
   private final boolean admitted;
   private final Queue<Exchange> unanswered = new ArrayDeque<>();
   private @Nullable Exchange arriving;
+  private boolean takesRequests = true;
+  private boolean hasAnswered;
+  private boolean advancing;
+  private boolean closing;
   private boolean headBegun;
   private int waitedSeconds;
   private @Nullable String authorization;
   private @Nullable String tokenHash;
 
-  HttpConnection(HttpApi api, Channel channel, Forwarder forwarder, boolean admitted) {
+  HttpConnection(
+      HttpApi api,
+      Channel channel,
+      CallerMemory.Share memory,
+      Forwarder forwarder,
+      boolean admitted) {
     this.api = api;
     this.channel = channel;
+    this.memory = memory;
     this.forwarder = forwarder;
     this.admitted = admitted;
     Sockets.whileOpen(channel, CHECK_SECONDS, this::checkProgress);
@@ -61,7 +84,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     return new ChannelInboundHandlerAdapter() {
       @Override
       public void channelRead(ChannelHandlerContext context, Object bytes) {
-        if (arriving == null && !headBegun) {
+        if (takesRequests && arriving == null && !headBegun) {
           headBegun = true;
           waitedSeconds = 0;
         }
@@ -80,30 +103,42 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     if (part.decoderResult().isFailure()) {
-      exchange.refuseAndClose(
+      endRequests(
           Reply.refusal(
               Status.INVALID,
               "the request must be HTTP/1.1, with at most 4 KiB of URL and 8 KiB of headers"));
-      arriving = null;
     } else if (part instanceof HttpContent content) {
       exchange.append(content.content());
       if (part instanceof LastHttpContent) {
         arriving = null;
-        exchange.dispatch(forwarder, channel.eventLoop());
+        advance();
       }
     }
   }
 
   @Override
   public void channelWritabilityChanged(ChannelHandlerContext context) {
-    readIfThereIsRoom();
+    // Not at once, since this can be called from inside a write.
+    context.executor().execute(this::advance);
+  }
+
+  /** A caller that has closed its sending side still gets the answers to what it sent. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      boolean hasNothingToSend =
+          (unanswered.isEmpty() && !hasAnswered) || ((DuplexChannel) channel).isOutputShutdown();
+      if (hasNothingToSend) {
+        channel.close();
+      } else {
+        endRequests(Reply.refusal(Status.INVALID, "the body ended early"));
+      }
+    }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    if (arriving != null) {
-      arriving.refuseAndClose(Reply.refusal(Status.INVALID, "the body ended early"));
-    }
+    dropRequests();
   }
 
   @Override
@@ -114,23 +149,24 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void begin(HttpRequest head) {
     headBegun = false;
-    if (api.partition.cutsClients() && !head.uri().startsWith(TestingEndpoints.PREFIX)) {
+    if (!takesRequests
+        || (api.partition.cutsClients() && !head.uri().contains(TestingEndpoints.PREFIX))) {
       return;
     }
     waitedSeconds = 0;
-    Exchange exchange = new Exchange(api, head, this::writeAnswered);
+    Exchange exchange = new Exchange(api, head, channel, memory, forwarder, this::advance);
     arriving = exchange;
     unanswered.add(exchange);
+    takesRequests = HttpUtil.isKeepAlive(head);
     api.underWay.increment();
     readIfThereIsRoom();
     if (!admitted) {
-      exchange.refuseAndClose(Reply.busy("this node has too many connections"));
-    } else if (head.decoderResult().isSuccess()
-        && exchange.admit(access(head))
-        && HttpUtil.is100ContinueExpected(head)
-        && unanswered.size() == 1) {
-      channel.writeAndFlush(
-          new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      endRequests(Reply.busy("this node has too many connections"));
+    } else if (head.decoderResult().isSuccess()) {
+      exchange.admit(access(head));
+      if (exchange.awaitsContinue()) {
+        advance();
+      }
     }
   }
 
@@ -148,42 +184,104 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     return api.tokens.accessOf(tokenHash);
   }
 
-  private void writeAnswered() {
-    while (!unanswered.isEmpty() && unanswered.element().isAnswered()) {
-      FullHttpResponse response = unanswered.remove().response();
-      if (api.node.isStopping() && unanswered.isEmpty()) {
-        HttpUtil.setKeepAlive(response, false);
+  /** Runs and answers requests for as long as the oldest one can go on. */
+  private void advance() {
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    try {
+      while (!unanswered.isEmpty() && proceed(unanswered.element())) {
+        write(unanswered.remove().takeResponse());
       }
-      api.underWay.decrement();
-      api.metrics.countHttpResponse(response.status().code());
-      channel.write(response, channel.voidPromise());
-      waitedSeconds = 0;
+    } finally {
+      advancing = false;
+    }
+    if (!takesRequests && unanswered.isEmpty() && !closing) {
+      closing = true;
+      Sockets.closeAfterWrites(channel);
     }
     channel.flush();
     readIfThereIsRoom();
   }
 
+  /** Whether the request has its answer. */
+  private boolean proceed(Exchange oldest) {
+    if (!oldest.equals(arriving)) {
+      if (channel.isWritable()) {
+        oldest.run();
+      }
+    } else if (oldest.awaitsContinue()) {
+      oldest.continued();
+      channel.write(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+    return oldest.isAnswered();
+  }
+
+  private void write(FullHttpResponse response) {
+    api.underWay.decrement();
+    if (api.node.isStopping() && unanswered.isEmpty()) {
+      HttpUtil.setKeepAlive(response, false);
+    }
+    if (!HttpUtil.isKeepAlive(response)) {
+      dropRequests();
+    }
+    api.metrics.countHttpResponse(response.status().code());
+    channel.write(response, channel.voidPromise());
+    hasAnswered = true;
+    waitedSeconds = 0;
+  }
+
+  /** Takes no more requests, and refuses the one that has not arrived whole, if any. */
+  private void endRequests(FullHttpResponse refusal) {
+    Exchange unfinished = arriving;
+    arriving = null;
+    takesRequests = false;
+    if (unfinished == null) {
+      refusal.release();
+    } else {
+      unfinished.refuseAndClose(refusal);
+    }
+    advance();
+  }
+
+  private void dropRequests() {
+    takesRequests = false;
+    arriving = null;
+    api.underWay.add(-unanswered.size());
+    unanswered.forEach(Exchange::abandon);
+    unanswered.clear();
+  }
+
   private void readIfThereIsRoom() {
-    channel.config().setAutoRead(unanswered.size() < MAX_PIPELINED && channel.isWritable());
+    channel
+        .config()
+        .setAutoRead(closing || (unanswered.size() < MAX_PIPELINED && channel.isWritable()));
   }
 
   private void checkProgress() {
     waitedSeconds += CHECK_SECONDS;
     boolean isSending =
         arriving == null ? headBegun && unanswered.isEmpty() : unanswered.size() <= 1;
-    if (isSending && waitedSeconds > MAX_SENDING_SECONDS) {
+    if (isSending && !closing && channel.isWritable() && waitedSeconds > MAX_SENDING_SECONDS) {
       FullHttpResponse refusal =
           Reply.invalid(
               HttpResponseStatus.REQUEST_TIMEOUT,
               "headers and body must each arrive within " + MAX_SENDING_SECONDS + " s");
       if (arriving == null) {
-        channel.writeAndFlush(refusal);
-      } else {
-        arriving.refuseAndClose(refusal);
+        HttpUtil.setKeepAlive(refusal, false);
+        channel.write(refusal.retain());
       }
-      channel.close();
-    } else if (unanswered.isEmpty() && waitedSeconds > (admitted ? MAX_IDLE_SECONDS : 0)) {
+      endRequests(refusal);
+    } else if (waitedSeconds > patienceSeconds()) {
       channel.close();
     }
+  }
+
+  private int patienceSeconds() {
+    if (!admitted) {
+      return 0;
+    }
+    return unanswered.isEmpty() || !channel.isWritable() ? MAX_IDLE_SECONDS : MAX_RUNNING_SECONDS;
   }
 }

@@ -5,7 +5,9 @@ import io.tallyhall.api.Status;
 import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.security.Scope;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /** What load balancers and monitoring ask. */
 final class ProbeEndpoints {
@@ -13,13 +15,9 @@ final class ProbeEndpoints {
 
   static void addTo(Routes routes, RunningNode node, Metrics metrics) {
     // Both go through the decision thread, so a node that is stuck fails them.
-    routes.add(
-        "GET /health/live",
-        Routes.Guard.PUBLIC,
-        call -> node.readState(call.thread(), _ -> call.reply(Reply.ok(Map.of()))));
-    routes.add(
-        "GET /health/ready",
-        Routes.Guard.PUBLIC,
+    Consumer<Call> live =
+        call -> node.readState(call.thread(), _ -> call.reply(Reply.ok(Map.of())));
+    Consumer<Call> ready =
         call ->
             node.readState(
                 call.thread(),
@@ -27,7 +25,14 @@ final class ProbeEndpoints {
                     call.reply(
                         state.ready()
                             ? Reply.ok(Map.of())
-                            : Reply.busy("this node is joining, catching up or stopping"))));
+                            : Reply.busy("this node is joining, catching up or stopping")));
+    // Unless told otherwise, HAProxy checks with OPTIONS, and asks for the root.
+    for (String method : List.of("GET", "OPTIONS")) {
+      routes.add(method + " /health/live", Routes.Guard.PUBLIC, live);
+      routes.add(method + " /health/ready", Routes.Guard.PUBLIC, ready);
+    }
+    routes.add("OPTIONS /", Routes.Guard.PUBLIC, ready);
+    routes.add("OPTIONS *", Routes.Guard.PUBLIC, ready);
     routes.add(
         "GET /metrics",
         Routes.Guard.of(Scope.READ),

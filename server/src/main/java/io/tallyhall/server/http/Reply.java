@@ -24,6 +24,10 @@ import java.util.Map;
 /** Makes HTTP responses. */
 final class Reply {
   private static final long RETRY_AFTER_MS = 1_000;
+
+  /** A lifetime limit never resets, though a grant or a raise may make room. */
+  private static final long LIFETIME_RETRY_AFTER_MS = 86_400_000;
+
   private static final JsonMapper JSON =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
@@ -42,9 +46,9 @@ final class Reply {
   static FullHttpResponse of(Answer answer, Fields fields) {
     FullHttpResponse response = json(answer.status().httpCode(), fields);
     if (answer instanceof Answer.Retry retry) {
-      response
-          .headers()
-          .set(HttpHeaderNames.RETRY_AFTER, Math.max(1, Math.ceilDiv(retry.retryAfterMs(), 1_000)));
+      retryAfter(response, retry.retryAfterMs());
+    } else if (answer instanceof Answer.Denied denied) {
+      retryAfter(response, untilReset(denied));
     } else if (answer.status() == Status.UNAUTHORIZED) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
@@ -89,10 +93,13 @@ final class Reply {
       fields.write(json);
       json.writeEndObject();
       json.writeRaw('\n');
+      json.flush();
+      return content(code, HttpHeaderValues.APPLICATION_JSON, body.retain());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } finally {
+      body.release();
     }
-    return content(code, HttpHeaderValues.APPLICATION_JSON, body);
   }
 
   static FullHttpResponse content(int code, CharSequence type, ByteBuf body) {
@@ -100,8 +107,25 @@ final class Reply {
         new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(code), body);
     response
         .headers()
+        .add(HttpHeaderNames.DATE, HttpDate.now())
         .add(HttpHeaderNames.CONTENT_TYPE, type)
         .addInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
     return response;
+  }
+
+  private static void retryAfter(FullHttpResponse response, long ms) {
+    response.headers().set(HttpHeaderNames.RETRY_AFTER, Math.max(1, Math.ceilDiv(ms, 1_000)));
+  }
+
+  /** A fresh denial carries the cluster's own time, which is better than this machine's. */
+  private static long untilReset(Answer.Denied denied) {
+    if (denied.resetsAtMs() == Answer.NEVER) {
+      return LIFETIME_RETRY_AFTER_MS;
+    }
+    long nowMs =
+        denied.replayed()
+            ? Math.max(denied.decidedAtMs(), System.currentTimeMillis())
+            : denied.decidedAtMs();
+    return denied.resetsAtMs() - nowMs;
   }
 }

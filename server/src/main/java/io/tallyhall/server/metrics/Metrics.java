@@ -188,7 +188,7 @@ public final class Metrics implements NodeLink.Observer {
     }
   }
 
-  private void counter(String name, String help, DoubleSupplier value) {
+  public void counter(String name, String help, DoubleSupplier value) {
     CounterWithCallback.builder()
         .name(name)
         .help(help)

@@ -61,6 +61,10 @@ final class PeerLink {
     }
   }
 
+  long unsentBytes() {
+    return unsentBytes.taken();
+  }
+
   private void drain() {
     drainScheduled.set(false);
     if (connection != null) {
@@ -114,8 +118,14 @@ final class PeerLink {
       byte[] frame;
       while (channel.isWritable() && (frame = outbox.poll()) != null) {
         unsentBytes.giveBack(frame.length);
-        ByteBuf bytes = channel.alloc().ioBuffer(Integer.BYTES + frame.length);
-        channel.write(bytes.writeInt(frame.length).writeBytes(frame), channel.voidPromise());
+        try {
+          ByteBuf bytes = channel.alloc().ioBuffer(Integer.BYTES + frame.length);
+          channel.write(bytes.writeInt(frame.length).writeBytes(frame), channel.voidPromise());
+        } catch (OutOfMemoryError e) {
+          log.warn("Closing the link to {}: {}", address, e.getMessage());
+          end(false);
+          return;
+        }
         awaitsReceipt = true;
         idleChecks = 0;
       }

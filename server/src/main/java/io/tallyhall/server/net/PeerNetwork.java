@@ -7,6 +7,7 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ public final class PeerNetwork implements Network {
   private final @Nullable SslContext tls;
   private final Partition partition;
   private final Consumer<String> connectionLost;
-  private int linksMade;
+  private final List<PeerLink> everyLink = new CopyOnWriteArrayList<>();
 
   /** {@code connectionLost} is called on the thread that serves {@code sockets}. */
   public PeerNetwork(
@@ -45,11 +46,17 @@ public final class PeerNetwork implements Network {
     Map<String, PeerLink> ofLane = links.computeIfAbsent(lane, _ -> new HashMap<>());
     PeerLink link = ofLane.get(address);
     if (link == null) {
-      EventLoop loop = loops.get(linksMade++ % loops.size());
+      EventLoop loop = loops.get(everyLink.size() % loops.size());
       link = new PeerLink(loop, address, tls, () -> lost(address, lane));
       ofLane.put(address, link);
+      everyLink.add(link);
     }
     link.send(frame);
+  }
+
+  /** From any thread: the frames that wait for all peers. */
+  public long unsentBytes() {
+    return everyLink.stream().mapToLong(PeerLink::unsentBytes).sum();
   }
 
   private void lost(String address, Lane lane) {

@@ -1,5 +1,7 @@
 package io.tallyhall.server.runtime;
 
+import io.tallyhall.api.Request;
+
 /**
  * Counts one I/O thread's unanswered attempts by workspace. When there are more than the node will
  * decide before a caller gives up, the workspaces with most of them are refused on the spot, which
@@ -31,6 +33,9 @@ final class Crowd {
 
   /** Workspaces that share a counter share a fate, so there are many counters. */
   private static final int COUNTER_BITS = 14;
+
+  /** For an answer with a row for each limit, or a page of routes. */
+  private static final int LIST_WEIGHT = 8;
 
   private final int[] byWorkspace = new int[1 << COUNTER_BITS];
   private int attempts;
@@ -87,15 +92,27 @@ final class Crowd {
     return byWorkspace[counter] > FLOOD;
   }
 
-  void enter(int counter) {
-    attempts++;
-    workspaces += byWorkspace[counter]++ == 0 ? 1 : 0;
+  /** A request with a large answer counts as many, which bounds the answers' memory too. */
+  static int weightOf(Request request) {
+    return switch (request) {
+      case Request.Decide _ -> 1;
+      case Request.ListHolds page -> page.max();
+      case Request.ListWorkspaces page -> page.max();
+      default -> LIST_WEIGHT;
+    };
+  }
+
+  void enter(int counter, int weight) {
+    attempts += weight;
+    workspaces += byWorkspace[counter] == 0 ? 1 : 0;
+    byWorkspace[counter] += weight;
   }
 
   /** A refusal is not {@code served}. */
-  void leave(int counter, boolean served) {
-    attempts--;
-    workspaces -= --byWorkspace[counter] == 0 ? 1 : 0;
+  void leave(int counter, int weight, boolean served) {
+    attempts -= weight;
+    byWorkspace[counter] -= weight;
+    workspaces -= byWorkspace[counter] == 0 ? 1 : 0;
     servedInWindow += served ? 1 : 0;
   }
 

@@ -74,7 +74,7 @@ public final class NodeLink implements LocalNode {
         attempt.counter,
         budgetMs,
         request instanceof Request.Decide decide && decide.op().settles())) {
-      crowd.enter(attempt.counter);
+      crowd.enter(attempt.counter, attempt.weight);
       (crowd.floods(attempt.counter) ? flood : usual).add(attempt);
     } else {
       refused.add(attempt);
@@ -143,7 +143,8 @@ public final class NodeLink implements LocalNode {
     long now = clock.nanos();
     // In a short loop of its own, so that the cache misses on the other thread's answers overlap.
     for (Answered each : batch) {
-      crowd.leave(each.attempt().counter, !(each.answer() instanceof Answer.Retry));
+      crowd.leave(
+          each.attempt().counter, each.attempt().weight, !(each.answer() instanceof Answer.Retry));
     }
     for (Answered each : batch) {
       each.attempt().deliver(each.answer(), now);
@@ -183,6 +184,7 @@ public final class NodeLink implements LocalNode {
     final Request request;
     final Position position;
     final int counter;
+    final int weight;
     final long arrivedNanos;
     final long budgetMs;
     final Consumer<Answer> caller;
@@ -198,6 +200,7 @@ public final class NodeLink implements LocalNode {
       this.position = position;
       this.counter =
           Crowd.counterOf(request instanceof Request.OnWorkspace named ? named.workspace() : "");
+      this.weight = Crowd.weightOf(request);
       this.arrivedNanos = arrivedNanos;
       this.budgetMs = budgetMs;
       this.caller = caller;

@@ -2,6 +2,8 @@ package io.tallyhall.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +26,20 @@ class CrowdTest {
     assertThat(crowd.admits(Crowd.counterOf("hot"), PATIENT_MS, true)).as("a commit").isTrue();
     serve("hot", 2);
     assertThat(enter("hot", PATIENT_MS)).isTrue();
+  }
+
+  @Test
+  void fullPagesCountByTheirRows() {
+    int lister = Crowd.counterOf("lister");
+    int weight = Crowd.weightOf(new Request.ListHolds("lister", Position.home("lister"), 1_000));
+    int pages = 0;
+    for (; crowd.admits(lister, PATIENT_MS, false); pages++) {
+      crowd.enter(lister, weight);
+    }
+    assertThat(pages).isEqualTo(33);
+    assertThat(enter("quiet", PATIENT_MS)).isTrue();
+    crowd.leave(lister, weight, true);
+    assertThat(crowd.admits(lister, PATIENT_MS, false)).isTrue();
   }
 
   @Test
@@ -68,12 +84,12 @@ class CrowdTest {
   private boolean enter(String workspace, long budgetMs) {
     boolean admitted = crowd.admits(Crowd.counterOf(workspace), budgetMs, false);
     if (admitted) {
-      crowd.enter(Crowd.counterOf(workspace));
+      crowd.enter(Crowd.counterOf(workspace), 1);
     }
     return admitted;
   }
 
   private void serve(String workspace, int attempts) {
-    IntStream.range(0, attempts).forEach(_ -> crowd.leave(Crowd.counterOf(workspace), true));
+    IntStream.range(0, attempts).forEach(_ -> crowd.leave(Crowd.counterOf(workspace), 1, true));
   }
 }

@@ -1,0 +1,76 @@
+package io.tallyhall.server.binary;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.AbstractByteBufAllocator;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tallyhall.api.Request;
+import io.tallyhall.server.net.CallerMemory;
+import io.tallyhall.server.net.Partition;
+import io.tallyhall.server.runtime.NodeLink;
+import io.tallyhall.server.runtime.SystemClock;
+import io.tallyhall.server.security.Tokens;
+import io.tallyhall.wire.FrameWriter;
+import io.tallyhall.wire.Hello;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** On a connection that is not admitted, whose requests are answered without a node. */
+class BinaryConnectionTest {
+  private final EmbeddedChannel channel = new EmbeddedChannel();
+  private final CallerMemory memory = new CallerMemory(50_000, () -> 0);
+
+  @BeforeEach
+  @SuppressWarnings("NullAway")
+  void greet() {
+    NodeLink link = new NodeLink(null, channel.eventLoop(), new SystemClock(), null);
+    BinaryConnection.serve(
+        channel, memory.open(channel), link, new Tokens(null), new Partition(), false);
+    channel.writeInbound(Unpooled.wrappedBuffer(Hello.of("").toFrame()));
+  }
+
+  @Test
+  void aFlushThatFailsClosesTheConnection() {
+    ask();
+    assertThat(channel.outboundMessages()).as("the hello and an answer").hasSize(2);
+    channel.config().setAllocator(new Exhausted());
+    ask();
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  @Test
+  void aFrameThatNeverEndsCountsAgainstItsSender() {
+    channel.writeInbound(Unpooled.buffer().writeInt(200_000).writeZero(10_000));
+    assertThat(memory.heldBytes()).isGreaterThan(10_000);
+    assertThat(channel.isOpen()).isTrue();
+    channel.writeInbound(Unpooled.buffer().writeZero(50_000));
+    assertThat(channel.isOpen()).isFalse();
+  }
+
+  private void ask() {
+    FrameWriter requests = new FrameWriter();
+    requests.request(1, 1_000, Request.Decide.lookup("w", "k"));
+    requests.drainTo(
+        (bytes, offset, length) ->
+            channel.writeInbound(Unpooled.copiedBuffer(bytes, offset, length)));
+  }
+
+  private static final class Exhausted extends AbstractByteBufAllocator {
+    @Override
+    protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
+      return newDirectBuffer(initialCapacity, maxCapacity);
+    }
+
+    @Override
+    protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
+      throw new OutOfMemoryError("no direct memory");
+    }
+
+    @Override
+    public boolean isDirectBufferPooled() {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.tallyhall.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
+import io.tallyhall.routing.Resender;
+import io.tallyhall.server.net.CallerMemory;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ForwardedCallsTest {
+  private static final Request REQUEST = Request.Decide.lookup("w", "k");
+  private static final Answer FIRST = new Answer.Allowed(1, null, false);
+  private static final Answer REPLAY = new Answer.Allowed(1, null, true);
+
+  private final List<Resender.Listener> sent = new ArrayList<>();
+  private final List<Answer> answers = new ArrayList<>();
+  private final List<Throwable> failures = new ArrayList<>();
+  private final ForwardedCalls calls =
+      new ForwardedCalls(
+          (_, listener) -> sent.add(listener),
+          new CallerMemory(1_000, () -> 0).open(new EmbeddedChannel()),
+          failures::add);
+
+  @Test
+  void onlyAReplayBesideATryInDoubtIsCalledResent() {
+    for (int item = 0; item < 6; item++) {
+      calls.send(REQUEST, item, answers::add);
+    }
+    sent.get(0).ended(REPLAY, false);
+    sent.get(2).ended(FIRST, true);
+    assertThat(calls.resentMask()).isNull();
+    sent.get(5).ended(REPLAY, true);
+    sent.get(1).ended(REPLAY, true);
+    assertThat(calls.resentMask()).isEqualTo("22");
+  }
+
+  @Test
+  void aFailureToAnswerStaysWithItsRequest() {
+    Error full = new OutOfMemoryError("no direct memory");
+    calls.send(
+        REQUEST,
+        0,
+        _ -> {
+          throw full;
+        });
+    sent.getFirst().ended(FIRST, false);
+    assertThat(failures).containsExactly(full);
+  }
+
+  @Test
+  void afterTheEndNothingIsSentOrDelivered() {
+    calls.send(REQUEST, 0, answers::add);
+    calls.end();
+    calls.send(REQUEST, 1, answers::add);
+    sent.getFirst().ended(FIRST, false);
+    assertThat(sent).hasSize(1);
+    assertThat(answers).isEmpty();
+  }
+}
