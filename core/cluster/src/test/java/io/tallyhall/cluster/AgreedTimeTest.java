@@ -158,7 +158,8 @@ class AgreedTimeTest {
   }
 
   private void decideSomething() {
-    cluster.nodes.forEach(node -> node.latestStampMs = cluster.wallMillis());
+    cluster.node("n1").latestStampMs = cluster.wallMillis();
+    cluster.run(2_000);
   }
 
   private void assertTrueTimeFor(long millis) {

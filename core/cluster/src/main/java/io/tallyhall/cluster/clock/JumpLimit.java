@@ -8,9 +8,9 @@ import java.util.function.LongSupplier;
  * followed once would stop its periods and holds until the true time caught up.
  *
  * @param runningMillis the largest jump that a node follows once it has known the time
- * @param latestStampMillis the latest time in any local range; 0 if none has been used
+ * @param localStampMillis the latest time in any local range; 0 if none has been used
  */
-public record JumpLimit(long runningMillis, LongSupplier latestStampMillis) {
+public record JumpLimit(long runningMillis, LongSupplier localStampMillis) {
   /** A node that has just started cannot tell a jump from the time for which it was stopped. */
   public static final long DOWNTIME_MILLIS = TimeUnit.DAYS.toMillis(180);
 
@@ -18,10 +18,9 @@ public record JumpLimit(long runningMillis, LongSupplier latestStampMillis) {
   static final JumpLimit NONE = new JumpLimit(0, () -> 0);
 
   /** {@code expectedMillis} is the time by the monotonic clock, or {@link #NEVER_KNOWN}. */
-  boolean allows(long proposedMillis, long expectedMillis) {
-    long stamp = latestStampMillis.getAsLong();
+  boolean allows(long proposedMillis, long expectedMillis, long stampMillis) {
     long limit =
         expectedMillis == NEVER_KNOWN ? Math.max(runningMillis, DOWNTIME_MILLIS) : runningMillis;
-    return stamp == 0 || proposedMillis - Math.max(stamp, expectedMillis) <= limit;
+    return stampMillis == 0 || proposedMillis - Math.max(stampMillis, expectedMillis) <= limit;
   }
 }

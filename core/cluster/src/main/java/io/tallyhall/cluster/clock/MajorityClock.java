@@ -49,7 +49,9 @@ public final class MajorityClock implements AgreedClock {
   private long ownOffset;
   private long highestOffset = JumpLimit.NEVER_KNOWN;
   private JumpLimit jumpLimit = JumpLimit.NONE;
+  private long peersStampMillis;
   private boolean refusingJump;
+  private boolean unchecked;
   private long doubtedAtMillis = Long.MIN_VALUE;
   private Runnable doubted = () -> {};
   private boolean ownClockWrong;
@@ -63,6 +65,7 @@ public final class MajorityClock implements AgreedClock {
   @Override
   public boolean isKnown() {
     noticeSleep();
+    checkAgainstFirstStamp();
     return known;
   }
 
@@ -80,9 +83,19 @@ public final class MajorityClock implements AgreedClock {
     jumpLimit = limit;
   }
 
+  /** The latest time in any range here or on a peer; 0 while none has been used. */
+  public long latestStampMillis() {
+    return Math.max(peersStampMillis, jumpLimit.localStampMillis().getAsLong());
+  }
+
+  /** Gives a node without data of its own something to judge a jump by. */
+  public void hearStamp(long stampMillis) {
+    peersStampMillis = Math.max(peersStampMillis, stampMillis);
+  }
+
   /** Whether this machine's own clock shows the agreed time. */
   public boolean trustsOwnClock() {
-    return isKnown() && Math.abs(errorMillis()) <= AGREEMENT_MILLIS;
+    return isKnown() && !unchecked && Math.abs(errorMillis()) <= AGREEMENT_MILLIS;
   }
 
   /** How far this machine's clock is ahead. */
@@ -109,6 +122,7 @@ public final class MajorityClock implements AgreedClock {
   public void tally(Collection<Long> witnesses) {
     long now = Millis.now(clock);
     noticeSleep();
+    checkAgainstFirstStamp();
     samples.values().removeIf(sample -> now - sample.takenMillis() > SAMPLE_LIFE_MILLIS);
     long own = clock.wallMillis() - now;
     Collection<Long> others = witnesses.size() < 2 ? List.of() : witnesses;
@@ -155,7 +169,7 @@ public final class MajorityClock implements AgreedClock {
     long expected = highestOffset == JumpLimit.NEVER_KNOWN ? highestOffset : highestOffset + now;
     boolean believable =
         2 * supporters.stream().filter(Sample::trusted).count() > supporters.size()
-            || jumpLimit.allows(agreed + now, expected);
+            || jumpLimit.allows(agreed + now, expected, latestStampMillis());
     if (!believable && !refusingJump) {
       LOG.error(
           "Most clocks say {}, which is too far ahead to be believed. Set them right or, if they"
@@ -163,7 +177,21 @@ public final class MajorityClock implements AgreedClock {
           Instant.ofEpochMilli(agreed + now));
     }
     refusingJump = !believable;
+    unchecked = latestStampMillis() == 0;
     return believable;
+  }
+
+  /** After a power cut the time may be agreed before any log has been applied. */
+  private void checkAgainstFirstStamp() {
+    if (unchecked && latestStampMillis() != 0) {
+      unchecked = false;
+      if (known && !jumpLimit.allows(millis(), JumpLimit.NEVER_KNOWN, latestStampMillis())) {
+        known = false;
+        offset = 0;
+        highestOffset = JumpLimit.NEVER_KNOWN;
+        doubted.run();
+      }
+    }
   }
 
   private void noticeSleep() {

@@ -23,6 +23,7 @@ public final class Pulses {
   private record Pulse(
       long wallMillis,
       boolean clockTrusted,
+      long latestStampMillis,
       Load load,
       StateMemory.Use memory,
       List<RangeLoad> led,
@@ -118,6 +119,7 @@ public final class Pulses {
     return new Pulse(
         environment.clock().wallMillis(),
         node.clock().trustsOwnClock(),
+        node.clock().latestStampMillis(),
         meter.expected(),
         memory.use(),
         shared,
@@ -128,6 +130,7 @@ public final class Pulses {
     neighbourhood.hear(from, pulse.load());
     memory.hear(from, pulse.memory());
     meter.hear(pulse.led());
+    node.clock().hearStamp(pulse.latestStampMillis());
     node.settings().hear(pulse.settingsVersion(), from);
   }
 }

@@ -34,6 +34,10 @@ public enum Fault {
   EMPTY_DISK,
   MACHINE_LOST,
   CLOCK_JUMP,
+  /** Every clock is a year ahead, which no node may believe. */
+  EVERY_CLOCK_AHEAD,
+  /** A node restarts with another retention. */
+  NEW_RETENTION,
   /** A pause during which the monotonic clock stands still, as when a machine sleeps. */
   SLEEP,
   /** Everything freezes for up to a few minutes, so periods end and holds expire. */

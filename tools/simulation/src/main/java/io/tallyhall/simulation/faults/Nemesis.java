@@ -13,6 +13,7 @@ import io.tallyhall.simulation.world.Moment;
 import io.tallyhall.simulation.world.NodeProcess;
 import io.tallyhall.simulation.world.Wires;
 import io.tallyhall.simulation.world.World;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -23,6 +24,7 @@ import java.util.Set;
 /** Strikes at random times and at delicate moments, and undoes every fault when told to heal. */
 public final class Nemesis {
   private static final long TWO_DAYS_MS = 48 * 3_600_000L;
+  private static final long YEAR_MS = Duration.ofDays(365).toMillis();
 
   /** Keeps a round within the 40 periods of a per-minute limit that can still be read. */
   private static final int MAX_FREEZES_PER_ROUND = 4;
@@ -61,9 +63,16 @@ public final class Nemesis {
     start(allFaults, strikes, durationNanos);
   }
 
-  /** The same, but sparing the disks: a founder's data has no copy yet. */
+  /**
+   * The same, but sparing the disks: a founder's data has no copy yet, and any time is believed.
+   */
   public void startBeforeFounding(int strikes, long durationNanos) {
-    start(allFaults.stream().filter(fault -> !fault.losesData()).toList(), strikes, durationNanos);
+    start(
+        allFaults.stream()
+            .filter(fault -> !fault.losesData() && fault != Fault.EVERY_CLOCK_AHEAD)
+            .toList(),
+        strikes,
+        durationNanos);
   }
 
   public void heal() {
@@ -196,6 +205,9 @@ public final class Nemesis {
       case EMPTY_DISK -> until(() -> diskLoss.wipe(victim), victim::start);
       case MACHINE_LOST -> once(() -> diskLoss.lose(victim));
       case CLOCK_JUMP -> jumpClock();
+      case EVERY_CLOCK_AHEAD ->
+          until(() -> world.setEveryClockAhead(YEAR_MS), () -> world.setEveryClockAhead(0));
+      case NEW_RETENTION -> until(() -> changeRetention(target), target::start);
       case SLEEP -> wrongClock.sleep();
       case FREEZE_EVERYWHERE -> once(this::freeze);
     };
@@ -303,6 +315,11 @@ public final class Nemesis {
     long jumpMs = dice.chance(0.5) ? TWO_DAYS_MS : dice.scaleBetween(100, TWO_DAYS_MS);
     wrongClock.setClockJump(dice.chance(0.7) ? jumpMs : -jumpMs);
     return dice.chance(0.3) ? () -> {} : () -> wrongClock.setClockJump(0);
+  }
+
+  private void changeRetention(Machine target) {
+    target.kill();
+    target.setRetention(Duration.ofHours(dice.pickInt(24, 24, 48, 168)));
   }
 
   private void freeze() {

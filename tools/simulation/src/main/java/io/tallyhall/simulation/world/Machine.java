@@ -12,6 +12,7 @@ import io.tallyhall.simulation.history.Violation;
 import io.tallyhall.storage.DamagedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,10 +27,10 @@ public final class Machine {
   private final Cluster cluster;
   private final World world;
   private final Dice dice;
-  private final NodeSettings settings;
   private final long usualClockErrorMs;
   private final Map<Long, ReplicaView> replicas = new TreeMap<>();
   private final Set<Long> identities = new LinkedHashSet<>();
+  private NodeSettings settings;
   private MemoryDisk disk;
   private @Nullable NodeProcess process;
   private boolean powered = true;
@@ -152,6 +153,23 @@ public final class Machine {
     clockJumpMs = millis;
   }
 
+  /** Takes effect at the next start. */
+  public void setRetention(Duration retention) {
+    settings =
+        new NodeSettings(
+            settings.name(),
+            settings.http(),
+            settings.binary(),
+            settings.peer(),
+            settings.zone(),
+            settings.host(),
+            settings.seeds(),
+            settings.founders(),
+            settings.replicas(),
+            retention.toMillis(),
+            settings.testing());
+  }
+
   public void setDiskSlowdown(long factor) {
     diskSlowdown = factor;
   }
@@ -171,7 +189,7 @@ public final class Machine {
   }
 
   long clockErrorMs() {
-    return usualClockErrorMs + clockJumpMs;
+    return usualClockErrorMs + clockJumpMs + world.everyClockAheadMs();
   }
 
   long diskDelay(Dice chance) {

@@ -32,6 +32,7 @@ public final class World {
   private final long maxEvents;
   private long elapsed;
   private long leapt;
+  private long everyClockAheadMs;
   private long lastStamp;
   private long scheduled;
   private long digest;
@@ -101,6 +102,14 @@ public final class World {
   }
 
   /** Time passes with everything frozen: clocks move on, and events keep their distances. */
+  public void setEveryClockAhead(long millis) {
+    everyClockAheadMs = millis;
+  }
+
+  long everyClockAheadMs() {
+    return everyClockAheadMs;
+  }
+
   void leap(long nanos) {
     leapt += nanos;
   }

@@ -1,0 +1,34 @@
+# Letting formats change
+
+The first release could not have a second. Its JSON reader refused a missing field, so a directory whose log was
+written before a field existed would not restart. Frames between nodes had an exact version, and an unknown one was
+dropped with a line that named nobody. Nothing said when a new command might first be logged.
+
+No test saw this, because every test wrote its data with the build that read it. The one stored folder was read by the
+build that had made it.
+
+## Missing fields
+
+| Option | For | Against |
+|---|---|---|
+| Every missing field is null or 0 | One switch. It was already used for the node's own file. | A null list or descriptor fails much later, on the decision thread. Each new field needs a default in a constructor, as `Admission` had. |
+| An annotation on each new field | Explicit. | Forgetting it breaks only old data, which is the case that nobody runs. |
+| **The default follows from the declared type** | Nothing to remember: `@Nullable` gives null, and numbers, text and collections give 0 or empty. | A new nested record or enum must be `@Nullable`. |
+
+## When a new command may begin
+
+| Option | For | Against |
+|---|---|---|
+| Each range's leader asks its own replicas | Needs no directory. | A range moves to any node later, and escrow messages cross ranges. |
+| The operator finalizes the upgrade, as in Kafka and CockroachDB | Leaves time to go back. | A step that gets forgotten, and a default that leaves fixes off. |
+| **The directory takes the lowest version that its members read** | No step. A dead member holds it back until it is removed, which is the safe side. | There is no way back once the last node is upgraded. |
+
+The version is worked out in the directory's apply, from the members' own registrations, so it needs no command and no
+race with a joining node is possible. It spreads with the settings. A frame also carries the version that its sender
+uses, and the receiver adopts it: otherwise a follower could hold an entry of the new version, become leader before the
+settings reached it, and pass the entry on under the old one.
+
+Version 1 is the exception. Its nodes report no version and drop frames of any other, so they are upgraded together,
+once. The layout of a frame up to the sender's greeting never changes, which is how a refused node is named.
+
+Only version 2 exists so far, so `UpgradeTest` rolls through a cluster whose nodes merely claim to read version 3.
