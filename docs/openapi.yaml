@@ -469,7 +469,7 @@ paths:
     get:
       operationId: ready
       tags: [health]
-      summary: Whether the node has caught up
+      summary: Whether the node has caught up and sees a leader
       security: []
       responses:
         "200":
@@ -1048,9 +1048,10 @@ components:
     Ranges:
       type: object
       additionalProperties: false
-      required: [status, ranges]
+      required: [status, ranges, stale]
       properties:
         status: { enum: [ok] }
+        stale: { type: boolean, description: The directory could not confirm the list. }
         ranges: { type: array, items: { $ref: "#/components/schemas/Range" } }
     Node:
       type: object
@@ -1087,9 +1088,12 @@ components:
     Health:
       type: object
       additionalProperties: false
-      required: [status, nodes, nodes_up, ranges, under_replicated, moving, directory_leader, unavailable]
+      required: [status, state, stale, nodes, nodes_up, ranges, under_replicated, moving, unavailable_ranges, directory_leader, unavailable]
       properties:
         status: { enum: [ok] }
+        state: { enum: [healthy, degraded, partly_unavailable, unavailable] }
+        stale: { type: boolean, description: "The directory has no leader, so only this node's peers were asked." }
+        unavailable_ranges: { type: integer, description: "All of them; `unavailable` lists at most 100." }
         nodes: { type: integer }
         nodes_up: { type: integer }
         ranges: { type: integer }
