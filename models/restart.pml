@@ -7,9 +7,24 @@
  * The last is what lets a parent tell which splits an earlier run of it may have applied, so here
  * a node that has restarted makes a recovering child.
  *
+ * Three settings add the ways to lead, or to vote, that skip part of an election or of recovery.
+ * HANDOVER: a leader tells a successor to stand, in a message that may arrive at any later time.
+ * VOUCH: a node is lost for good, and an operator has a restarted one stop waiting for it.
+ * ALONE: one of two voters is lost for good, and the other drops it. No disk is old.
+ *
  * A request and its effect on the receiver are one step. The sender may act on the reply at any
  * later time, also after the receiver's restart, which stands for delay. Loss is a step not taken.
  */
+
+#ifndef HANDOVER
+#define HANDOVER 0
+#endif
+#ifndef VOUCH
+#define VOUCH 0
+#endif
+#ifndef ALONE
+#define ALONE 0
+#endif
 
 #define NODES (VOTERS + LEARNER)
 #define BIT(n) (1 << (n))
@@ -55,6 +70,14 @@ byte committedAtRestart[OLD_DISKS];
 byte firstLeader;
 byte electedWith[TERMS + 1];  /* the log of each term's leader when elected, plus one */
 
+/* One handover in a run. Its sender keeps its vote in that term for the successor, until it restarts. */
+byte handoverTerm, handoverFrom, handoverTo;
+bool handoverInFlight, voteKept;
+
+/* A lost node takes no step and answers nothing, but its last requests may still arrive. */
+byte lost;
+#define ALIVE(n) (!HAS(lost, n))
+
 hidden byte i, e, settled, needed, counted, answered, best;
 
 inline follow(n, newTerm) {
@@ -76,11 +99,15 @@ inline lead(n) {
 inline applySplit(n) {
   node[n].term = 1;
   if
-#ifndef BROKEN_CHILD_IS_TRUSTED
-  :: HAS(restarted, n) -> node[n].role = ASKING
+#if defined(BROKEN_CHILD_IS_TRUSTED)
   :: !HAS(restarted, n) && n == firstLeader -> lead(n)
-#else
+  :: HAS(restarted, n) && n == firstLeader -> node[n].role = ASKING
+#elif defined(BROKEN_FIRST_LEADER_LEADS_AGAIN)
   :: n == firstLeader -> lead(n)
+  :: HAS(restarted, n) && n != firstLeader -> node[n].role = ASKING
+#else
+  :: !HAS(restarted, n) && n == firstLeader -> lead(n)
+  :: HAS(restarted, n) -> node[n].role = ASKING
 #endif
   :: else -> node[n].role = FOLLOWER
   fi
@@ -96,13 +123,40 @@ inline stand(n) {
 }
 
 #define MAY_VOTE(n, c) (node[c].role == CANDIDATE && TAKES_PART(n) \
-  && node[c].term > node[n].term \
+  && (node[c].term > node[n].term || KEPT_FOR(n, c)) \
   && RECENCY(node[c].last) >= MAX(RECENCY(node[n].last), node[n].bar))
+#define KEPT_FOR(n, c) (voteKept && (n) == handoverFrom && (c) == handoverTo \
+  && node[n].term == handoverTerm && node[c].term == handoverTerm)
 #define TAKES_PART(n) (node[n].role != ASKING)
 
 inline vote(n, c) {
   follow(n, node[c].term);
   node[c].support = node[c].support | BIT(n)
+}
+
+#define MAY_HAND_OVER(n, p) (HANDOVER && handoverTerm == 0 && node[n].role == LEADER \
+  && node[n].term < TERMS && HAS(committed, node[n].last) && node[p].last == node[n].last \
+  && TAKES_PART(p) && STANDS(p, node[n].last))
+
+inline handOver(n, p) {
+  handoverTerm = node[n].term + 1;
+  handoverFrom = n;
+  handoverTo = p;
+  handoverInFlight = true;
+  voteKept = true;
+  follow(n, handoverTerm)
+}
+
+#define MAY_TAKE_OVER(n) (handoverInFlight && (n) == handoverTo && MAY_STAND(n) \
+  && node[n].term < handoverTerm)
+
+inline takeOver(n) {
+  handoverInFlight = false;
+  node[n].term = handoverTerm - 1;
+  stand(n);
+#ifdef BROKEN_HANDOVER_IS_A_VOTE
+  node[n].support = node[n].support | BIT(handoverFrom)
+#endif
 }
 
 inline append(n, newVoters, newLearners) {
@@ -131,6 +185,23 @@ inline append(n, newVoters, newLearners) {
 #else
 #define MAY_REMOVE(n, p) CAN_SPARE(n, p)
 #endif
+
+#define KNOWS_NO_MORE(p, n) (ALIVE(p) \
+  && RECENCY(entry[node[p].last].change) <= RECENCY(entry[node[n].last].change))
+#ifndef BROKEN_ALONE_WITHOUT_THE_LEARNER
+#define LEARNER_AGREES(n) (LEARNERS_OF(n) == 0 || KNOWS_NO_MORE(NODES - 1, n))
+#else
+#define LEARNER_AGREES(n) true
+#endif
+#define MAY_GO_ALONE(n) (ALONE && lost != 0 && VOTERS_OF(n) == (BIT(n) | lost) \
+  && HAS(committed, entry[node[n].last].change) && node[n].role != LEADER \
+  && node[n].term < TERMS && entries <= ENTRIES && LEARNER_AGREES(n))
+
+inline goAlone(n) {
+  node[n].term++;
+  append(n, BIT(n), LEARNERS_OF(n));
+  follow(n, 0)
+}
 
 inline replicate(n, l) {
   follow(n, node[l].term);
@@ -163,6 +234,8 @@ inline commit(n) {
 inline restart(n, oldLast) {
   restarted = restarted | BIT(n);
   committedAtRestart[n] = committed;
+  voteKept = voteKept && n != handoverFrom;
+  handoverInFlight = handoverInFlight && n != handoverTo;
   node[n].role = ASKING;
   node[n].last = oldLast;
   node[n].term = entry[oldLast].term;
@@ -184,6 +257,15 @@ inline hear(n, peer) {
   node[n].term = (DROPPED(peer, node[peer].last) -> node[n].term : MAX(node[n].term, node[peer].term))
 }
 
+/* The operator's word comes at once; a later one only makes the answers later. */
+inline lose(n) {
+  lost = BIT(n);
+#ifndef BROKEN_VOUCH_KEEPS_ANSWERS
+  for (i : 0 .. OLD_DISKS * NODES - 1) { heard[i / NODES].from[i % NODES] = 0 }
+#endif
+  skip
+}
+
 inline consider(change) {
   counted = counted | entry[change].voters;
   needed = needed | entry[change].voters;
@@ -193,7 +275,7 @@ inline consider(change) {
 }
 
 #define ANSWER(n, peer) ((peer) == (n) -> node[n].last : heard[n].from[peer] - 1)
-#define HAS_ANSWERED(n, peer) ((peer) == (n) || heard[n].from[peer] != 0)
+#define HAS_ANSWERED(n, peer) ((peer) == (n) || (heard[n].from[peer] != 0 && ALIVE(peer)))
 
 /* Does nothing unless everyone needed has answered. */
 inline finishAsking(n) {
@@ -221,10 +303,12 @@ inline finishAsking(n) {
   }
 #endif
   if
-#ifndef BROKEN_MAJORITY_IS_ENOUGH
-  :: (needed & answered) == needed ->
-#else
+#if defined(BROKEN_MAJORITY_IS_ENOUGH)
   :: MAJORITY(answered & ~BIT(n), needed) ->
+#elif defined(BROKEN_VOUCH_ENDS_RECOVERY)
+  :: (needed & answered) == needed || lost != 0 ->
+#else
+  :: (needed & (answered | lost)) == needed ->
 #endif
      for (i : 0 .. NODES - 1) {
        e = (HAS(answered & counted, i) -> ANSWER(n, i) : 0);
@@ -242,13 +326,16 @@ inline finishAsking(n) {
   fi
 }
 
-#define MAY_RESTART (me < OLD_DISKS && !HAS(restarted, me) )
+#define MAY_RESTART (!ALONE && me < OLD_DISKS && !HAS(restarted, me))
+/* By symmetry, the lost node is either the first leader that never restarts or one other. */
+#define MAY_BE_LOST (lost == 0 && ((ALONE && me == 1) || (VOUCH && (me == OLD_DISKS || me == OLD_DISKS + 1))))
 #define WITH_PEER(p) \
   :: d_step { p < NODES && p != me && MAY_VOTE(me, p) -> vote(me, p) } \
   :: d_step { p < NODES && p != me && node[p].role == LEADER \
        && HAS(VOTERS_OF(p) | LEARNERS_OF(p), me) && node[p].term >= node[me].term -> replicate(me, p) } \
   :: d_step { p < NODES && p != me && node[me].role == ASKING && heard[me].from[p] == 0 \
-       -> hear(me, p) } \
+       && ALIVE(p) -> hear(me, p) } \
+  :: d_step { p < NODES && p != me && MAY_HAND_OVER(me, p) -> handOver(me, p) } \
   :: d_step { p < NODES && MAY_REMOVE(me, p) -> append(me, VOTERS_OF(me) & ~BIT(p), LEARNERS_OF(me)) } \
   :: d_step { p <= ENTRIES && MAY_RESTART && HAS(entry[node[me].last].path, p) \
        -> restart(me, p) }
@@ -261,10 +348,14 @@ proctype replica(byte me) {
   :: d_step { MAY_CHANGE(me) && LEARNERS_OF(me) != 0 ->
        append(me, VOTERS_OF(me) | LEARNERS_OF(me), 0) }
   :: d_step { node[me].role == LEADER && MAJORITY(node[me].support, VOTERS_OF(me)) -> commit(me) }
+  :: d_step { MAY_TAKE_OVER(me) -> takeOver(me) }
+  :: d_step { MAY_GO_ALONE(me) -> goAlone(me) }
+  :: atomic { MAY_BE_LOST -> d_step { lose(me) }; break }
   :: d_step { MAY_RESTART -> restart(me, 0); applySplit(me) }
   :: d_step { node[me].role == ASKING -> finishAsking(me); skip }
   WITH_PEER(0) WITH_PEER(1) WITH_PEER(2) WITH_PEER(3) WITH_PEER(4) WITH_PEER(5)
-  od
+  od;
+  endLost: false
 }
 
 init {

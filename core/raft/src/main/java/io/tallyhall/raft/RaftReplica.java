@@ -270,6 +270,7 @@ final class RaftReplica implements Raft {
   @Override
   public VouchOutcome giveUpOn(Collection<Long> gone) {
     VouchOutcome outcome = recovery.giveUpOn(gone);
+    questionsDue = true;
     settle();
     return outcome;
   }

@@ -93,8 +93,7 @@ final class Recovery {
     learnSettled(report.settled());
     if (report.recoveringRun() != 0 && recoveringRuns.add(report.recoveringRun())) {
       // What the sender may have forgotten may have reached the others after they answered.
-      round++;
-      reports.clear();
+      startOver();
       return true;
     }
     if (report.question().round() == round) {
@@ -134,7 +133,8 @@ final class Recovery {
       return VouchOutcome.NO_MAJORITY;
     }
     givenUp.addAll(gone);
-    gone.forEach(reports::remove);
+    // A lost node may have used a forgotten promise after the others answered.
+    startOver();
     votesBesideEmptyVoters = true;
     return VouchOutcome.ACCEPTED;
   }
@@ -162,6 +162,11 @@ final class Recovery {
       doubtfulThrough = Math.max(bestLog.index(), log.lastIndex());
       stage = Stage.BEHIND;
     }
+  }
+
+  private void startOver() {
+    round++;
+    reports.clear();
   }
 
   private void askEveryone(List<Long> including) {

@@ -121,6 +121,21 @@ class RecoveryTest {
   }
 
   @Test
+  void givingUpVoidsTheAnswersGivenWhileTheLostNodeLived() {
+    var five = new TestGroup(5);
+    five.node(1).crash();
+    five.node(2).restartFrom(five.node(2).disk);
+    five.run(10);
+    assertWaits(five, 2, Reason.UNHEARD_VOTERS, 1L);
+    five.isolate(3);
+
+    giveUp(five, 2, VouchOutcome.ACCEPTED, 1L);
+    five.run(500);
+
+    assertWaits(five, 2, Reason.UNHEARD_VOTERS, 3L);
+  }
+
+  @Test
   void givingUpChangesNothingIfItIsNeedlessOrLeavesNoMajority() {
     giveUp(group, 2, VouchOutcome.NOT_WAITING, 1L);
     group.isolate(2);
