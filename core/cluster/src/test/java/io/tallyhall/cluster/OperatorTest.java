@@ -10,15 +10,10 @@ import io.tallyhall.cluster.admin.AdminReply.Failed;
 import io.tallyhall.cluster.admin.AdminReply.RangeInfo;
 import io.tallyhall.cluster.admin.AdminReply.Ranges;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.cluster.routes.Descriptor;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,64 +173,6 @@ class OperatorTest {
         .containsExactly("n2", "n3", "n4");
     cluster.node("n1").kill();
     assertThat(cluster.isWhole(3)).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void statusNamesTheWaitOfARestartedNodeAndVouchingEndsIt(boolean all) {
-    TestCluster cluster = TestCluster.ready(3);
-    cluster.run(2_000);
-    cluster.node("n3").kill();
-    cluster.run(2_000);
-    cluster.node("n2").kill();
-    cluster.node("n2").start();
-    cluster.run(5_000);
-
-    for (TestNode asked : cluster.running()) {
-      assertThat(
-              cluster
-                  .admin(asked, new AdminRequest.ReadStatus(), AdminReply.Health.class)
-                  .unavailable())
-          .hasSize(13)
-          .allMatch(
-              wait ->
-                  wait.nodes().equals(List.of("n3")) && wait.waitsFor().contains("vouch for n2"));
-    }
-    cluster.admin(cluster.node("n1"), new AdminRequest.Vouch(all ? null : "n2"), Done.class);
-    cluster.await("every group is served", 5_000, () -> cluster.groups().size() == 13);
-  }
-
-  @Test
-  void aRangeThatLosesOneOfTwoVotersDuringARepairGoesOnFromTheOther() {
-    TestCluster cluster = TestCluster.ready(4);
-    cluster.node("n3").kill();
-    Supplier<Optional<Descriptor>> pairs =
-        () -> cluster.groups().stream().filter(group -> group.voters().size() == 2).findFirst();
-    cluster.await("the dead voter is removed", 120_000, () -> pairs.get().isPresent());
-    Descriptor pair = pairs.get().orElseThrow();
-    List<TestNode> voters =
-        cluster.running().stream()
-            .filter(node -> pair.voters().contains(node.id()))
-            .sorted(Comparator.comparing(node -> node.id() != pair.leader()))
-            .toList();
-    TestNode lost = voters.getLast();
-    TestNode survivor = voters.getFirst();
-    TestNode learner =
-        cluster.running().stream().filter(node -> !voters.contains(node)).findAny().orElseThrow();
-    learner.kill();
-    lost.kill();
-    BooleanSupplier served =
-        () -> cluster.groups().stream().anyMatch(group -> group.group() == pair.group());
-    cluster.run(5_000);
-    cluster.admin(survivor, new AdminRequest.Vouch(survivor.name), Done.class);
-    cluster.run(5_000);
-    assertThat(served.getAsBoolean()).as("after a plain vouch").isFalse();
-    learner.start();
-    cluster.run(2_000);
-
-    cluster.admin(survivor, new AdminRequest.VouchAlone(survivor.name), Done.class);
-
-    cluster.await("the range is served", 5_000, served);
   }
 
   @Test

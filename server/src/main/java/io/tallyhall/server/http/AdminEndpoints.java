@@ -78,16 +78,17 @@ final class AdminEndpoints {
 
   /** Vouching for every node must be said, so that a forgotten field cannot do it. */
   private static AdminRequest vouch(JsonFields body) {
-    if (body.only("node", "all", "alone").flag("all") == body.has("node")) {
+    if (body.only("node", "all", "alone", "range").flag("all") == body.has("node")) {
       throw new InvalidRequestException("give either node, or all as true");
     }
     String node = body.optionalText("node");
+    Long range = body.has("range") ? body.whole("range", 0, Rules.MAX_AMOUNT) : null;
     if (!body.flag("alone")) {
-      return new AdminRequest.Vouch(node);
+      return new AdminRequest.Vouch(node, range);
     } else if (node == null) {
       throw new InvalidRequestException("alone needs a node, and cannot go with all");
     }
-    return new AdminRequest.VouchAlone(node);
+    return new AdminRequest.VouchAlone(node, range);
   }
 
   private static long stallMs(JsonFields body) {

@@ -27,13 +27,21 @@ class VouchAloneTest {
       String url = cluster.url(survivor);
       Http http = cluster.http(survivor);
 
-      Run.against(url, "vouch " + name).ok();
+      assertThat(Run.against(url, "vouch " + name).ok()).startsWith("nothing changed");
       byte[] lookup =
           "{\"workspace\":\"%s\",\"key\":\"before\"}".formatted(workspace).getBytes(UTF_8);
       TestCluster.await(
           "the range has stopped", () -> http.once("POST", "/v1/lookup", lookup).code() > 500);
 
-      Run.against(url, "vouch " + name + " --alone").ok();
+      String range =
+          http.get("/v1/admin/ranges?workspace=" + workspace).json().at("/ranges/0/id").asText();
+      String advised = "vouch %s --range %s --alone".formatted(name, range);
+      TestCluster.await(
+          "status advises it", () -> Run.against(url, "status").out().contains(advised));
+
+      assertThat(Run.against(url, advised).ok())
+          .startsWith(name + " goes on without ")
+          .contains("(range " + range + ")");
 
       http.charge(workspace, "before", 30).expect(200, "allowed").with("/replayed", "true");
       http.charge(workspace, "after", 5).expect(200, "allowed");

@@ -14,6 +14,10 @@ public sealed interface AdminReply {
 
   record Done(String message) implements AdminReply {}
 
+  /** Every replica that a vouch changed, and every one that refused it. */
+  record Vouched(String message, List<ReplicaNote> changed, List<ReplicaNote> refused)
+      implements AdminReply {}
+
   /** In key order; {@code stale} if the directory could not confirm them. */
   record Ranges(List<RangeInfo> ranges, boolean stale) implements AdminReply {
     public Ranges(List<RangeInfo> ranges) {
@@ -117,6 +121,16 @@ public sealed interface AdminReply {
       double requestsPerS,
       double appliedPerS) {}
 
-  /** Why a range cannot decide: {@code waitsFor} is a sentence, about the named {@code nodes}. */
-  record Wait(long range, String waitsFor, List<String> nodes) {}
+  /**
+   * Why a range cannot decide: {@code waitsFor} is a sentence, about the named {@code nodes}.
+   *
+   * @param vouch what ends the wait if they cannot be brought back; null if no vouch would
+   */
+  record Wait(long range, String waitsFor, List<String> nodes, @Nullable Advice vouch) {}
+
+  /** The node to vouch for. */
+  record Advice(String node, boolean alone) {}
+
+  /** What a vouch did to one replica, or why it did nothing. */
+  record ReplicaNote(String node, long range, String detail) {}
 }

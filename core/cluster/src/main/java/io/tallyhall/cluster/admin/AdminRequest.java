@@ -67,11 +67,31 @@ public sealed interface AdminRequest {
   /** Answered by {@link AdminReply.Health}. */
   record ReadStatus() implements AdminRequest {}
 
-  /** States that a restarted node's disk is not an old copy; a null {@code node} means all. */
-  record Vouch(@Nullable String node) implements AdminRequest {}
+  /**
+   * States that the silent nodes which a restarted node waits for are lost for good, or that its
+   * disk is not an old copy; answered by {@link AdminReply.Vouched}.
+   *
+   * @param node null for all nodes
+   * @param range null for all of the node's ranges
+   */
+  record Vouch(@Nullable String node, @Nullable Long range) implements AdminRequest {
+    public Vouch(@Nullable String node) {
+      this(node, null);
+    }
 
-  /** As {@link Vouch}, and that where the node is one of two voters, the other is lost for good. */
-  record VouchAlone(String node) implements AdminRequest {}
+    public Vouch {
+      if (node == null && range != null) {
+        throw new InvalidRequestException("range needs a node, and cannot go with all");
+      }
+    }
+  }
+
+  /**
+   * States that the other of a range's two voters is lost for good; answered as {@link Vouch} is.
+   *
+   * @param range null for each pair without a leader, provided that all lack the same voter
+   */
+  record VouchAlone(String node, @Nullable Long range) implements AdminRequest {}
 
   /** Starts moving everything off a node, or with {@code undo} lets it take replicas again. */
   record Drain(String node, boolean undo) implements AdminRequest {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Works out which ranges cannot decide, and what each waits for, from what their nodes say. */
@@ -80,56 +81,74 @@ public final class Diagnosis {
     return waitOf(
         group,
         List.of(group.leader()),
-        "an agreed time: most of the clocks around %s disagree, are silent or have jumped ahead",
-        "");
+        "an agreed time: most of the clocks around %s disagree, are silent or have jumped ahead");
   }
 
   private AdminReply.Wait explain(Descriptor group, List<StuckOn> stuck) {
-    List<Long> down = group.voters().stream().filter(voter -> !up.contains(voter)).toList();
+    List<Long> down = downAmong(group.voters());
     if (group.voters().size() == 2 && down.size() == 1) {
-      long survivor = group.voters().stream().filter(up::contains).findAny().orElseThrow();
-      return waitOf(
-          group,
-          down,
-          "its other replica: start %1$s or, if that disk is lost for good, vouch for %2$s alone",
-          names.apply(survivor));
+      return explainPair(group, down);
     }
     if (2 * down.size() >= group.voters().size()) {
-      return waitOf(group, down, "a majority of its replicas: start %s", "");
+      return waitOf(group, down, "a majority of its replicas: start %s");
     }
-    for (StuckOn each : stuck) {
-      String restarted = names.apply(each.node());
-      if (each.stuck().waitsFor() == ReplicaView.Wait.PEERS) {
-        return waitOf(
-            group,
-            each.stuck().unheard(),
-            "%1$s, unheard since %2$s restarted: start %1$s, or vouch for %2$s",
-            restarted);
-      }
-      if (each.stuck().waitsFor() == ReplicaView.Wait.BEST_LOG && !down.isEmpty()) {
-        return waitOf(
-            group,
-            down,
-            "a newer log than %2$s restarted with: start %1$s, or vouch for %2$s",
-            restarted);
+    List<StuckOn> sound = stuck.stream().filter(each -> !each.stuck().damaged()).toList();
+    for (StuckOn each : sound) {
+      List<Long> silent = downAmong(each.stuck().unheard());
+      if (!silent.isEmpty()) {
+        String text =
+            "%1$s, which %2$s has to hear from: start %1$s or, if lost for good, vouch for %2$s";
+        return advise(group, silent, text, each.node(), false);
       }
     }
-    for (StuckOn each : stuck) {
-      if (each.stuck().waitsFor() == ReplicaView.Wait.SNAPSHOT && !down.isEmpty()) {
-        return waitOf(
-            group,
-            down,
-            "a copy of its data on %2$s, which needs a leader: start %1$s, or vouch for %2$s",
-            names.apply(each.node()));
+    List<Long> empty = nodesOf(stuck, each -> each.waitsFor() == ReplicaView.Wait.SNAPSHOT);
+    for (StuckOn each : sound) {
+      if (empty.size() > 1 && empty.contains(each.node())) {
+        String text =
+            "a copy of its data on %1$s: if that lasts, and at most one of them has lost data,"
+                + " vouch for %2$s";
+        return advise(group, empty, text, each.node(), false);
       }
     }
-    List<Long> waiting = stuck.stream().map(StuckOn::node).toList();
-    return waitOf(group, waiting, "an election or a copy of its data, on %s", "");
+    if (sound.size() < stuck.size() && !down.isEmpty()) {
+      return waitOf(group, down, "%1$s, since another replica's disk was damaged: start %1$s");
+    }
+    return waitOf(group, nodesOf(stuck, _ -> true), "an election or a copy of its data, on %s");
   }
 
-  private AdminReply.Wait waitOf(Descriptor group, List<Long> nodes, String text, String other) {
+  private AdminReply.Wait explainPair(Descriptor group, List<Long> down) {
+    List<StuckOn> stuck = stuckByGroup.getOrDefault(group.group(), List.of());
+    if (nodesOf(stuck, Stuck::damaged).stream().anyMatch(group.nodes()::contains)) {
+      return waitOf(group, down, "its other replica, since a disk was damaged: start %s");
+    }
+    if (!downAmong(group.learners()).isEmpty()) {
+      String text = "its other replica, or the learner that may have been given a vote: start %s";
+      return waitOf(group, downAmong(group.nodes()), text);
+    }
+    long survivor = group.voters().stream().filter(up::contains).findAny().orElseThrow();
+    String text = "its other replica: start %1$s or, if lost for good, vouch for %2$s alone";
+    return advise(group, down, text, survivor, true);
+  }
+
+  private List<Long> downAmong(List<Long> nodes) {
+    return nodes.stream().filter(node -> !up.contains(node)).toList();
+  }
+
+  private static List<Long> nodesOf(List<StuckOn> stuck, Predicate<Stuck> test) {
+    return stuck.stream().filter(each -> test.test(each.stuck())).map(StuckOn::node).toList();
+  }
+
+  private AdminReply.Wait waitOf(Descriptor group, List<Long> nodes, String text) {
     List<String> named = nodes.stream().map(names::apply).toList();
     return new AdminReply.Wait(
-        group.group(), text.formatted(String.join(", ", named), other), named);
+        group.group(), text.formatted(String.join(", ", named)), named, null);
+  }
+
+  private AdminReply.Wait advise(
+      Descriptor group, List<Long> nodes, String text, long vouchFor, boolean alone) {
+    List<String> named = nodes.stream().map(names::apply).toList();
+    var advice = new AdminReply.Advice(names.apply(vouchFor), alone);
+    return new AdminReply.Wait(
+        group.group(), text.formatted(String.join(", ", named), advice.node()), named, advice);
   }
 }

@@ -58,7 +58,7 @@ public final class DirectoryProtocol {
       boolean knowsTime) {}
 
   /** A replica that cannot take full part, and the voters that its node does not hear. */
-  public record Stuck(long group, ReplicaView.Wait waitsFor, List<Long> unheard) {}
+  public record Stuck(long group, ReplicaView.Wait waitsFor, List<Long> unheard, boolean damaged) {}
 
   /** A node's place in the cluster. */
   public enum Standing {

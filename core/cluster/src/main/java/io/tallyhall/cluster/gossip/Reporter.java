@@ -98,7 +98,7 @@ public final class Reporter {
     List<Stuck> stuck =
         node.replicas().all().stream()
             .filter(view -> view.waitsFor() != ReplicaView.Wait.NOTHING)
-            .map(view -> new Stuck(view.group(), view.waitsFor(), view.unheard()))
+            .map(view -> new Stuck(view.group(), view.waitsFor(), view.unheard(), view.damaged()))
             .toList();
     List<Long> silent =
         node.replicas().companions().stream()

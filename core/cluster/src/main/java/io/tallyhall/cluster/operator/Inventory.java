@@ -204,7 +204,7 @@ final class Inventory {
         .filter(Objects::nonNull)
         .forEach(group -> groups.put(group.group(), group));
     Set<Long> asked = new TreeSet<>(List.of(node.self()));
-    groups.values().forEach(group -> asked.addAll(group.voters()));
+    groups.values().forEach(group -> asked.addAll(group.nodes()));
     Set<Long> waiting = new HashSet<>(asked);
     for (long id : asked) {
       node.calls()

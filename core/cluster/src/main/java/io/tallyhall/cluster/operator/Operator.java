@@ -16,6 +16,7 @@ import io.tallyhall.cluster.load.LoadMeter;
 import io.tallyhall.cluster.load.Neighbourhood;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.operator.VouchService.Scope;
 import io.tallyhall.cluster.placement.Move;
 import io.tallyhall.cluster.placement.Mover;
 import io.tallyhall.cluster.routes.Descriptor;
@@ -57,7 +58,8 @@ public final class Operator {
     this.node = node;
     this.mover = mover;
     this.inventory = new Inventory(node, meter, neighbourhood);
-    this.vouching = new Vouching(node, host);
+    this.vouching = new Vouching(node);
+    new VouchService(node, host).serve();
     this.testing = testing;
   }
 
@@ -87,13 +89,9 @@ public final class Operator {
                       new AdminReply.Nodes(
                           all.nodes().stream().map(ListedNode::info).toList(), all.leader())));
       case AdminRequest.ReadStatus _ -> inventory.health(reply::accept);
-      case AdminRequest.Vouch vouch -> vouch(vouch.node(), reply);
-      case AdminRequest.VouchAlone(String name) ->
-          named(
-              name,
-              reply,
-              member ->
-                  vouching.vouchAlone(member, reached -> reply.accept(vouched(name, reached))));
+      case AdminRequest.Vouch vouch -> vouch(vouch.node(), new Scope(vouch.range(), false), reply);
+      case AdminRequest.VouchAlone alone ->
+          vouch(alone.node(), new Scope(alone.range(), true), reply);
       case AdminRequest.Drain drain ->
           named(drain.node(), reply, member -> drain(member, !drain.undo(), reply));
       case AdminRequest.Remove remove ->
@@ -195,35 +193,14 @@ public final class Operator {
     };
   }
 
-  private void vouch(@Nullable String name, Consumer<AdminReply> reply) {
+  private void vouch(@Nullable String name, Scope scope, Consumer<AdminReply> reply) {
     if (name != null) {
-      named(
-          name,
-          reply,
-          member ->
-              vouching.vouch(
-                  List.of(member), missed -> reply.accept(vouched(name, missed.isEmpty()))));
-      return;
+      named(name, reply, member -> vouching.vouch(List.of(member), scope, reply));
+    } else {
+      inventory.nodes(
+          all ->
+              vouching.vouch(all.nodes().stream().map(ListedNode::member).toList(), scope, reply));
     }
-    inventory.nodes(
-        all ->
-            vouching.vouch(
-                all.nodes().stream().map(ListedNode::member).toList(),
-                missed ->
-                    reply.accept(
-                        new Done(
-                            "vouched for %d nodes%s"
-                                .formatted(
-                                    all.nodes().size() - missed.size(),
-                                    missed.isEmpty()
-                                        ? ""
-                                        : "; silent or damaged: " + String.join(", ", missed))))));
-  }
-
-  private static AdminReply vouched(String name, boolean reached) {
-    return reached
-        ? new Done("vouched for " + name)
-        : new Failed(Status.UNKNOWN, name + " does not answer, or its disk is damaged");
   }
 
   private void drain(Member member, boolean draining, Consumer<AdminReply> reply) {

@@ -1,105 +1,113 @@
 package io.tallyhall.cluster.operator;
 
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Stuck;
+import io.tallyhall.cluster.gossip.Reporter;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.operator.VouchService.Companions;
+import io.tallyhall.cluster.operator.VouchService.Scope;
+import io.tallyhall.cluster.operator.VouchService.Word;
 import io.tallyhall.cluster.wiring.Wiring;
-import io.tallyhall.replication.ReplicaHost;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Carries an operator's word for a disk to its node. The word is tied to one run of that node, so a
- * copy that lingers in the network cannot vouch for whatever disk the node starts with next.
+ * Carries an operator's word to each node's {@link VouchService}. It first calls that node's
+ * companions itself, so that none which still answers is taken for lost.
  */
 final class Vouching {
-  private record Run(long nonce) {}
-
-  private record Word(Run run, boolean alone) {}
-
-  private static final Logger LOG = LoggerFactory.getLogger(Vouching.class);
-  private static final Method<Word, Run> VOUCH = new Method<>("vouch", Word.class, Run.class);
-  private static final Run UNKNOWN_RUN = new Run(0);
   private static final long TIMEOUT_MILLIS = 1_000;
+
+  /** Going on alone takes about a second. */
+  private static final long WORD_TIMEOUT_MILLIS = 3_000;
+
   private static final int AT_ONCE = 32;
 
   private final Wiring node;
 
-  Vouching(Wiring node, ReplicaHost host) {
+  Vouching(Wiring node) {
     this.node = node;
-    Run run = new Run(node.environment().random().nextLong(1, Long.MAX_VALUE));
-    node.calls()
-        .serve(
-            VOUCH,
-            word -> {
-              if (!word.run().equals(run)) {
-                return run;
-              }
-              boolean accepted = host.vouch();
-              if (accepted && word.alone()) {
-                LOG.warn(
-                    "An operator states that this node is the last voter of any pair without a leader");
-                host.goOnAlone();
-              }
-              LOG.info(
-                  "An operator vouched for this node's disk{}",
-                  accepted ? "" : ", but it is damaged");
-              return accepted ? run : UNKNOWN_RUN;
-            });
   }
 
-  /** Also tells the member that it is alone wherever it was one of two. */
-  void vouchAlone(Member member, Consumer<Boolean> reached) {
-    node.book().learn(List.of(member));
-    ask(member, UNKNOWN_RUN, true, reached);
+  void vouch(List<Member> members, Scope scope, Consumer<AdminReply> done) {
+    VouchReport report = new VouchReport();
+    vouch(members, scope, report, () -> done.accept(report.reply(members.size())));
   }
 
-  /** Gives the names of the members that did not answer, or know their disks to be damaged. */
-  void vouch(List<Member> members, Consumer<List<String>> done) {
-    vouch(members, new ArrayList<>(), done);
-  }
-
-  private void vouch(List<Member> rest, List<String> missed, Consumer<List<String>> done) {
+  private void vouch(List<Member> rest, Scope scope, VouchReport report, Runnable done) {
     if (rest.isEmpty()) {
-      done.accept(missed.stream().sorted().toList());
+      done.run();
       return;
     }
     List<Member> batch = rest.subList(0, Math.min(AT_ONCE, rest.size()));
-    Set<Member> waiting = new HashSet<>(batch);
     node.book().learn(batch);
-    for (Member member : batch) {
-      ask(
-          member,
-          UNKNOWN_RUN,
-          false,
-          reached -> {
-            if (!reached) {
-              missed.add(member.name());
-            }
-            if (waiting.remove(member) && waiting.isEmpty()) {
-              vouch(rest.subList(batch.size(), rest.size()), missed, done);
-            }
-          });
-    }
+    Steps.forAll(
+        batch,
+        (member, next) -> prepare(member, scope, report, next),
+        () -> vouch(rest.subList(batch.size(), rest.size()), scope, report, done));
   }
 
-  private void ask(Member member, Run named, boolean alone, Consumer<Boolean> reached) {
+  private void prepare(Member member, Scope scope, VouchReport report, Runnable done) {
     node.calls()
         .call(
             member.id(),
-            VOUCH,
-            new Word(named, alone),
+            VouchService.PREPARE,
+            scope,
             TIMEOUT_MILLIS,
-            run -> {
-              if (run != null && named.equals(UNKNOWN_RUN)) {
-                ask(member, run, alone, reached);
+            companions -> {
+              if (companions == null) {
+                report.silent(member.name());
+                done.run();
               } else {
-                reached.accept(run != null && named.equals(run));
+                probe(companions, scope, word -> deliver(member, word, report, done));
               }
+            });
+  }
+
+  private void probe(Companions companions, Scope scope, Consumer<Word> done) {
+    List<Long> silent = new ArrayList<>();
+    Set<Long> damaged = new TreeSet<>();
+    node.book().learn(companions.members());
+    Steps.forAll(
+        companions.ids(),
+        (id, next) ->
+            node.calls()
+                .call(
+                    id,
+                    Reporter.NUDGE,
+                    Method.NOTHING,
+                    TIMEOUT_MILLIS,
+                    answer -> {
+                      if (answer == null) {
+                        silent.add(id);
+                      } else {
+                        answer.stuck().stream()
+                            .filter(Stuck::damaged)
+                            .forEach(stuck -> damaged.add(stuck.group()));
+                      }
+                      next.run();
+                    }),
+        () -> done.accept(new Word(companions.run(), scope, silent, List.copyOf(damaged))));
+  }
+
+  private void deliver(Member member, Word word, VouchReport report, Runnable done) {
+    node.calls()
+        .call(
+            member.id(),
+            VouchService.VOUCH,
+            word,
+            WORD_TIMEOUT_MILLIS,
+            answer -> {
+              if (answer == null) {
+                report.inDoubt(member.name());
+              } else {
+                answer.results().forEach(result -> report.add(member.name(), result));
+              }
+              done.run();
             });
   }
 }

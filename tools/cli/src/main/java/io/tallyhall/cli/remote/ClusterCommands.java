@@ -71,21 +71,30 @@ public final class ClusterCommands {
 
     /** One dead node stops many ranges for one reason, so each reason is given once. */
     private static void showWaits(JsonNode waits, PrintWriter out) {
-      Map<String, List<String>> byReason = new TreeMap<>();
+      Map<String, List<JsonNode>> byReason = new TreeMap<>();
       for (JsonNode wait : waits) {
-        byReason
-            .computeIfAbsent(wait.path("waits_for").asText(), _ -> new ArrayList<>())
-            .add(wait.path("range").asLong() == 0 ? "the directory" : wait.path("range").asText());
+        byReason.computeIfAbsent(wait.path("waits_for").asText(), _ -> new ArrayList<>()).add(wait);
       }
       byReason.forEach(
-          (reason, ranges) -> {
-            int more = ranges.size() - RANGES_NAMED;
-            out.printf(
-                "%nwaiting for %s%n  %s%s%n",
-                reason,
-                String.join(", ", more > 0 ? ranges.subList(0, RANGES_NAMED) : ranges),
-                more > 0 ? " and " + more + " more ranges" : "");
+          (reason, same) -> {
+            out.printf("%nwaiting for %s%n", reason);
+            same.stream().limit(RANGES_NAMED).forEach(wait -> out.println("  " + describe(wait)));
+            if (same.size() > RANGES_NAMED) {
+              out.printf("  and %d more ranges%n", same.size() - RANGES_NAMED);
+            }
           });
+    }
+
+    private static String describe(JsonNode wait) {
+      long range = wait.path("range").asLong();
+      String name = range == 0 ? "the directory" : String.valueOf(range);
+      JsonNode advice = wait.path("vouch");
+      if (!advice.isObject()) {
+        return name;
+      }
+      String alone = advice.path("alone").asBoolean() ? " --alone" : "";
+      return "%s: tallyhall vouch %s --range %d%s"
+          .formatted(name, advice.path("node").asText(), range, alone);
     }
 
     @Override
@@ -255,8 +264,8 @@ public final class ClusterCommands {
   @Command(
       name = "vouch",
       description = {
-        "States that a restarted node's disk is not an old copy, so that it stops waiting for a peer that is gone.",
-        "If the disk is an old copy, acknowledged charges can be lost."
+        "Lets NODE stop waiting for nodes that are lost for good. Says what changed.",
+        "If its own disk is an old copy as well, acknowledged charges can be lost."
       })
   public static final class Vouch extends RemoteCommand {
     @Parameters(arity = "0..1", paramLabel = "NODE")
@@ -266,9 +275,14 @@ public final class ClusterCommands {
     boolean all;
 
     @Option(
+        names = "--range",
+        paramLabel = "ID",
+        description = "Only this range; 0 is the directory.")
+    @Nullable Long range;
+
+    @Option(
         names = "--alone",
-        description =
-            "Also: where NODE is one of a range's two voters, the other's disk is lost for good.")
+        description = "NODE is one of the range's two voters, and goes on without the other.")
     boolean alone;
 
     @Override
@@ -277,7 +291,15 @@ public final class ClusterCommands {
         throw new IllegalArgumentException("give either a NODE or --all");
       }
       var body = all ? Api.body().put("all", true) : Api.body().put("node", node);
+      if (range != null) {
+        body.put("range", range);
+      }
       return change(api, "vouch", body.put("alone", alone));
+    }
+
+    @Override
+    boolean succeeded(JsonNode answer) {
+      return answer.path("refused").isEmpty();
     }
   }
 }

@@ -90,7 +90,7 @@ final class Operator {
   }
 
   void vouchAlone(Machine machine) {
-    ask(machine, new AdminRequest.VouchAlone(machine.name()), _ -> {});
+    ask(machine, new AdminRequest.VouchAlone(machine.name(), null), _ -> {});
   }
 
   private void retireOnceDrained(Machine machine) {

@@ -1,0 +1,188 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminReply.Advice;
+import io.tallyhall.cluster.admin.AdminReply.Failed;
+import io.tallyhall.cluster.admin.AdminReply.ReplicaNote;
+import io.tallyhall.cluster.admin.AdminReply.Vouched;
+import io.tallyhall.cluster.admin.AdminReply.Wait;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.admin.AdminRequest.Vouch;
+import io.tallyhall.cluster.admin.AdminRequest.VouchAlone;
+import io.tallyhall.cluster.routes.Descriptor;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class VouchingTest {
+  private static final int GROUPS = 13;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void statusNamesTheWaitOfARestartedNodeAndVouchingEndsIt(boolean all) {
+    TestCluster cluster = withN3DeadAndN2Restarted();
+    for (TestNode asked : cluster.running()) {
+      assertThat(waits(cluster, asked))
+          .hasSize(GROUPS)
+          .allMatch(wait -> wait.nodes().equals(List.of("n3")))
+          .allMatch(wait -> wait.waitsFor().contains("vouch for n2"))
+          .allMatch(wait -> new Advice("n2", false).equals(wait.vouch()));
+    }
+
+    Vouched reply = cluster.admin(cluster.node("n1"), new Vouch(all ? null : "n2"), Vouched.class);
+
+    assertThat(reply.changed()).hasSize(GROUPS);
+    cluster.await("every group is served", 5_000, () -> cluster.groups().size() == GROUPS);
+  }
+
+  @Test
+  void aVouchReachesOnlyTheRangeNamedAndSaysWhenItChangesNothing() {
+    TestCluster cluster = withN3DeadAndN2Restarted();
+    TestNode asked = cluster.node("n1");
+    long range = waits(cluster, asked).getLast().range();
+
+    Vouched first = cluster.admin(asked, new Vouch("n2", range), Vouched.class);
+    cluster.run(5_000);
+    Vouched again = cluster.admin(asked, new Vouch("n2", range), Vouched.class);
+
+    assertThat(first.changed())
+        .containsExactly(new ReplicaNote("n2", range, "no longer waits for n3"));
+    assertThat(cluster.groups()).extracting(Descriptor::group).containsExactly(range);
+    assertThat(again.changed()).isEmpty();
+    assertThat(again.message()).startsWith("nothing changed");
+    assertRefused(cluster, asked, new Vouch("n2", 12_345L), "no such replica");
+    assertRefused(cluster, asked, new VouchAlone("n2", 0L), "not one of two voters");
+  }
+
+  @Test
+  void aNodeThatHearsNoMajorityRefuses() {
+    TestCluster cluster = withN3DeadAndN2Restarted();
+    cluster.node("n1").kill();
+
+    assertRefused(cluster, cluster.node("n2"), new Vouch("n2"), "no majority");
+  }
+
+  @Test
+  void aDamagedNodeIsNeitherAdvisedNorAccepted() {
+    TestCluster cluster = withN3DeadAndN2Restarted();
+    TestNode damaged = cluster.node("n2");
+    damaged.kill();
+    damaged.disk.list().stream()
+        .filter(name -> name.startsWith("log-"))
+        .forEach(name -> damaged.disk.rot(name, 40));
+    damaged.start();
+    cluster.run(90_000);
+
+    assertThat(waits(cluster, cluster.node("n1")))
+        .hasSize(GROUPS)
+        .allMatch(wait -> wait.vouch() == null && wait.waitsFor().contains("damaged"));
+    assertRefused(cluster, cluster.node("n1"), new Vouch("n2"), "damaged disk");
+  }
+
+  @Test
+  void aRangeThatLosesOneOfTwoVotersDuringARepairGoesOnOnceItsLearnerAnswers() {
+    TestCluster cluster = TestCluster.ready(4);
+    Descriptor pair = awaitPair(cluster);
+    TestNode survivor = among(cluster, List.of(pair.leader()));
+    TestNode learner = among(cluster, pair.learners());
+    cluster.running().stream().filter(node -> !node.equals(survivor)).forEach(TestNode::kill);
+    cluster.run(5_000);
+    var alone = new VouchAlone(survivor.name, pair.group());
+
+    assertThat(adviceOn(pair, cluster, survivor)).isEmpty();
+    assertRefused(cluster, survivor, alone, "silent or damaged learner");
+
+    learner.start();
+    cluster.run(2_000);
+    cluster.ask(survivor, new Vouch(survivor.name));
+    cluster.run(5_000);
+    assertThat(cluster.groups()).extracting(Descriptor::group).doesNotContain(pair.group());
+    assertThat(adviceOn(pair, cluster, survivor)).contains(new Advice(survivor.name, true));
+
+    Vouched reply = cluster.admin(survivor, alone, Vouched.class);
+
+    assertThat(reply.changed()).extracting(ReplicaNote::range).containsExactly(pair.group());
+    cluster.await(
+        "the range is served",
+        5_000,
+        () -> cluster.groups().stream().anyMatch(group -> group.group() == pair.group()));
+  }
+
+  @Test
+  void goingOnAloneWithoutARangeIsRefusedIfPairsLackDifferentVoters() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode survivor = cluster.node("n1");
+    List<Descriptor> ranges = cluster.groups().stream().filter(g -> g.group() != 0).toList();
+    List<Descriptor> led = ranges.stream().filter(g -> g.leader() == survivor.id()).toList();
+    survivor.input(
+        () -> {
+          assertThat(survivor.host.remove(led.get(0).group(), cluster.node("n2").id())).isTrue();
+          assertThat(survivor.host.remove(led.get(1).group(), cluster.node("n3").id())).isTrue();
+        });
+    cluster.await(
+        "two pairs",
+        100,
+        () -> survivor.host.views().stream().filter(v -> v.voters().size() == 2).count() == 2);
+    cluster.node("n2").kill();
+    cluster.node("n3").kill();
+    cluster.run(3_000);
+
+    assertRefused(cluster, survivor, new VouchAlone("n1", null), "name the range");
+
+    long named = led.getFirst().group();
+    cluster.admin(survivor, new VouchAlone("n1", named), Vouched.class);
+    cluster.run(3_000);
+    assertThat(cluster.groups()).extracting(Descriptor::group).containsExactly(named);
+  }
+
+  private static Descriptor awaitPair(TestCluster cluster) {
+    cluster.node("n3").kill();
+    Supplier<Optional<Descriptor>> pairs =
+        () -> cluster.groups().stream().filter(group -> group.voters().size() == 2).findFirst();
+    cluster.await("the dead voter is removed", 120_000, () -> pairs.get().isPresent());
+    return pairs.get().orElseThrow();
+  }
+
+  private static TestCluster withN3DeadAndN2Restarted() {
+    TestCluster cluster = TestCluster.ready(3);
+    cluster.run(2_000);
+    cluster.node("n3").kill();
+    cluster.run(2_000);
+    cluster.node("n2").kill();
+    cluster.node("n2").start();
+    cluster.run(5_000);
+    return cluster;
+  }
+
+  private static TestNode among(TestCluster cluster, List<Long> ids) {
+    return cluster.running().stream().filter(n -> ids.contains(n.id())).findAny().orElseThrow();
+  }
+
+  private static List<Wait> waits(TestCluster cluster, TestNode asked) {
+    return cluster
+        .admin(asked, new AdminRequest.ReadStatus(), AdminReply.Health.class)
+        .unavailable();
+  }
+
+  private static Optional<Advice> adviceOn(Descriptor range, TestCluster cluster, TestNode asked) {
+    Wait wait =
+        waits(cluster, asked).stream()
+            .filter(each -> each.range() == range.group())
+            .findAny()
+            .orElseThrow();
+    return Optional.ofNullable(wait.vouch());
+  }
+
+  private static void assertRefused(
+      TestCluster cluster, TestNode asked, AdminRequest request, String reason) {
+    Failed refusal = cluster.admin(asked, request, Failed.class);
+    assertThat(refusal.status()).isEqualTo(Status.CONFLICT);
+    assertThat(refusal.message()).startsWith("nothing changed").contains(reason);
+  }
+}
