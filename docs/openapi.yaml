@@ -406,14 +406,15 @@ paths:
     post:
       operationId: vouch
       tags: [admin]
-      summary: State that a restarted node's disk is not an old copy
+      summary: Let a node stop waiting for nodes that are lost for good
+      description: It is a `conflict` if some replica refused and none changed.
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Vouch" } } }
       responses:
         "200":
           description: OK
-          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+          content: { application/json: { schema: { $ref: "#/components/schemas/Vouched" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
   /v1/admin/tokens:
@@ -757,9 +758,14 @@ components:
       properties:
         node: { type: string }
         all: { type: boolean }
+        range:
+          $ref: "#/components/schemas/Amount"
+          description: With `node`. Only this range; 0 is the directory.
         alone:
           type: boolean
-          description: With `node`. Where it is one of a range's two voters, the other's disk is lost for good.
+          description: >-
+            With `node`, one of the range's two voters, which goes on without the other. Without
+            `range`, it is refused unless all such ranges of the node lack the same voter.
     NewToken:
       type: object
       additionalProperties: false
@@ -1080,11 +1086,36 @@ components:
     Wait:
       type: object
       additionalProperties: false
-      required: [range, waits_for, nodes]
+      required: [range, waits_for, nodes, vouch]
       properties:
         range: { $ref: "#/components/schemas/Amount" }
         waits_for: { type: string }
         nodes: { type: array, items: { type: string } }
+        vouch:
+          type: [object, "null"]
+          description: The vouch for this range that ends the wait, if `nodes` cannot be brought back.
+          additionalProperties: false
+          required: [node, alone]
+          properties:
+            node: { type: string }
+            alone: { type: boolean }
+    Vouched:
+      type: object
+      additionalProperties: false
+      required: [status, message, changed, refused]
+      properties:
+        status: { enum: [ok] }
+        message: { type: string }
+        changed: { type: array, items: { $ref: "#/components/schemas/ReplicaNote" } }
+        refused: { type: array, items: { $ref: "#/components/schemas/ReplicaNote" } }
+    ReplicaNote:
+      type: object
+      additionalProperties: false
+      required: [node, range, detail]
+      properties:
+        node: { type: string }
+        range: { $ref: "#/components/schemas/Amount" }
+        detail: { type: string }
     Health:
       type: object
       additionalProperties: false
