@@ -5,6 +5,7 @@ import io.tallyhall.bench.ChaosCommand;
 import io.tallyhall.bench.DemoCommand;
 import io.tallyhall.cli.remote.ClusterCommands;
 import io.tallyhall.cli.remote.ExportCommand;
+import io.tallyhall.cli.remote.KeyCommands;
 import io.tallyhall.cli.remote.LimitsCommand;
 import io.tallyhall.cli.remote.TokensCommand;
 import io.tallyhall.cli.remote.WorkspaceCommands;
@@ -34,7 +35,11 @@ import picocli.CommandLine.ScopeType;
       LimitsCommand.class,
       WorkspaceCommands.Grant.class,
       WorkspaceCommands.Usage.class,
-      WorkspaceCommands.Lookup.class,
+      KeyCommands.Lookup.class,
+      KeyCommands.RecordWork.class,
+      KeyCommands.Reserve.class,
+      KeyCommands.Commit.class,
+      KeyCommands.Release.class,
       WorkspaceCommands.Holds.class,
       WorkspaceCommands.Workspaces.class,
       ExportCommand.class,

@@ -81,7 +81,8 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--seeds",
-      split = ",",
+      split = Options.COMMAS,
+      splitSynopsisLabel = ",",
       paramLabel = "HOST:PORT",
       description =
           "Peer addresses to found or join through. Without any, the node founds a cluster of one.")

@@ -2,6 +2,8 @@ package io.tallyhall.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -13,7 +15,7 @@ class BadFileTest {
 
   @ParameterizedTest
   @CsvSource({
-    "status --token-file DIR/missing, cannot read a token",
+    "status --token-file DIR/missing, there is no file named",
     "status --ca DIR/missing, cannot read a certificate",
     "limits import DIR, there is no file named"
   })
@@ -21,5 +23,15 @@ class BadFileTest {
     Run run = Run.against("http://127.0.0.1:9299", line.replace("DIR", dir.toString()));
     assertThat(run.code()).isEqualTo(2);
     assertThat(run.err()).contains(message);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', is empty", "TOKEN=th_secret, the token alone", "\"th_secret\", the token alone"})
+  void aTokenFileWithAnythingElseIsNamedAndNotQuoted(String text, String message)
+      throws IOException {
+    Path file = Files.writeString(dir.resolve("token"), text + "\r\n");
+    Run run = Run.against("http://127.0.0.1:9299", "status --token-file " + file);
+    assertThat(run.code()).isEqualTo(2);
+    assertThat(run.err()).contains(message).doesNotContain("th_secret");
   }
 }

@@ -3,98 +3,92 @@ package io.tallyhall.cli.billing;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
-/** Finds the table in a file that a spreadsheet saved, whatever its separator and title rows. */
+/** Reads the rows of a table of limits that a spreadsheet or an editor saved. */
 final class LimitCsv {
-  private static final int MAX_TITLE_LINES = 50;
-  private static final List<String> SEPARATORS = List.of(",", ";", "\t", "|");
+  /** Without the space, the mark could be the start of a workspace's name. */
+  private static final Pattern COMMENT = Pattern.compile("\\h*(#+|//) .*");
 
-  /** Spaces, the non-breaking and zero-width kinds too, come along when a cell is pasted. */
-  private static final Pattern PADDING = Pattern.compile("^[\\h\u200B]+|[\\h\u200B]+$");
+  private static final Pattern MARKED = Pattern.compile("\\h*(#|//).*");
 
-  private LimitCsv() {}
+  /** Empty rows, and the rules and fences of a table in Markdown. */
+  private static final Pattern DECORATION = Pattern.compile("[-=+|:,;\"\\h]*|```\\w*");
+
+  private static final Set<String> FREE_TEXT = Set.of("workspace", "name", "meter", "time_zone");
+
+  private final CsvHeader header;
+
+  private LimitCsv(CsvHeader header) {
+    this.header = header;
+  }
 
   static List<LimitFile.Entry> entries(String text) {
     List<String> lines = text.lines().toList();
-    for (int i = 0; i < Math.min(lines.size(), MAX_TITLE_LINES); i++) {
-      for (String separator : SEPARATORS) {
-        List<String> names =
-            Stream.of(lines.get(i).replace("\"", "").split(Pattern.quote(separator), -1))
-                .map(LimitCsv::columnName)
-                .toList();
-        if (names.stream().filter(LimitRow.REQUIRED::contains).count() >= 2) {
-          checkHeader(names, i + 1);
-          return rows(
-              String.join("\n", lines.subList(i + 1, lines.size())), separator, names, i + 1);
-        }
-      }
-    }
-    throw new IllegalArgumentException(
-        "no header row names the columns " + String.join(", ", LimitRow.REQUIRED));
+    return new LimitCsv(CsvHeader.find(lines)).rows(lines);
   }
 
-  /** An unknown column is refused, so that a misspelt time zone cannot become UTC. */
-  private static void checkHeader(List<String> names, int line) {
-    for (String name : names) {
-      if (!name.isEmpty() && !LimitRow.FIELDS.contains(name)) {
-        throw new IllegalArgumentException(
-            "line %d: the column %s is not one of %s; rename or delete it"
-                .formatted(line, LimitRow.quoted(name), String.join(", ", LimitRow.FIELDS)));
-      }
-      if (!name.isEmpty() && Collections.frequency(names, name) > 1) {
-        throw new IllegalArgumentException("line " + line + ": two columns are named " + name);
-      }
-    }
-    for (String required : LimitRow.REQUIRED) {
-      if (!names.contains(required)) {
-        throw new IllegalArgumentException(
-            "line " + line + ": the column " + required + " is missing");
-      }
-    }
+  static boolean isComment(String line) {
+    return COMMENT.matcher(line).matches();
   }
 
-  private static List<LimitFile.Entry> rows(
-      String body, String separator, List<String> names, int headerLine) {
+  private List<LimitFile.Entry> rows(List<String> lines) {
     CSVFormat format =
         CSVFormat.DEFAULT
             .builder()
-            .setDelimiter(separator)
+            .setDelimiter(header.separator())
             .setIgnoreEmptyLines(false)
             .setIgnoreSurroundingSpaces(true)
             .get();
+    // A quotation mark in a comment must not swallow the rows after it.
+    List<String> body =
+        lines.stream().skip(header.line()).map(line -> isComment(line) ? "" : line).toList();
     List<LimitFile.Entry> entries = new ArrayList<>();
-    long line = headerLine + 1L;
-    try (CSVParser parser = CSVParser.parse(body, format)) {
+    int index = 0;
+    try (CSVParser parser = CSVParser.parse(String.join("\n", body), format)) {
       for (CSVRecord record : parser) {
-        List<String> cells = record.stream().map(LimitCsv::trim).toList();
-        if (!cells.stream().allMatch(String::isEmpty)) {
-          entries.add(new LimitFile.Entry("line " + line, () -> fields(names, cells)));
+        List<String> cells = record.toList();
+        String line = body.get(index);
+        if (!isSkipped(line, cells)) {
+          entries.add(new LimitFile.Entry(place(index), () -> fields(line, cells)));
         }
-        line = headerLine + parser.getCurrentLineNumber() + 1;
+        index = (int) parser.getCurrentLineNumber();
       }
     } catch (IOException | UncheckedIOException e) {
       throw new IllegalArgumentException(
-          "line " + line + ": a quotation mark is not closed, or has text after it", e);
+          place(index) + ": a quotation mark is not closed, or has text after it", e);
     }
     return entries;
   }
 
-  private static Map<String, String> fields(List<String> names, List<String> cells) {
+  private String place(int index) {
+    return "line " + (header.line() + index + 1);
+  }
+
+  private boolean isSkipped(String line, List<String> cells) {
+    long filled = cells.stream().filter(cell -> !Cells.trim(cell).isEmpty()).count();
+    boolean oneLine = cells.stream().noneMatch(cell -> cell.contains("\n"));
+    return filled == 0
+        || header.isRepeatedBy(cells)
+        || (oneLine && DECORATION.matcher(line).matches())
+        || (oneLine && filled == 1 && MARKED.matcher(line).matches());
+  }
+
+  private Map<String, String> fields(String line, List<String> cells) {
+    checkLimitIsOneCell(cells);
     Map<String, String> fields = new HashMap<>();
     for (int i = 0; i < cells.size(); i++) {
-      String cell = cells.get(i);
-      if (i < names.size() && !names.get(i).isEmpty()) {
-        fields.put(names.get(i), cell);
+      String column = column(i);
+      String cell = Cells.trim(cells.get(i));
+      if (!column.isEmpty()) {
+        fields.put(column, FREE_TEXT.contains(column) ? Cells.read(column, cells.get(i)) : cell);
       } else if (!cell.isEmpty()) {
         throw LimitRow.bad(
             "cell",
@@ -102,21 +96,30 @@ final class LimitCsv {
             "is under no column name; name the column, or quote a value that holds the separator");
       }
     }
-    String workspace = fields.getOrDefault("workspace", "");
-    if (LimitRow.SCIENTIFIC.matcher(workspace).matches()) {
+    if (MARKED.matcher(line).matches()) {
       throw LimitRow.bad(
-          "workspace",
-          workspace,
-          "is a number rounded by a spreadsheet; format the column as text");
+          "cell",
+          cells.getFirst(),
+          "could be a name or a comment; put ' in front of a name, or a space after a comment's mark");
     }
     return fields;
   }
 
-  private static String columnName(String cell) {
-    return trim(cell).toLowerCase(Locale.ROOT).replaceAll("[\\h-]", "_");
+  /** An unquoted 5,000 is two cells, and a meter or a note would accept the second. */
+  private void checkLimitIsOneCell(List<String> cells) {
+    int next = header.names().indexOf("limit") + 1;
+    if (!header.separator().equals(",") || next >= cells.size()) {
+      return;
+    }
+    String joined = cells.get(next - 1) + "," + cells.get(next);
+    boolean optional = !LimitRow.REQUIRED.contains(column(next));
+    if (joined.matches("[1-9]\\d{0,2},\\d{3}(\\.\\d+)?")
+        && (optional || cells.size() > header.names().size() || cells.get(next).startsWith("0"))) {
+      throw LimitRow.bad("limit", joined, "was split at its comma; write digits only");
+    }
   }
 
-  private static String trim(String cell) {
-    return PADDING.matcher(cell).replaceAll("");
+  private String column(int index) {
+    return index < header.names().size() ? header.names().get(index) : "";
   }
 }

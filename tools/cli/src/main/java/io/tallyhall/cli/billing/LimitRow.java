@@ -4,35 +4,43 @@ import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Rules;
-import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
  * One limit as a person wrote it, checked.
  *
  * @param place where in its file, such as "line 7"
+ * @param replace whether it may change the meter, period, zone or anchor of an existing limit
  */
-public record LimitRow(String place, String workspace, String name, long limit, LimitSpec spec) {
+public record LimitRow(
+    String place, String workspace, String name, long limit, LimitSpec spec, boolean replace) {
   static final List<String> REQUIRED = List.of("workspace", "name", "limit", "period");
-  public static final List<String> FIELDS =
+
+  /** The fields that define a limit. */
+  public static final List<String> DEFINITION =
       Stream.concat(REQUIRED.stream(), Stream.of("meter", "time_zone", "anchor")).toList();
 
-  private static final Pattern PLAIN = Pattern.compile("(\\d+)(?:[.,]0{1,2})?");
-  private static final Pattern GROUPED =
-      Pattern.compile("([1-9]\\d{0,2}([,.'_\\h])\\d{3}(\\2\\d{3})*)((?!\\2)[.,]0{1,2})?");
-  static final Pattern SCIENTIFIC = Pattern.compile("\\d([.,]\\d+)?E\\+\\d+");
+  public static final List<String> FIELDS =
+      Stream.concat(DEFINITION.stream(), Stream.of("replace")).toList();
+
+  /** Fields that are ignored. Any other is refused, so that a misspelt zone cannot become UTC. */
+  static final Set<String> NOTES =
+      Set.of("note", "notes", "comment", "comments", "remark", "remarks", "description");
 
   /**
    * Throws {@link InvalidRequestException}, naming the field.
@@ -51,14 +59,22 @@ public record LimitRow(String place, String workspace, String name, long limit, 
     Rules.checkWorkspace(field.apply("workspace"));
     Rules.checkName("name", name);
     String meter = field.apply("meter").isEmpty() ? name : field.apply("meter");
-    String zone = field.apply("time_zone").isEmpty() ? "UTC" : field.apply("time_zone");
-    LimitSpec spec = new LimitSpec(meter, period(field.apply("period")), zone, null);
-    ZoneId zoneId = knownZone(zone);
-    if (!field.apply("anchor").isEmpty()) {
-      spec = new LimitSpec(meter, spec.period(), zone, anchorMs(field.apply("anchor"), zoneId));
-    }
+    String period = field.apply("period");
+    PeriodKind kind =
+        period(period)
+            .orElseThrow(
+                () ->
+                    bad(
+                        "period",
+                        period,
+                        "must be minute, hour, day, week, month, year or lifetime"));
     return new LimitRow(
-        place, field.apply("workspace"), name, whole(field.apply("limit"), thousands), spec);
+        place,
+        field.apply("workspace"),
+        name,
+        WrittenAmount.parse("limit", field.apply("limit"), thousands),
+        spec(meter, kind, field.apply("time_zone"), field.apply("anchor")),
+        replace(field.apply("replace")));
   }
 
   /** As a row of a JSON file. */
@@ -73,48 +89,67 @@ public record LimitRow(String place, String workspace, String name, long limit, 
     if (spec.anchorMs() != null) {
       fields.put("anchor", Instant.ofEpochMilli(spec.anchorMs()).toString());
     }
+    if (replace) {
+      fields.put("replace", true);
+    }
     return fields;
   }
 
-  private static PeriodKind period(String text) {
-    try {
-      return PeriodKind.valueOf(text.toUpperCase(Locale.ROOT));
-    } catch (IllegalArgumentException e) {
-      throw bad("period", text, "must be minute, hour, day, week, month, year or lifetime");
-    }
+  /** This row, allowed to replace a limit. */
+  public LimitRow replacing() {
+    return new LimitRow(place, workspace, name, limit, spec, true);
   }
 
-  private static long whole(String text, String thousands) {
-    Matcher plain = PLAIN.matcher(text);
-    Matcher grouped = GROUPED.matcher(text);
-    String digits;
-    if (plain.matches()) {
-      digits = plain.group(1);
-    } else if (grouped.matches()) {
-      String mark = grouped.group(2);
-      boolean couldBeDecimal =
-          ",.".contains(mark) && grouped.group(3) == null && grouped.group(4) == null;
-      if (couldBeDecimal && !mark.equals(thousands)) {
+  static Optional<PeriodKind> period(String text) {
+    return Optional.ofNullable(
+        switch (text.toLowerCase(Locale.ROOT).replaceFirst("^per ", "")) {
+          case "minute" -> PeriodKind.MINUTE;
+          case "hour", "hourly" -> PeriodKind.HOUR;
+          case "day", "daily" -> PeriodKind.DAY;
+          case "week", "weekly" -> PeriodKind.WEEK;
+          case "month", "monthly" -> PeriodKind.MONTH;
+          case "year", "yearly", "annual", "annually" -> PeriodKind.YEAR;
+          case "lifetime" -> PeriodKind.LIFETIME;
+          default -> null;
+        });
+  }
+
+  private static boolean replace(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true", "yes", "1" -> true;
+      case "false", "no", "0", "" -> false;
+      default -> throw bad("replace", text, "must be true or false");
+    };
+  }
+
+  /** An anchor with no offset is local to the zone; one with no zone follows its offset. */
+  private static LimitSpec spec(String meter, PeriodKind period, String zone, String anchor) {
+    LimitSpec calendar = new LimitSpec(meter, period, zone.isEmpty() ? "UTC" : zone, null);
+    ZoneId zoneId = knownZone(calendar.timeZone());
+    if (anchor.isEmpty()) {
+      return calendar;
+    }
+    WrittenTime written = WrittenTime.parse("anchor", anchor);
+    LocalDateTime local =
+        written.date().atTime(Objects.requireNonNullElse(written.time(), LocalTime.MIDNIGHT));
+    ZoneOffset offset = written.offset();
+    if (offset == null) {
+      List<ZoneOffset> valid = zoneId.getRules().getValidOffsets(local);
+      if (valid.isEmpty()) {
+        // Moving it past the gap would start every period an hour late.
         throw bad(
-            "limit",
-            text,
-            "could be thousands or a fraction; write digits only, or import with --thousands '"
-                + mark
-                + "'");
+            "anchor",
+            anchor,
+            "is skipped by the clocks in " + zone + "; give another period's start");
       }
-      digits = grouped.group(1).replace(mark, "");
-    } else if (SCIENTIFIC.matcher(text).matches()) {
-      throw bad(
-          "limit",
-          text,
-          "may have been rounded by a spreadsheet; format the column as a number with no decimals");
-    } else {
-      throw bad("limit", text, "must be a whole number from 0");
+      offset = valid.getFirst();
     }
-    if (new BigInteger(digits).compareTo(BigInteger.valueOf(Rules.MAX_AMOUNT)) > 0) {
-      throw bad("limit", text, "must be at most " + Rules.MAX_AMOUNT);
-    }
-    return Long.parseLong(digits);
+    OffsetDateTime start = local.atOffset(offset);
+    return new LimitSpec(
+        meter,
+        period,
+        zone.isEmpty() ? LimitSpec.zoneOf(period, start) : zone,
+        start.toInstant().toEpochMilli());
   }
 
   /** Checked here, so that a misspelt zone stops an import before it has changed anything. */
@@ -123,25 +158,6 @@ public record LimitRow(String place, String workspace, String name, long limit, 
       return ZoneId.of(name);
     } catch (DateTimeException e) {
       throw new InvalidRequestException("time_zone must be an IANA zone such as Europe/Paris");
-    }
-  }
-
-  /** Without an offset, the time is local to the limit's zone. */
-  private static long anchorMs(String text, ZoneId zone) {
-    String iso = text.replace(' ', 'T');
-    try {
-      if (iso.matches(".*T.*[Z+-].*")) {
-        return OffsetDateTime.parse(iso).toInstant().toEpochMilli();
-      }
-      return LocalDateTime.parse(iso.contains("T") ? iso : iso + "T00:00")
-          .atZone(zone)
-          .toInstant()
-          .toEpochMilli();
-    } catch (DateTimeException | ArithmeticException e) {
-      throw bad(
-          "anchor",
-          text,
-          "must be written year first, as 2027-01-31, 2027-01-31 09:00 or 2027-01-31T09:00:00Z");
     }
   }
 

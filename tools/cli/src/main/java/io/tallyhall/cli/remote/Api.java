@@ -1,60 +1,48 @@
 package io.tallyhall.cli.remote;
 
-import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.Rules;
-import io.tallyhall.api.Status;
 import java.io.IOException;
-import java.net.ConnectException;
-import java.net.URI;
 import java.net.URLEncoder;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** The HTTP API, for any number of threads. Calls go to the given nodes in turn. */
+/** The HTTP API, for any number of threads. */
 final class Api {
   static final JsonMapper JSON = new JsonMapper();
 
-  /** A call that the cluster answered, with anything but success. */
+  /** A call that came to anything but success. If its outcome is in doubt, it is "unknown". */
   static final class Refusal extends IOException {
     final transient JsonNode answer;
 
     Refusal(JsonNode answer) {
-      super(answer.path("status").asText() + ": " + answer.path("message").asText());
+      super(describe(answer));
       this.answer = answer;
     }
 
     boolean is(String status) {
       return answer.path("status").asText().equals(status);
     }
+
+    private static String describe(JsonNode answer) {
+      ObjectNode details = ((ObjectNode) answer).deepCopy().without("status");
+      return answer.path("status").asText()
+          + ": "
+          + answer.path("message").asText(Table.text(details));
+    }
   }
 
-  private static final long MIN_PAUSE_MS = 50;
+  private final Endpoints endpoints;
+  private volatile boolean resentInDoubt;
 
-  private final HttpClient http;
-  private final List<String> urls;
-  private final String token;
-  private final Duration timeout;
-  private final AtomicInteger turn = new AtomicInteger();
-
-  Api(HttpClient http, List<String> urls, String token, Duration timeout) {
-    this.http = http;
-    this.urls = urls;
-    this.token = token;
-    this.timeout = timeout;
+  Api(Endpoints endpoints) {
+    this.endpoints = endpoints;
   }
 
   static ObjectNode body() {
@@ -76,7 +64,7 @@ final class Api {
   }
 
   JsonNode get(String path) throws IOException {
-    return send("GET", path, null, true);
+    return run(new Call(Call.Kind.READ, "GET", path, Map.of(), null));
   }
 
   /** Every item of a paged list. */
@@ -85,6 +73,9 @@ final class Api {
     String query = "?page_size=" + Rules.MAX_PAGE;
     for (String from = ""; ; ) {
       JsonNode page = get(path + query + from);
+      if (!page.path(field).isArray()) {
+        throw new IOException("the answer has no " + field + "; is --url a Tallyhall node?");
+      }
       page.path(field).forEach(items::add);
       if (!page.hasNonNull("next_cursor")) {
         return items;
@@ -93,70 +84,47 @@ final class Api {
     }
   }
 
+  /** A call about one key, such as "commit". */
+  JsonNode decide(String op, JsonNode body) throws IOException {
+    Call.Kind kind = op.equals("lookup") ? Call.Kind.READ : Call.Kind.DECISION;
+    return run(new Call(kind, "POST", "/v1/" + op, Map.of(), body));
+  }
+
   /** Under one key for all attempts, so that a late copy cannot undo a later change. */
   JsonNode changeLimit(String method, String path, @Nullable JsonNode body) throws IOException {
-    return send(method, path, Map.of("Idempotency-Key", UUID.randomUUID().toString()), body, true);
+    Map<String, String> key = Map.of("Idempotency-Key", UUID.randomUUID().toString());
+    return run(new Call(Call.Kind.CHANGE, method, path, key, body));
   }
 
   /**
-   * Resends until the timeout while the cluster is moving or busy.
+   * Makes a change.
    *
-   * @param repeatable whether it may also be resent when its outcome is in doubt
+   * @param repeatable whether it may be resent when its outcome is in doubt
    */
   JsonNode send(String method, String path, @Nullable JsonNode body, boolean repeatable)
       throws IOException {
-    return send(method, path, Map.of(), body, repeatable);
+    Call.Kind kind = repeatable ? Call.Kind.CHANGE : Call.Kind.UNREPEATABLE;
+    return run(new Call(kind, method, path, Map.of(), body));
   }
 
-  private JsonNode send(
-      String method,
-      String path,
-      Map<String, String> headers,
-      @Nullable JsonNode body,
-      boolean repeatable)
-      throws IOException {
-    long deadline = System.nanoTime() + timeout.toNanos();
-    IOException doubt = null;
-    for (int unanswered = 0; ; ) {
-      String url = urls.get(Math.floorMod(turn.getAndIncrement(), urls.size()));
-      IOException failure;
-      long pauseMs = MIN_PAUSE_MS;
-      try {
-        return sendOnce(url, method, path, headers, body);
-      } catch (Refusal refusal) {
-        if (refusal.is("unknown")) {
-          doubt = refusal;
-        } else if (!refusal.is("moving") && !refusal.is("busy")) {
-          throw refusal;
-        }
-        unanswered = 0;
-        failure = refusal;
-        pauseMs = Math.max(pauseMs, refusal.answer.path("retry_after_ms").asLong());
-      } catch (SSLException e) {
-        throw new IOException(
-            "TLS with " + url + " failed, so check the scheme and --ca: " + e.getMessage(), e);
-      } catch (ConnectException e) {
-        failure =
-            new IOException(
-                "cannot reach " + url + "; start a cluster with `tallyhall dev`, or give --url", e);
-        pauseMs = 0;
-        unanswered++;
-      } catch (IOException e) {
-        doubt =
-            new IOException(
-                "no answer from "
-                    + url
-                    + " (is that its HTTP port and scheme?), so the outcome is unknown: "
-                    + e.getMessage(),
-                e);
-        failure = doubt;
-        unanswered++;
+  /** If so, an answer that says "done already" may be speaking of this very command. */
+  boolean hasResentInDoubt() {
+    return resentInDoubt;
+  }
+
+  private JsonNode run(Call call) throws IOException {
+    try {
+      if (call.kind() != Call.Kind.READ) {
+        endpoints.probeOnce();
       }
-      boolean late = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(pauseMs) - deadline > 0;
-      if (late || unanswered >= 3 * urls.size() || (doubt != null && !repeatable)) {
-        throw doubt != null ? doubt : failure;
+      Attempts attempts = new Attempts(endpoints, call);
+      JsonNode answer = attempts.run();
+      if (attempts.inDoubt()) {
+        resentInDoubt = true;
       }
-      pause(pauseMs);
+      return answer;
+    } catch (InterruptedException e) {
+      throw interrupted(e);
     }
   }
 
@@ -165,45 +133,6 @@ final class Api {
       Thread.sleep(millis);
     } catch (InterruptedException e) {
       throw interrupted(e);
-    }
-  }
-
-  private JsonNode sendOnce(
-      String url, String method, String path, Map<String, String> headers, @Nullable JsonNode body)
-      throws IOException {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(url + path))
-            .timeout(timeout)
-            .header("Content-Type", "application/json")
-            .method(
-                method, HttpRequest.BodyPublishers.ofString(body == null ? "" : body.toString()));
-    headers.forEach(request::header);
-    if (!token.isEmpty()) {
-      request.header("Authorization", "Bearer " + token);
-    }
-    HttpResponse<byte[]> response;
-    try {
-      response = http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-    } catch (InterruptedException e) {
-      throw interrupted(e);
-    }
-    JsonNode answer = parse(response);
-    if (response.statusCode() != Status.OK.httpCode()) {
-      throw new Refusal(answer);
-    }
-    return answer;
-  }
-
-  private static JsonNode parse(HttpResponse<byte[]> response) throws IOException {
-    String problem = "HTTP " + response.statusCode() + " without Tallyhall's JSON";
-    try {
-      JsonNode answer = JSON.readTree(response.body());
-      if (!answer.path("status").isTextual()) {
-        throw new IOException(problem);
-      }
-      return answer;
-    } catch (JsonProcessingException e) {
-      throw new IOException(problem, e);
     }
   }
 

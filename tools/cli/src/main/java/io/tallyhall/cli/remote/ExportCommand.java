@@ -3,7 +3,7 @@ package io.tallyhall.cli.remote;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tallyhall.cli.billing.UsageCsv;
+import io.tallyhall.cli.billing.CsvExport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -99,6 +99,6 @@ public final class ExportCommand extends RemoteCommand {
 
   @Override
   void show(JsonNode answer, PrintWriter out) throws IOException {
-    UsageCsv.write(answer.path("usage"), out);
+    CsvExport.write(CsvExport.USAGE_COLUMNS, answer.path("usage"), out);
   }
 }

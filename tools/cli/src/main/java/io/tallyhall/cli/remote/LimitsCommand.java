@@ -1,7 +1,9 @@
 package io.tallyhall.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.cli.billing.CsvExport;
 import io.tallyhall.cli.billing.LimitFile;
 import io.tallyhall.cli.billing.LimitRow;
 import java.io.IOException;
@@ -9,6 +11,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,14 +21,18 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "limits",
-    description = "Sets, lists, deletes and imports limits.",
+    description = "Sets, lists, deletes, imports and exports limits.",
     subcommands = {
       LimitsCommand.SetLimit.class,
       LimitsCommand.ListLimits.class,
       LimitsCommand.DeleteLimit.class,
-      LimitsCommand.Import.class
+      LimitsCommand.Import.class,
+      LimitsCommand.Export.class
     })
 public final class LimitsCommand {
+  private static final String REPLACE_HELP =
+      "Also change the meter, period, zone or anchor, in one step.";
+
   private static void print(PrintWriter out, Iterable<JsonNode> limits) {
     Table.print(out, limits, "name", "limit", "period", "meter", "time_zone", "anchor", "version");
   }
@@ -75,6 +82,9 @@ public final class LimitsCommand {
     @Option(names = "--if-version", paramLabel = "N", description = "Only if it has this version.")
     @Nullable Long ifVersion;
 
+    @Option(names = "--replace", description = REPLACE_HELP)
+    boolean replace;
+
     @Override
     JsonNode ask(Api api) throws IOException {
       Map<String, String> fields =
@@ -92,7 +102,9 @@ public final class LimitsCommand {
               "time_zone",
               timeZone,
               "anchor",
-              anchor);
+              anchor,
+              "replace",
+              Boolean.toString(replace));
       return put(api, LimitRow.parse("", fields, ""), ifVersion);
     }
 
@@ -139,7 +151,7 @@ public final class LimitsCommand {
       name = "import",
       description = {
         "Sets every limit in a CSV or JSON file, after checking the whole file.",
-        "Columns: workspace, name, limit, period, and optionally meter, time_zone and anchor."
+        "Columns: workspace, name, limit, period, and optionally meter, time_zone, anchor and replace."
       })
   static final class Import extends RemoteCommand {
     private static final int FAILURES_SHOWN = 20;
@@ -156,9 +168,18 @@ public final class LimitsCommand {
         description = "The mark between thousands, a comma or a dot, for numbers such as 1,000.")
     String thousands = "";
 
+    @Option(names = "--replace", description = REPLACE_HELP)
+    boolean replace;
+
     @Override
     JsonNode ask(Api api) throws IOException {
-      List<LimitRow> rows = LimitFile.read(file, thousands);
+      if (!List.of("", ",", ".").contains(thousands)) {
+        throw new IllegalArgumentException("--thousands must be a comma or a dot");
+      }
+      List<LimitRow> rows =
+          LimitFile.read(file, thousands).stream()
+              .map(row -> replace ? row.replacing() : row)
+              .toList();
       if (dryRun) {
         return Api.body()
             .set("limits", Api.JSON.valueToTree(rows.stream().map(LimitRow::toFields).toList()));
@@ -213,6 +234,39 @@ public final class LimitsCommand {
     @Override
     boolean succeeded(JsonNode answer) {
       return answer.path("failed").isEmpty();
+    }
+  }
+
+  @Command(
+      name = "export",
+      description = "Prints every workspace's limits, as a file that `limits import` reads.")
+  static final class Export extends RemoteCommand {
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      List<String> workspaces = WorkspaceCommands.Workspaces.list(api);
+      Map<String, JsonNode> read = new ConcurrentHashMap<>();
+      Bulk.forEach(
+          workspaces,
+          "workspaces",
+          err(),
+          workspace ->
+              read.put(
+                  workspace, api.get(Api.workspacePath(workspace) + "/limits").path("limits")));
+      ObjectNode answer = Api.body();
+      ArrayNode rows = answer.putArray("limits");
+      for (String workspace : workspaces) {
+        for (JsonNode limit : read.getOrDefault(workspace, Api.body())) {
+          rows.addObject()
+              .put("workspace", workspace)
+              .setAll(((ObjectNode) limit).retain(LimitRow.DEFINITION));
+        }
+      }
+      return answer;
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) throws IOException {
+      CsvExport.write(LimitRow.DEFINITION, answer.path("limits"), out);
     }
   }
 }

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.netty.handler.ssl.JdkSslContext;
 import io.tallyhall.client.ClientSettings;
+import io.tallyhall.client.TextFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.http.HttpClient;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,7 +31,8 @@ abstract class RemoteCommand implements Callable<Integer> {
   @Option(
       names = "--url",
       order = SHARED,
-      split = ",",
+      split = "\\s*,\\s*",
+      splitSynopsisLabel = ",",
       paramLabel = "URL",
       defaultValue = "${env:TALLYHALL_URL:-http://127.0.0.1:7400}",
       description = "One or more nodes (TALLYHALL_URL, or ${DEFAULT-VALUE}).")
@@ -103,29 +104,31 @@ abstract class RemoteCommand implements Callable<Integer> {
 
   private Api connect() {
     for (String url : urls) {
-      if (!url.matches("https?://[^/\\s]+(/\\S*)?")) {
+      if (!url.strip().matches("https?://[^/\\s]+(/\\S*)?")) {
         throw new IllegalArgumentException("--url must be like http://127.0.0.1:7400, not " + url);
       }
     }
     if (timeoutSeconds < 1) {
       throw new IllegalArgumentException("--timeout must be 1 second or more");
     }
-    HttpClient.Builder http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    HttpClient.Builder http = HttpClient.newBuilder();
     if (authority != null) {
       http.sslContext(trusting(authority));
     }
     String token =
         tokenFile != null
-            ? readToken(tokenFile)
+            ? TextFile.readToken(tokenFile)
             : System.getenv().getOrDefault("TALLYHALL_TOKEN", "");
     if (!token.strip().matches("[!-~]*")) {
       throw new IllegalArgumentException("the token must be one word of ASCII");
     }
     return new Api(
-        http.build(),
-        urls.stream().map(url -> url.replaceFirst("/$", "")).toList(),
-        token.strip(),
-        Duration.ofSeconds(timeoutSeconds));
+        new Endpoints(
+            http,
+            urls.stream().map(url -> url.strip().replaceFirst("/$", "")).toList(),
+            token.strip(),
+            Duration.ofSeconds(timeoutSeconds),
+            requireNonNull(spec).commandLine().getParseResult().hasMatchedOption("--timeout")));
   }
 
   private static SSLContext trusting(Path caFile) {
@@ -133,14 +136,6 @@ abstract class RemoteCommand implements Callable<Integer> {
       return ((JdkSslContext) ClientSettings.trusting(caFile)).context();
     } catch (IOException e) {
       throw new IllegalArgumentException("--ca: cannot read a certificate from " + caFile, e);
-    }
-  }
-
-  private static String readToken(Path file) {
-    try {
-      return Files.readString(file);
-    } catch (IOException e) {
-      throw new IllegalArgumentException("--token-file: cannot read a token from " + file, e);
     }
   }
 }

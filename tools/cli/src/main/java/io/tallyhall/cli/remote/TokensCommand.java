@@ -30,7 +30,8 @@ public final class TokensCommand {
     @Option(
         names = "--scopes",
         required = true,
-        split = ",",
+        split = "\\s*,\\s*",
+        splitSynopsisLabel = ",",
         paramLabel = "SCOPE",
         description = "decide, read, billing or admin.")
     List<String> scopes = new ArrayList<>();
@@ -75,7 +76,11 @@ public final class TokensCommand {
 
     @Override
     JsonNode ask(Api api) throws IOException {
-      return api.send("DELETE", PATH + "/" + Api.encode(name), null, true);
+      var answer = (ObjectNode) api.send("DELETE", PATH + "/" + Api.encode(name), null, true);
+      // A resend does not find the token that the first attempt revoked.
+      return api.hasResentInDoubt()
+          ? answer.put("message", "no token is named " + name + " now")
+          : answer;
     }
   }
 }

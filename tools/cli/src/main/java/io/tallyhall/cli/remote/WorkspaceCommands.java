@@ -27,6 +27,8 @@ public final class WorkspaceCommands {
     @Parameters(index = "2", paramLabel = "AMOUNT")
     long amount;
 
+    private boolean grantedBefore;
+
     @Option(
         names = "--key",
         paramLabel = "KEY",
@@ -37,13 +39,11 @@ public final class WorkspaceCommands {
     JsonNode ask(Api api) throws IOException {
       JsonNode body = Api.body().put("key", key).put("amount", amount);
       try {
-        return Api.body()
-            .put("key", key)
-            .setAll(
-                (ObjectNode)
-                    api.send("POST", Api.limitPath(workspace, name) + "/grants", body, true));
+        JsonNode answer = api.send("POST", Api.limitPath(workspace, name) + "/grants", body, true);
+        grantedBefore = answer.has("replayed") && !api.hasResentInDoubt();
+        return Api.body().put("key", key).setAll((ObjectNode) answer);
       } catch (IOException e) {
-        if (!(e instanceof Api.Refusal refusal) || refusal.is("unknown")) {
+        if (e instanceof Api.Refusal refusal && refusal.is("unknown")) {
           err().println("To try again without granting twice, add --key " + key);
         }
         throw e;
@@ -54,7 +54,7 @@ public final class WorkspaceCommands {
     void show(JsonNode answer, PrintWriter out) {
       out.printf(
           "%s %s for the period from %s (key %s)%n",
-          answer.has("replayed") ? "already granted" : "granted",
+          grantedBefore ? "already granted" : "granted",
           Table.grouped(amount),
           answer.path("period_start").asText(),
           key);
@@ -92,39 +92,12 @@ public final class WorkspaceCommands {
           "used",
           "held",
           "remaining",
+          "overage",
           "next_limit",
           "period_start",
           "period_end",
           "final",
           "deleted");
-    }
-  }
-
-  @Command(name = "lookup", description = "Shows what was decided for a key. Changes nothing.")
-  public static final class Lookup extends RemoteCommand {
-    @Parameters(index = "0", paramLabel = "WORKSPACE")
-    String workspace = "";
-
-    @Parameters(index = "1", paramLabel = "KEY")
-    String key = "";
-
-    @Override
-    JsonNode ask(Api api) throws IOException {
-      return api.send(
-          "POST", "/v1/lookup", Api.body().put("workspace", workspace).put("key", key), true);
-    }
-
-    @Override
-    void show(JsonNode answer, PrintWriter out) {
-      Table.print(
-          out,
-          List.of(answer),
-          "decision",
-          "amounts",
-          "decided_at",
-          "hold",
-          "expires_at",
-          "committed");
     }
   }
 

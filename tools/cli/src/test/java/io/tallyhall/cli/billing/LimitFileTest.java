@@ -28,6 +28,11 @@ class LimitFileTest {
         "sep=;\nPlans, \"2027\n\nPeriod;Workspace ;Name;LIMIT;Time Zone;\nMonth;çà\u00A0;tokens;5 000 000;UTC;",
         "\"workspace\",\"name\",\"limit\",\"period\"\r\"çà\", tokens, \"5,000,000\", month\r",
         "\tworkspace\tname\tlimit\tperiod\n\tçà\ttokens\t5000000.0\tmonth",
+        "[Draft] Plans\n# old,tokens,5,month\nworkspace,name,limit,period,Notes\n#todo\n# a, \"b\nçà,tokens,\"50,00,000\",Monthly,\"two\nlines\"\n# gone,tokens,5,month",
+        "workspace,name,limit,period,TimeZone\n\uFEFFworkspace,name,limit,period,TimeZone\n=\"çà\",tokens,５００００００,month",
+        "```\n| workspace | name | limit | period |\n|---|---|--:|---|\n| çà | tokens | 5’000’000 | month |\n```",
+        "// Plans\n[{\"workspace\": \"çà\", \"name\": \"tokens\", \"limit\": 5000000, \"period\": \"month\", \"note\": 1,},]",
+        "{\"workspace\": \"çà\", \"name\": \"tokens\", \"limit\": \"5000000.0000\", \"period\": \"month\"}\n",
         "[{\"workspace\": \"çà\", \"name\": \"tokens\", \"limit\": 5e6, \"period\": \"month\", \"anchor\": null}]",
         "{\"limits\": [{\"workspace\": \"çà\", \"name\": \"tokens\", \"limit\": 5000000, \"period\": \"month\"}]}"
       })
@@ -45,9 +50,21 @@ class LimitFileTest {
           """
           w,t,"1,000",day            | --thousands
           w,t,1.000,day              | --thousands
-          w,t,1,000,day,             | period
+          w,t,1,000,day,             | split at its comma
           w,t,1.23457E+11,day        | rounded
           1.23457E+11,t,1,day        | format the column as text
+          "#N/A",t,1,day             | error value
+          #WERT!,t,1,day             | error value
+          NULL,t,1,day               | missing value
+          12345.0,t,1,day            | gained a decimal
+          Zo\uFFFD,t,1,day           | lost a letter
+          #gone,t,1,day              | a name or a comment
+          w,t,"1.00,000",day         | whole number
+          w,t,10⁶,day                | whole number
+          w,t,1,day,2027-02-30       | must be a date
+          w,t,1,day,31/01/27         | must be a date
+          w,t,1,day,46085            | must be a date
+          w,t,1,day,2027-01-31 9:00 CST | must be a date
           w,t,1.5,day                | whole number
           w,t,-1,day                 | whole number
           w,t,9007199254740992,day   | at most
@@ -61,6 +78,64 @@ class LimitFileTest {
   void aDoubtfulRowIsNamedWithItsCause(String row, String cause) {
     assertThatThrownBy(() -> LimitFile.parse(HEADER + "first,t,1,day\n\n" + row, ""))
         .hasMessageContainingAll("line 4", cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '^',
+      textBlock =
+          """
+          a,t,5,month/workspace,name,limit,period/z,t,5,month         | line 1: "a,t,5,month" looks like a limit
+          Time zone:,Japan/workspace,name,limit,period/z,t,5,month    | would apply to no row
+          workspace,name,period,limit,meter/w,t,month,5,500           | "5,500" was split
+          workspace,name,period,limit,notes/w,t,month,5,500           | "5,500" was split
+          name,period,limit,workspace,meter/t,month,5,500,acme,       | "5,500" was split
+          workspace,name,limit,period,meter/w,t,5,month,None          | missing value
+          workspace,name,limit,period,time_zone/w,t,5,month,Japn      | IANA zone
+          workspace,name,limit,period,replace/w,t,5,month,maybe       | true or false
+          {"time_zone": "Japan", "limits": []}                        | would apply to none
+          [{"workspace": 1e3, "name": "t", "limit": 5, "period": "day"}] | must be text
+          """)
+  void aDoubtfulFileIsRefusedWithItsCause(String lines, String cause) {
+    assertThatThrownBy(() -> LimitFile.parse(lines.replace('/', '\n'), ""))
+        .hasMessageContaining(cause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027/01/31 9:00",
+        "2027.1.31 09:00:00 UTC",
+        "2027-01-31t09:00:00.000z",
+        "2027-01-31 10:00:00+01",
+        "2027-01-31 04:00:00 -0500",
+        "31.01.2027 09:00",
+        "1/31/2027 9:00:00\u202FAM",
+        "31-Jan-2027 09:00",
+        "January 31, 2027, 10:00 am GMT+1"
+      })
+  void anAnchorWithOneMeaningIsRead(String anchor) {
+    assertThat(LimitFile.parse(HEADER + "w,t,1,day,\"" + anchor + '"', "").getFirst().toFields())
+        .containsEntry("anchor", "2027-01-31T09:00:00Z")
+        .containsEntry("time_zone", "UTC");
+  }
+
+  @Test
+  void anAnchorWithNoZoneKeepsItsDayOfTheMonth() {
+    assertThat(
+            LimitFile.parse(HEADER + "w,t,1,month,2026-03-01T00:00:00+01:00", "")
+                .getFirst()
+                .toFields())
+        .containsEntry("time_zone", "+01:00");
+  }
+
+  @Test
+  void anAnchorThatTheClocksSkipIsRefused() {
+    String text =
+        "workspace,name,limit,period,time_zone,anchor\nw,t,1,month,Europe/Paris,2025-03-30 02:30";
+    assertThatThrownBy(() -> LimitFile.parse(text, ""))
+        .hasMessageContaining("skipped by the clocks");
   }
 
   @Test

@@ -1,0 +1,55 @@
+package io.tallyhall.cli.billing;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVPrinter;
+import org.apache.commons.csv.QuoteMode;
+
+/** Writes usage or limits for a spreadsheet or a billing system. */
+public final class CsvExport {
+  /** New columns go last, for programs that count them. */
+  public static final List<String> USAGE_COLUMNS =
+      List.of(
+          "workspace",
+          "name",
+          "meter",
+          "period_start",
+          "period_end",
+          "limit",
+          "used",
+          "held",
+          "remaining",
+          "final",
+          "deleted",
+          "overage");
+
+  private CsvExport() {}
+
+  /** Text is always quoted, so it stays one cell whichever separator the reader expects. */
+  public static void write(List<String> columns, Iterable<JsonNode> rows, Appendable out)
+      throws IOException {
+    StringBuilder text = new StringBuilder();
+    CSVPrinter csv =
+        CSVFormat.DEFAULT.builder().setQuoteMode(QuoteMode.NON_NUMERIC).get().print(text);
+    csv.printRecord(columns);
+    for (JsonNode row : rows) {
+      csv.printRecord(columns.stream().map(column -> cell(row.path(column))).toList());
+    }
+    // Without a byte-order mark a spreadsheet assumes a local code page, in which only ASCII is
+    // safe.
+    if (!StandardCharsets.US_ASCII.newEncoder().canEncode(text)) {
+      out.append('\uFEFF');
+    }
+    out.append(text);
+  }
+
+  private static Object cell(JsonNode value) {
+    if (value.isNumber()) {
+      return value.numberValue();
+    }
+    return value.isTextual() ? Cells.escape(value.asText()) : value.asText("");
+  }
+}

@@ -1,0 +1,132 @@
+package io.tallyhall.cli.remote;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.cli.billing.WrittenAmount;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The calls about one key, for scripts and for support. Each may safely be run again. */
+public final class KeyCommands {
+  private static final String AMOUNT = "METER=AMOUNT";
+
+  private KeyCommands() {}
+
+  abstract static class OnKey extends RemoteCommand {
+    @Parameters(index = "0", paramLabel = "WORKSPACE")
+    String workspace = "";
+
+    @Parameters(index = "1", paramLabel = "KEY")
+    String key = "";
+
+    ObjectNode body(List<String> amounts) {
+      ObjectNode body = Api.body().put("workspace", workspace).put("key", key);
+      for (String amount : amounts) {
+        String[] parts = amount.split("=", 2);
+        if (parts.length < 2 || body.withObjectProperty("amounts").has(parts[0])) {
+          throw new IllegalArgumentException(amount + " must be " + AMOUNT + ", each meter once");
+        }
+        body.withObjectProperty("amounts")
+            .put(parts[0], WrittenAmount.parse(parts[0], parts[1], ""));
+      }
+      return body;
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      Table.print(
+          out, List.of(answer), "status", "amounts", "shortfall", "hold", "expires_at", "replayed");
+    }
+  }
+
+  @Command(name = "lookup", description = "Shows what was decided for a key. Changes nothing.")
+  public static final class Lookup extends OnKey {
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.decide("lookup", body(List.of()));
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      Table.print(
+          out,
+          List.of(answer),
+          "decision",
+          "amounts",
+          "limit",
+          "decided_at",
+          "hold",
+          "expires_at",
+          "committed",
+          "shortfall");
+    }
+  }
+
+  @Command(
+      name = "record",
+      description = "Bills work that is done, exactly once. What does not fit becomes overage.")
+  public static final class RecordWork extends OnKey {
+    @Parameters(index = "2..*", arity = "1..*", paramLabel = AMOUNT)
+    List<String> amounts = new ArrayList<>();
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.decide("record", body(amounts));
+    }
+  }
+
+  @Command(name = "reserve", description = "Holds budget for work that is about to be done.")
+  public static final class Reserve extends OnKey {
+    @Parameters(index = "2..*", arity = "1..*", paramLabel = AMOUNT)
+    List<String> amounts = new ArrayList<>();
+
+    @Option(names = "--ttl-ms", paramLabel = "N", description = "How long the hold lasts (60000).")
+    @Nullable Long ttlMs;
+
+    @Option(
+        names = "--owner",
+        paramLabel = "TEXT",
+        description = "While the hold is open, another owner's reserve of the key is a conflict.")
+    @Nullable String owner;
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      ObjectNode body = body(amounts);
+      if (ttlMs != null) {
+        body.put("ttl_ms", ttlMs);
+      }
+      return api.decide("reserve", owner == null ? body : body.put("owner", owner));
+    }
+
+    /** A replay of a hold that has ended must not let a script go on to the work. */
+    @Override
+    boolean succeeded(JsonNode answer) {
+      return answer.path("hold").asText().equals("open");
+    }
+  }
+
+  @Command(name = "commit", description = "Turns a hold into usage: these amounts, or all of it.")
+  public static final class Commit extends OnKey {
+    @Parameters(index = "2..*", paramLabel = AMOUNT)
+    List<String> amounts = new ArrayList<>();
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.decide("commit", body(amounts));
+    }
+  }
+
+  @Command(name = "release", description = "Gives a hold back.")
+  public static final class Release extends OnKey {
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      return api.decide("release", body(List.of()));
+    }
+  }
+}

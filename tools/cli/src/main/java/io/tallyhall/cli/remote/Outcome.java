@@ -1,0 +1,19 @@
+package io.tallyhall.cli.remote;
+
+import com.fasterxml.jackson.databind.JsonNode;
+
+/** How one attempt ended. */
+sealed interface Outcome {
+  /** Tallyhall's own answer, with any status. */
+  record Answered(JsonNode answer, boolean success) implements Outcome {}
+
+  /**
+   * The request reached no node.
+   *
+   * @param lasting whether trying that address again is pointless
+   */
+  record NotSent(String problem, boolean lasting) implements Outcome {}
+
+  /** The request may have reached a node, whose answer did not come back. */
+  record Lost(String problem) implements Outcome {}
+}
