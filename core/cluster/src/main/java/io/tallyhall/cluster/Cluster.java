@@ -11,6 +11,7 @@ import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.replication.PastRuns;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaListener;
 import io.tallyhall.replication.ReplicaView;
@@ -41,6 +42,10 @@ public final class Cluster implements ReplicaListener {
 
   public Wiring wiring() {
     return node;
+  }
+
+  public PastRuns pastRuns() {
+    return file.content().pastRuns();
   }
 
   /** Founds, joins or resumes. The host must report to this listener. */

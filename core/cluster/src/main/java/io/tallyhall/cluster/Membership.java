@@ -220,15 +220,22 @@ final class Membership {
   }
 
   private void save() {
+    boolean alone = node.replicas().all().stream().anyMatch(view -> view.voters().size() == 1);
+    // Once the cluster has grown, a damaged disk must not found a group of one again.
+    List<Descriptor> toFound =
+        admission.founded().stream()
+            .filter(group -> group.voters().size() > 1 || alone || !started)
+            .toList();
     file.save(
         new Admission(
             admission.cluster(),
             admission.replicas(),
-            admission.founded(),
+            toFound,
             contacts(node.replicas().companions()),
             founded ? 0 : admission.foundingRanges(),
             node.book().members(node.directory().relays())),
         started || file.content().settled(),
+        alone,
         node.settings().current(),
         () -> {});
   }

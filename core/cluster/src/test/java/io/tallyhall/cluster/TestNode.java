@@ -128,7 +128,8 @@ final class TestNode implements Clock {
               storage,
               ranges,
               DirectoryState.factory(),
-              ReplicationSettings.DEFAULTS);
+              ReplicationSettings.DEFAULTS,
+              cluster.pastRuns());
     } catch (IOException e) {
       cluster = null;
       throw new UncheckedIOException(e);

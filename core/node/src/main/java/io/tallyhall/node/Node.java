@@ -48,7 +48,8 @@ public final class Node {
             tuning.storage(),
             tuning.wrapRanges().apply(ranges.machines()),
             DirectoryState.factory(),
-            tuning.replication());
+            tuning.replication(),
+            cluster.pastRuns());
     host.listen(
         new ReplicaListener() {
           @Override

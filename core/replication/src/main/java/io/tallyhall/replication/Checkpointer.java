@@ -2,9 +2,14 @@ package io.tallyhall.replication;
 
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.replication.JournalRecord.StoreSaved;
 import io.tallyhall.storage.DiskFailures;
+import io.tallyhall.storage.FileWatch;
+import io.tallyhall.storage.log.LogPosition;
 import io.tallyhall.storage.log.SharedLog;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,8 +35,11 @@ final class Checkpointer {
   private long restedAtNanos;
   private boolean busy;
   private boolean logHasGap;
+  private boolean hasFile;
+  private boolean filesVanished;
 
-  Checkpointer(Host host, SharedLog log, Replicas replicas, SnapshotFiles snapshotFiles) {
+  Checkpointer(
+      Host host, SharedLog log, Replicas replicas, SnapshotFiles snapshotFiles, boolean hasFile) {
     this.host = host;
     this.log = log;
     this.replicas = replicas;
@@ -39,6 +47,8 @@ final class Checkpointer {
     this.restedAtNanos = host.environment().clock().nanos();
     this.logHasGap = log.isDamaged();
     this.dueAtBytes = logHasGap ? 0 : interval(0) - log.bytes();
+    this.hasFile = hasFile;
+    FileWatch.start(host.environment(), this::files, this::replace);
   }
 
   /** Until a checkpoint replaces a damaged log, a restart would not replay what is written now. */
@@ -50,31 +60,58 @@ final class Checkpointer {
     long grown = host.journal().bytesWritten() + snapshotFiles.bytesInUse();
     long now = host.environment().clock().nanos();
     long usual = host.settings().checkpointBytes();
-    if (!busy && grown >= dueAtBytes + (now < restedAtNanos ? MOST_EXTRA_INTERVALS * usual : 0)) {
+    long due = dueAtBytes + (now < restedAtNanos ? MOST_EXTRA_INTERVALS * usual : 0);
+    if (!busy && (grown >= due || filesVanished)) {
       restedAtNanos = now + TimeUnit.MILLISECONDS.toNanos(usual / FAST_BYTES_PER_MILLI);
       begin();
     }
   }
 
+  private List<String> files() {
+    List<String> names = new ArrayList<>(log.files());
+    names.addAll(snapshotFiles.namesInUse());
+    if (hasFile) {
+      names.add(Checkpoint.FILE);
+    }
+    return names;
+  }
+
+  private void replace(Set<String> vanished) {
+    log.filesVanished(vanished);
+    filesVanished = true;
+  }
+
   private void begin() {
     busy = true;
+    if (filesVanished) {
+      // An idle log moves on to a new file only with a write.
+      host.journal().write(new StoreSaved(host.records().version()));
+      filesVanished = false;
+    }
     long bytesAtFreeze = host.journal().bytesWritten();
     List<Long> replaced = snapshotFiles.inUse();
-    Checkpoint checkpoint = replicas.freeze(log.end());
-    Runnable write = () -> write(checkpoint, bytesAtFreeze, replaced);
+    Checkpoint checkpoint = replicas.freeze();
+    LogPosition logStart = log.position();
+    Runnable write = () -> write(checkpoint, logStart, bytesAtFreeze, replaced);
     // The log is the only copy of its records until they are in synced files.
     host.records().flush(() -> host.journal().whenDurable(write));
   }
 
-  private void write(Checkpoint checkpoint, long bytesAtFreeze, List<Long> replacedSnapshots) {
+  private void write(
+      Checkpoint checkpoint,
+      LogPosition logStart,
+      long bytesAtFreeze,
+      List<Long> replacedSnapshots) {
     Environment environment = host.environment();
+    var stamp = new Checkpoint.Stamp(host.self(), logStart, host.records().version());
     environment
         .workers()
         .submit(
             Workers.Lane.FLUSH,
-            () -> checkpoint.write(environment.disk()),
+            () -> checkpoint.write(environment.disk(), stamp),
             size -> {
-              log.dropBefore(checkpoint.logStart());
+              log.dropBefore(logStart.number());
+              hasFile = true;
               logHasGap = false;
               replacedSnapshots.forEach(snapshotFiles::delete);
               dueAtBytes = bytesAtFreeze + interval(size);

@@ -6,6 +6,7 @@ import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Vote;
+import io.tallyhall.storage.records.StoreVersion;
 import java.util.List;
 
 /** One event in the life of a replica, as the shared log holds it. */
@@ -37,6 +38,14 @@ sealed interface JournalRecord {
   /** The replica has recovered from its peers since the disk was last found damaged. */
   record Repaired(long group) implements JournalRecord {}
 
+  /** What follows relies on the record store having come this far. It is of no one group. */
+  record StoreSaved(StoreVersion version) implements JournalRecord {
+    @Override
+    public long group() {
+      return ReplicaHost.DIRECTORY;
+    }
+  }
+
   default void write(ByteWriter out) {
     switch (this) {
       case Appended r -> r.entry().write(out.u8(0).fixed64(group()).varint(r.committed()));
@@ -47,6 +56,7 @@ sealed interface JournalRecord {
       case Started r -> r.replica().write(out.u8(4).fixed64(r.snapshot()));
       case Dropped r -> r.removedBy().write(out.u8(5).fixed64(group()));
       case Repaired _ -> out.u8(6).fixed64(group());
+      case StoreSaved r -> r.version().write(out.u8(7));
     }
   }
 
@@ -64,6 +74,7 @@ sealed interface JournalRecord {
       case 4 -> new Started(SavedReplica.read(in), id);
       case 5 -> new Dropped(id, Membership.read(in));
       case 6 -> new Repaired(id);
+      case 7 -> new StoreSaved(new StoreVersion(id, in.varint()));
       default -> throw new MalformedException("no log record has the tag " + tag);
     };
   }

@@ -15,6 +15,7 @@ import io.tallyhall.raft.Vote;
 import io.tallyhall.replication.JournalRecord.Appended;
 import io.tallyhall.replication.JournalRecord.Committed;
 import io.tallyhall.replication.JournalRecord.Started;
+import io.tallyhall.replication.JournalRecord.StoreSaved;
 import io.tallyhall.replication.JournalRecord.Voted;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -232,6 +233,7 @@ final class LocalReplica implements Replica, RaftHost {
     follow();
     state = restored;
     recordMarks.clear();
+    host.journal().write(new StoreSaved(host.records().version()));
     host.journal().write(new Started(save(), snapshot));
     installUnsynced = true;
     host.journal().whenDurable(() -> installUnsynced = false);

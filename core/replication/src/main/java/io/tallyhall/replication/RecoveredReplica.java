@@ -48,6 +48,16 @@ final class RecoveredReplica {
     return appliedMembership;
   }
 
+  /** The voters as of the last entry, applied or not. */
+  List<Long> latestVoters() {
+    return unapplied.reversed().stream()
+        .filter(entry -> entry.kind() == Entry.MEMBERSHIP)
+        .map(Entry::membership)
+        .findFirst()
+        .orElse(appliedMembership)
+        .voters();
+  }
+
   RaftStart start() {
     return RaftStart.restarted(vote, applied, appliedMembership, List.copyOf(unapplied), committed);
   }

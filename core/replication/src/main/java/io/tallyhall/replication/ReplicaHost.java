@@ -29,6 +29,9 @@ public final class ReplicaHost {
 
   public static final int MAX_SPLIT_CHILDREN = 256;
 
+  /** After damage, the leaders of groups that the disk has forgotten have this long to call. */
+  private static final long HEAR_LEADERS_MILLIS = 2_000;
+
   private final Host host;
   private final SharedLog log;
   private final Views views;
@@ -41,6 +44,7 @@ public final class ReplicaHost {
   private final StateMemory memory;
   private final Vouches vouches;
   private long ticks;
+  private long ticksToHearLeaders;
 
   private ReplicaHost(Host host, SharedLog log, Recovery recovery, SnapshotFiles snapshotFiles) {
     this.host = host;
@@ -48,7 +52,8 @@ public final class ReplicaHost {
     SnapshotRequests requests = new SnapshotRequests();
     views = new Views(recovery.damage());
     replicas = new Replicas(host, views, requests, recovery);
-    checkpointer = new Checkpointer(host, log, replicas, snapshotFiles);
+    checkpointer = new Checkpointer(host, log, replicas, snapshotFiles, recovery.hasCheckpoint());
+    ticksToHearLeaders = recovery.lostState() ? HEAR_LEADERS_MILLIS / Raft.TICK_MILLIS : 0;
     repair = new RecordRepair(host, replicas);
     sender = new SnapshotSender(host, replicas, requests);
     memory = new StateMemory(replicas);
@@ -65,12 +70,13 @@ public final class ReplicaHost {
       StorageSettings storage,
       StateMachine.Factory ranges,
       StateMachine.Factory directory,
-      ReplicationSettings settings)
+      ReplicationSettings settings,
+      PastRuns past)
       throws IOException {
     Machines machines = new Machines(ranges, directory);
     SnapshotFiles snapshotFiles = new SnapshotFiles(environment);
     Recovery recovery = new Recovery(machines, snapshotFiles);
-    SharedLog log = recovery.run(environment, storage);
+    SharedLog log = recovery.run(environment, storage, peers.self(), past, records.check());
     Host host = new Host(environment, peers, records, new Journal(log), machines, settings);
     ReplicaHost replicaHost = new ReplicaHost(host, log, recovery, snapshotFiles);
     replicaHost.start();
@@ -78,6 +84,7 @@ public final class ReplicaHost {
   }
 
   private void start() {
+    host.journal().write(new JournalRecord.StoreSaved(host.records().version()));
     replicas.applyCommitted();
     listenWhileSound(Peers.Topic.RAFT, new RaftInbox(host, replicas));
     listenWhileSound(Peers.Topic.SNAPSHOT, this::receiveSnapshot);
@@ -106,6 +113,9 @@ public final class ReplicaHost {
 
   private void tick() {
     ticks++;
+    if (ticksToHearLeaders > 0 && !checkpointer.logHasGap()) {
+      ticksToHearLeaders--;
+    }
     replicas.all().forEach(replica -> replica.drive().tick(ticks));
     sender.tick();
     receiver.sweep();
@@ -260,13 +270,16 @@ public final class ReplicaHost {
   }
 
   /**
-   * Every voter here has recovered, met a leader and applied its commits since the node started.
+   * Every voter here has recovered, met a leader, applied its commits and had all its records since
+   * the node started.
    */
   public boolean isCaughtUp() {
-    return replicas.all().stream()
-        .filter(
-            replica -> replica.raft().membership().isVoter(host.self()) || isRebuilding(replica))
-        .allMatch(upkeep::hasSettled);
+    return ticksToHearLeaders == 0
+        && replicas.all().stream()
+            .filter(
+                replica ->
+                    replica.raft().membership().isVoter(host.self()) || isRebuilding(replica))
+            .allMatch(upkeep::hasSettled);
   }
 
   /** Closes the log, once the workers have stopped. */

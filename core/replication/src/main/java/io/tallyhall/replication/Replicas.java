@@ -11,7 +11,6 @@ import io.tallyhall.replication.JournalRecord.Dropped;
 import io.tallyhall.replication.JournalRecord.Repaired;
 import io.tallyhall.replication.JournalRecord.SplitApplied;
 import io.tallyhall.replication.JournalRecord.Started;
-import io.tallyhall.storage.DamagedException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -125,10 +124,8 @@ final class Replicas implements LocalReplica.Owner {
     if (isInitialized(group) || tombstones.containsKey(group)) {
       return;
     }
-    try {
-      Recovery.requirePeers(damage.affects(group), group, voters);
-    } catch (DamagedException e) {
-      throw new UncheckedIOException(e);
+    if (damage.affects(group) && voters.size() == 1) {
+      throw new UncheckedIOException(Recovery.cannotRebuild("group " + group + " is missing"));
     }
     RaftStart start = RaftStart.founding(host.self(), voters, voters.getFirst());
     if (!newIdentity || byGroup.containsKey(group)) {
@@ -209,7 +206,7 @@ final class Replicas implements LocalReplica.Owner {
     return replica == null ? Vote.NONE : replica.raft().vote();
   }
 
-  Checkpoint freeze(long logEnd) {
+  Checkpoint freeze() {
     List<Checkpoint.Part> parts = new ArrayList<>();
     for (LocalReplica replica : byGroup.values()) {
       AppliedState state = replica.state();
@@ -217,7 +214,7 @@ final class Replicas implements LocalReplica.Owner {
       parts.add(new Checkpoint.Part(replica.save(), image));
     }
     return new Checkpoint(
-        logEnd, damage.wasEverFound(), new TreeMap<>(tombstones), parts, damage.repairedGroups());
+        damage.wasEverFound(), new TreeMap<>(tombstones), parts, damage.repairedGroups());
   }
 
   @Override

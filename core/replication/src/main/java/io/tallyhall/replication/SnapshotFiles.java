@@ -37,7 +37,7 @@ final class SnapshotFiles {
 
   /** Blocks, at start-up: deletes what a crash left behind. */
   void deleteUnused() throws IOException {
-    List<String> used = inUse().stream().map(SnapshotFiles::name).toList();
+    List<String> used = namesInUse();
     for (String name : environment.disk().list()) {
       if (name.startsWith(PREFIX) && !used.contains(name)) {
         environment.disk().delete(name);
@@ -51,6 +51,10 @@ final class SnapshotFiles {
 
   List<Long> inUse() {
     return List.copyOf(bytesInUse.keySet());
+  }
+
+  List<String> namesInUse() {
+    return inUse().stream().map(SnapshotFiles::name).toList();
   }
 
   long bytesInUse() {

@@ -75,7 +75,10 @@ final class Upkeep {
     Raft raft = replica.raft();
     Notes noted = notesOn(replica);
     noted.hasSettled |=
-        raft.recoveryWait() == null && raft.leader() != Raft.NOBODY && !replica.hasUnapplied();
+        raft.recoveryWait() == null
+            && raft.leader() != Raft.NOBODY
+            && !replica.hasUnapplied()
+            && !(repair.isNeededBy(replica) && raft.membership().voters().size() > 1);
     return noted.hasSettled;
   }
 

@@ -50,7 +50,8 @@ class DurabilityTest {
 
     long before = a.machine.disk().operations();
     a.machine.workers().runOne(Workers.Lane.LOG);
-    assertThat(a.machine.disk().operations() - before).isEqualTo(2);
+    // The third is the control file's write, which is not synced.
+    assertThat(a.machine.disk().operations() - before).isEqualTo(3);
     assertThat(a.machine.workers().runOne(Workers.Lane.LOG)).isFalse();
   }
 

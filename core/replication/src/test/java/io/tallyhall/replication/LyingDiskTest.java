@@ -92,6 +92,32 @@ class LyingDiskTest {
   }
 
   @Test
+  void aNodeThatLostItsRecordsIsNotCaughtUpUntilTheyHaveCome() {
+    cluster.add(0, 500);
+    b.kill();
+    var disk = b.machine.disk();
+    disk.list().stream().filter(name -> name.startsWith("records")).forEach(disk::delete);
+    cluster.loses = packet -> packet.topic() == Peers.Topic.SNAPSHOT;
+    b.start();
+    cluster.run(5_000);
+    assertThat(b.host().isCaughtUp()).isFalse();
+    cluster.heal();
+    cluster.await("the records", () -> b.host().isCaughtUp());
+    assertThat(cluster.acknowledged).allMatch(b::hasRecord);
+  }
+
+  @Test
+  void aNodeThatForgotAllItsGroupsIsNotCaughtUpBeforeTheirLeadersCall() {
+    cluster.add(0, 500);
+    b.kill();
+    b.machine.disk().delete("checkpoint");
+    b.start();
+    cluster.await("the rebuild", () -> b.host().isCaughtUp());
+    assertThat(b.view(RANGE).bounds()).isEqualTo(Bounds.ALL);
+    assertThat(cluster.acknowledged).allMatch(b::hasRecord);
+  }
+
+  @Test
   void aDamagedSnapshotFileIsFetchedAgain() {
     cluster.add(0, 20);
     TestNode d = cluster.node(4);
@@ -131,7 +157,7 @@ class LyingDiskTest {
     }
     cluster.run(2);
     alone.kill();
-    alone.machine.disk().rot(alone.machine.disk().list().getFirst(), 300);
+    alone.machine.disk().rot("log-0000000000000001", 300);
     assertThatThrownBy(alone::start).hasCauseInstanceOf(DamagedException.class);
   }
 

@@ -43,13 +43,21 @@ final class TestNode implements Peers, ReplicaListener {
 
   void start() {
     try {
+      var past = new PastRuns(!machine.disk().list().isEmpty(), false, false);
       Environment environment = machine.environment();
       records =
           RecordStore.open(environment, StorageSettings.TINY, machine.clock(), () -> 86_400_000);
       var maker = new Tally.Maker(records);
       host =
           ReplicaHost.open(
-              environment, this, records, StorageSettings.TINY, maker, maker, cluster.settings);
+              environment,
+              this,
+              records,
+              StorageSettings.TINY,
+              maker,
+              maker,
+              cluster.settings,
+              past);
       host.listen(this);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

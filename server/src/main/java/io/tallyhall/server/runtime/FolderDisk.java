@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -61,6 +62,9 @@ public final class FolderDisk implements Disk, Closeable {
           .filter(name -> !name.equals(LOCK_FILE))
           .sorted()
           .toList();
+    } catch (NoSuchFileException _) {
+      // The folder was deleted, with all its files.
+      return List.of();
     }
   }
 

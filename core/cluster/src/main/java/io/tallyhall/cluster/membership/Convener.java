@@ -41,13 +41,20 @@ final class Convener {
   private boolean writing;
   private @Nullable Charter charter;
 
-  Convener(Environment environment, Founding founding) throws IOException {
+  Convener(Environment environment, Founding founding, NodeFile.Content own) throws IOException {
     this.environment = environment;
     this.founding = founding;
     this.notBeforeMillis = now() + (founding.seeds().size() == 1 ? LONE_SEED_WAIT_MILLIS : 0);
     try {
       for (byte[] piece : PieceFile.read(environment.disk(), FILE).orElse(List.of())) {
-        charter = Json.read(piece, Charter.class);
+        Charter found = Json.read(piece, Charter.class);
+        Admission joined = own.admission();
+        if (found.admissionOf(own.self().id()) != null
+            && (joined == null || joined.cluster() == found.cluster())) {
+          charter = found;
+        } else {
+          LOG.warn("The charter is from another folder, and is ignored");
+        }
       }
     } catch (DamagedException e) {
       LOG.warn("The charter is damaged; founders that were not yet told must join like any node");

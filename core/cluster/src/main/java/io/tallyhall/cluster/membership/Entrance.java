@@ -72,7 +72,7 @@ public final class Entrance {
     this.founding = founding;
     this.calls = calls;
     this.file = file;
-    this.convener = new Convener(environment, founding);
+    this.convener = new Convener(environment, founding, file.content());
     this.self = file.content().self();
     this.startedMillis = Millis.now(environment.clock());
     this.seeds = founding.seeds().isEmpty() ? List.of(self.peer()) : founding.seeds();
@@ -142,7 +142,7 @@ public final class Entrance {
           convener.seedAnswered(address, reception.empty());
           Admission admission = reception.admission();
           if (admission != null) {
-            file.save(admission, false, Settings.EMPTY, () -> admitted.accept(admission));
+            file.save(admission, false, false, Settings.EMPTY, () -> admitted.accept(admission));
           }
         });
   }

@@ -6,9 +6,13 @@ import io.tallyhall.cluster.net.Member;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.replication.PastRuns;
 import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.FileWatch;
 import io.tallyhall.storage.PieceFile;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,45 +32,42 @@ public final class NodeFile {
    *
    * @param admission null until the node is admitted; its contacts are kept up to date
    * @param settled whether the node has ever been ready
+   * @param alone whether it has the only replica of some group
    */
   public record Content(
-      int format, Member self, @Nullable Admission admission, boolean settled, Settings settings) {}
+      int format,
+      Member self,
+      @Nullable Admission admission,
+      boolean settled,
+      boolean alone,
+      Settings settings) {
+    public PastRuns pastRuns() {
+      boolean foundedAlone =
+          admission != null && admission.founded().stream().anyMatch(g -> g.voters().size() == 1);
+      return new PastRuns(admission != null, settled, alone || foundedAlone);
+    }
+  }
 
   private final Environment environment;
   private final boolean newIdentity;
   private Content content;
   private boolean writing;
+  private boolean vanished;
 
   private NodeFile(Environment environment, Content content, boolean newIdentity) {
     this.environment = environment;
     this.content = content;
     this.newIdentity = newIdentity;
+    FileWatch.start(environment, () -> COPIES, _ -> vanished = true);
   }
 
   /** Blocks. An empty folder gets a new identity. */
   public static NodeFile open(Environment environment, Member profile) throws IOException {
-    Content found = null;
-    int intact = 0;
-    DamagedException damage = null;
-    for (String copy : COPIES) {
-      try {
-        for (byte[] piece : PieceFile.read(environment.disk(), copy).orElse(List.of())) {
-          found = found == null ? Json.read(piece, Content.class) : found;
-          intact++;
-        }
-      } catch (DamagedException e) {
-        damage = e;
-      }
-    }
+    List<Content> copies = readCopies(environment.disk());
+    Content found = NodeFileChoice.choose(environment.disk(), copies, profile.name());
     if (found == null) {
-      if (damage != null
-          || environment.disk().list().stream().anyMatch(n -> n.startsWith("log-"))) {
-        throw new DamagedException(
-            "the files node-1 and node-2 are damaged or missing, so this node's identity is lost;"
-                + " empty the data folder to rejoin as a new node");
-      }
       Member self = profile.as(environment.random().nextLong(1, Long.MAX_VALUE), 1);
-      Content fresh = new Content(FORMAT, self, null, false, Settings.EMPTY);
+      Content fresh = new Content(FORMAT, self, null, false, false, Settings.EMPTY);
       write(environment.disk(), fresh);
       return new NodeFile(environment, fresh, true);
     }
@@ -81,8 +82,10 @@ public final class NodeFile {
     Member before = found.self();
     boolean same = profile.as(before.id(), before.revision()).equals(before);
     Member self = same ? before : profile.as(before.id(), before.revision() + 1);
-    Content now = new Content(FORMAT, self, found.admission(), found.settled(), found.settings());
-    if (!same || intact < COPIES.size()) {
+    Content now =
+        new Content(
+            FORMAT, self, found.admission(), found.settled(), found.alone(), found.settings());
+    if (Collections.frequency(copies, now) < COPIES.size()) {
       write(environment.disk(), now);
     }
     return new NodeFile(environment, now, false);
@@ -99,12 +102,14 @@ public final class NodeFile {
   }
 
   /** Does nothing if the content is unchanged or a write is under way, so call it again. */
-  public void save(Admission admission, boolean settled, Settings settings, Runnable done) {
-    Content next = new Content(FORMAT, content.self(), admission, settled, settings);
-    if (writing || next.equals(content)) {
+  public void save(
+      Admission admission, boolean settled, boolean alone, Settings settings, Runnable done) {
+    Content next = new Content(FORMAT, content.self(), admission, settled, alone, settings);
+    if (writing || (next.equals(content) && !vanished)) {
       return;
     }
     writing = true;
+    vanished = false;
     environment
         .workers()
         .submit(
@@ -119,6 +124,20 @@ public final class NodeFile {
               writing = false;
               LOG.warn("Could not save the node's contacts: {}", failure.toString());
             });
+  }
+
+  private static List<Content> readCopies(Disk disk) throws IOException {
+    List<Content> intact = new ArrayList<>();
+    for (String copy : COPIES) {
+      try {
+        for (byte[] piece : PieceFile.read(disk, copy).orElse(List.of())) {
+          intact.add(Json.read(piece, Content.class));
+        }
+      } catch (DamagedException e) {
+        LOG.warn("A copy of this node's identity is damaged: {}", e.getMessage());
+      }
+    }
+    return intact;
   }
 
   private static Content write(Disk disk, Content content) throws IOException {

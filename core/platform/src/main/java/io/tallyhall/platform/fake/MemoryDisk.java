@@ -108,6 +108,16 @@ public final class MemoryDisk implements Disk {
     return copy;
   }
 
+  /** Makes the file as it is on the other disk, or absent as it is there. No process does this. */
+  public void takeFrom(MemoryDisk other, String name) {
+    MemoryFile theirs = other.files.get(name);
+    MemoryFile copy = theirs == null ? null : theirs.copy();
+    Consumer<Map<String, MemoryFile>> change = names -> names.compute(name, (_, _) -> copy);
+    change.accept(files);
+    change.accept(durableFiles);
+    unsyncedNames.add(change);
+  }
+
   /** Changes and syncs so far. */
   public long operations() {
     return operations;

@@ -9,52 +9,76 @@ import org.jspecify.annotations.Nullable;
  * The header of one group commit. It names its segment and is checksummed with its offset, so that
  * neither a recycled segment's old frames nor bytes inside a record pass for one.
  *
- * @param first the number of the first record
+ * @param after the position that it continues from
+ * @param run the process that wrote it
  */
-record Frame(long first, int count, int bodyBytes) {
-  static final int HEADER_BYTES = 32;
+record Frame(LogPosition after, long run, int count, int bodyBytes) {
+  static final int HEADER_BYTES = 48;
 
-  private static final int VERSION = 1;
+  /** Version 1 lacks the two runs. */
+  static final int SHORTEST_HEADER_BYTES = 32;
+
+  private static final int VERSION = 2;
   private static final int FIRST = 8;
   private static final int COUNT = 16;
   private static final int BODY_BYTES = 20;
   private static final int BODY_CHECKSUM = 24;
-  private static final int HEADER_CHECKSUM = 28;
+  private static final int RUN_BEFORE = 28;
+  private static final int RUN = 36;
 
-  long end() {
-    return first + count;
+  /** The number of the first record. */
+  long first() {
+    return after.number();
+  }
+
+  LogPosition end() {
+    return new LogPosition(run, first() + count);
+  }
+
+  int headerBytes() {
+    return run == LogPosition.VERSION_1_RUN ? SHORTEST_HEADER_BYTES : HEADER_BYTES;
   }
 
   /** Fills in the header, for which {@code frame} has room before its body. */
   void seal(byte[] frame, long segment, long offset) {
     ByteBuffer.wrap(frame)
-        .putLong(marker(segment))
-        .putLong(first)
+        .putLong(marker(VERSION, segment))
+        .putLong(first())
         .putInt(count)
         .putInt(bodyBytes)
         .putInt(checksum(frame, HEADER_BYTES, bodyBytes))
-        .putInt(checksum(frame, 0, HEADER_CHECKSUM) ^ (int) offset);
+        .putLong(after.run())
+        .putLong(run)
+        .putInt(checksum(frame, 0, HEADER_BYTES - Integer.BYTES) ^ (int) offset);
   }
 
   /** The whole, undamaged frame at this offset of a segment's content, if there is one. */
   static @Nullable Frame at(byte[] bytes, long segment, int offset) {
     ByteBuffer content = ByteBuffer.wrap(bytes);
-    if (content.getLong(offset) != marker(segment)
-        || content.getInt(offset + HEADER_CHECKSUM)
-            != (checksum(bytes, offset, HEADER_CHECKSUM) ^ offset)) {
+    boolean version1 = content.getLong(offset) == marker(1, segment);
+    int body = offset + (version1 ? SHORTEST_HEADER_BYTES : HEADER_BYTES);
+    int headerChecksum = body - Integer.BYTES;
+    if (!(version1 || content.getLong(offset) == marker(VERSION, segment))
+        || body > content.limit()
+        || content.getInt(headerChecksum)
+            != (checksum(bytes, offset, headerChecksum - offset) ^ offset)) {
       return null;
     }
-    int body = offset + HEADER_BYTES;
     int bodyBytes = content.getInt(offset + BODY_BYTES);
     if (bodyBytes < 0
         || bodyBytes > content.limit() - body
         || content.getInt(offset + BODY_CHECKSUM) != checksum(bytes, body, bodyBytes)) {
       return null;
     }
-    return new Frame(content.getLong(offset + FIRST), content.getInt(offset + COUNT), bodyBytes);
+    long runBefore = version1 ? LogPosition.VERSION_1_RUN : content.getLong(offset + RUN_BEFORE);
+    return new Frame(
+        new LogPosition(runBefore, content.getLong(offset + FIRST)),
+        version1 ? LogPosition.VERSION_1_RUN : content.getLong(offset + RUN),
+        content.getInt(offset + COUNT),
+        bodyBytes);
   }
 
-  private static long marker(long segment) {
-    return (long) VERSION << 56 | segment;
+  private static long marker(int version, long segment) {
+    return (long) version << 56 | segment;
   }
 }

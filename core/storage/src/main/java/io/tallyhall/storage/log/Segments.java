@@ -7,7 +7,9 @@ import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ final class Segments {
   private Open current;
   private @Nullable Open next;
   private boolean preparing;
+  private boolean currentVanished;
   private long currentSinceNanos;
   private long nextNumber;
   private long filledBytes;
@@ -46,13 +49,9 @@ final class Segments {
   Open forFrame(int frameBytes) {
     Segment segment = current.segment();
     long wanted = segment.usedBytes + frameBytes;
-    if (next != null && wanted > segment.preparedBytes) {
-      Disk.File file = current.file();
-      inBackground(
-          () -> {
-            file.close();
-            return file;
-          });
+    if (next != null && (currentVanished || wanted > segment.preparedBytes)) {
+      closeInBackground(current);
+      currentVanished = false;
       filled.add(segment);
       filledBytes += segment.usedBytes;
       current = next;
@@ -64,8 +63,9 @@ final class Segments {
     return current;
   }
 
+  /** Keeps the record before {@code number}, by which start-up sees that the log reaches it. */
   void dropBefore(long number) {
-    while (!filled.isEmpty() && filled.getFirst().end <= number) {
+    while (!filled.isEmpty() && filled.getFirst().end < number) {
       Segment dropped = filled.removeFirst();
       filledBytes -= dropped.usedBytes;
       if (dropped.preparedBytes == settings.maxSegmentBytes()
@@ -75,6 +75,27 @@ final class Segments {
       } else {
         delete(dropped);
       }
+    }
+  }
+
+  List<String> names() {
+    List<String> names = new ArrayList<>(List.of(current.segment().name()));
+    filled.forEach(segment -> names.add(segment.name()));
+    if (next != null) {
+      names.add(next.segment().name());
+    }
+    return names;
+  }
+
+  /** No frame goes to these files once another is ready. */
+  void abandon(Set<String> names) {
+    if (next != null && names.contains(next.segment().name())) {
+      closeInBackground(next);
+      next = null;
+    }
+    currentVanished |= names.contains(current.segment().name());
+    if (currentVanished && next == null && !preparing) {
+      prepareNext();
     }
   }
 
@@ -115,7 +136,9 @@ final class Segments {
             Workers.Lane.FLUSH,
             () ->
                 open(
-                    old == null ? Segment.prepare(disk, number, bytes) : old.recycle(disk, number)),
+                    old == null || !disk.list().contains(old.name())
+                        ? Segment.prepare(disk, number, bytes)
+                        : old.recycle(disk, number)),
             prepared -> {
               preparing = false;
               next = prepared;
@@ -128,6 +151,14 @@ final class Segments {
 
   private Open open(Segment segment) throws IOException {
     return new Open(segment, environment.disk().open(segment.name()));
+  }
+
+  private void closeInBackground(Open open) {
+    inBackground(
+        () -> {
+          open.file().close();
+          return open;
+        });
   }
 
   private void delete(Segment segment) {

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,47 +25,47 @@ public final class SharedLog {
   private static final int MAX_REUSED_BYTES = 4 << 20;
   private static final long SHRINK_EVERY_MS = 60_000;
 
-  /** Receives the records found at start-up, in order. */
-  public interface Replay {
-    void record(long number, byte[] record);
-  }
-
   private final Environment environment;
   private final Segments segments;
+  private final ControlFile control;
+  private final long run;
   private final boolean damaged;
   private final List<LongConsumer> listeners = new ArrayList<>();
   private ByteWriter waiting = emptied(new ByteWriter());
   private ByteWriter writing = emptied(new ByteWriter());
   private long end;
-  private long durableEnd;
+  private LogPosition durable;
   private long wantedEnd;
   private boolean busy;
   private boolean full;
+  private boolean reopenControl;
 
-  private SharedLog(Environment environment, Segments segments, LogRecovery found) {
-    this.environment = environment;
-    this.segments = segments;
-    damaged = found.damaged;
-    end = found.end;
-    durableEnd = found.end;
-  }
-
-  /**
-   * Blocks while it replays the records numbered {@code from} and up, all of which are then
-   * durable. A torn tail is cut. Other damage ends the replay early: see {@link #isDamaged}.
-   */
-  public static SharedLog open(
-      Environment environment, StorageSettings settings, long from, Replay replay)
+  private SharedLog(Environment environment, StorageSettings settings, LogRecovery found)
       throws IOException {
-    LogRecovery found = new LogRecovery(environment.disk(), from, replay);
-    Segments segments = new Segments(environment, settings, found.segments);
-    environment.timers().every(SHRINK_EVERY_MS, segments::shrinkIfIdle);
-    return new SharedLog(environment, segments, found);
+    this.environment = environment;
+    run = newRun();
+    damaged = found.damage().isPresent();
+    // What is written after damage continues from nothing, so later starts find the damage too.
+    durable = damaged ? new LogPosition(newRun(), found.unusedNumber()) : found.replayed();
+    end = durable.number();
+    control = new ControlFile(environment.disk(), found.owner);
+    segments = new Segments(environment, settings, found.segments);
+    if (!damaged) {
+      control.open();
+    }
+  }
+
+  /** Goes on after what was read, blocking. A torn tail is cut. */
+  public static SharedLog open(Environment environment, StorageSettings settings, LogRecovery found)
+      throws IOException {
+    SharedLog log = new SharedLog(environment, settings, found);
+    environment.timers().every(SHRINK_EVERY_MS, log.segments::shrinkIfIdle);
+    return log;
   }
 
   /**
-   * True if synced records were lost after those replayed. Every later start says the same until
-   * its {@code from} is at least the {@link #end} that this one began with.
+   * True if synced records may have been lost after those replayed. Every later start says the same
+   * until it reads from a {@link #position} of this one.
    */
   public boolean isDamaged() {
     return damaged;
@@ -83,7 +84,31 @@ public final class SharedLog {
 
   /** Records numbered below this are durable. */
   public long durableEnd() {
-    return durableEnd;
+    return durable.number();
+  }
+
+  /** After the last record that was appended. */
+  public LogPosition position() {
+    return end == durableEnd() ? durable : new LogPosition(run, end);
+  }
+
+  public LogPosition durablePosition() {
+    return durable;
+  }
+
+  /** The files that a restart may need. */
+  public List<String> files() {
+    List<String> names = segments.names();
+    if (!damaged || durable.run() == run) {
+      names.add(ControlFile.NAME);
+    }
+    return names;
+  }
+
+  /** Stops writing to these. What they held is safe again once a checkpoint has replaced it. */
+  public void filesVanished(Set<String> names) {
+    segments.abandon(names);
+    reopenControl |= names.contains(ControlFile.NAME);
   }
 
   /** Has everything appended so far made durable. Cheap when there is nothing to do. */
@@ -115,10 +140,15 @@ public final class SharedLog {
   /** Closes the files, once the workers have stopped. */
   public void close() throws IOException {
     segments.close();
+    control.close();
+  }
+
+  private long newRun() {
+    return environment.random().nextLong(1, Long.MAX_VALUE);
   }
 
   private void writeIfWanted() {
-    if (busy || wantedEnd <= durableEnd) {
+    if (busy || wantedEnd <= durableEnd()) {
       return;
     }
     busy = true;
@@ -127,7 +157,10 @@ public final class SharedLog {
     writing = records;
     write(
         new Frame(
-            durableEnd, Math.toIntExact(end - durableEnd), records.size() - Frame.HEADER_BYTES));
+            durable,
+            run,
+            Math.toIntExact(end - durableEnd()),
+            records.size() - Frame.HEADER_BYTES));
   }
 
   private void write(Frame frame) {
@@ -136,6 +169,8 @@ public final class SharedLog {
     Segments.Open target = segments.forFrame(length);
     Segment segment = target.segment();
     long offset = segment.usedBytes;
+    boolean reopen = reopenControl;
+    reopenControl = false;
     environment
         .workers()
         .submit(
@@ -144,11 +179,15 @@ public final class SharedLog {
               frame.seal(bytes, segment.number, offset);
               target.file().write(offset, ByteBuffer.wrap(bytes, 0, length));
               DiskFailures.sync(target.file());
+              if (reopen) {
+                control.close();
+              }
+              control.write(frame.end());
               return frame;
             },
             _ -> {
               segment.usedBytes += length;
-              segment.end = frame.end();
+              segment.end = frame.end().number();
               written(frame);
             },
             failure -> {
@@ -164,10 +203,10 @@ public final class SharedLog {
   private void written(Frame frame) {
     busy = false;
     full = false;
-    durableEnd = frame.end();
+    durable = frame.end();
     writeIfWanted();
     for (LongConsumer listener : listeners) {
-      listener.accept(durableEnd);
+      listener.accept(durableEnd());
     }
   }
 

@@ -5,11 +5,14 @@ import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DiskFailures;
+import io.tallyhall.storage.log.LogPosition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,12 +20,17 @@ import org.slf4j.LoggerFactory;
  * The live record files and the known losses. A change is seen at once and saved in the background;
  * a file is deleted only when no saved manifest names it and nobody reads it.
  */
-final class Catalog {
+final class Catalog implements StoreCheck {
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
 
   private final Environment environment;
   private final List<RecordFile> files = new ArrayList<>();
   private final List<Runnable> damageListeners = new ArrayList<>();
+  private final List<String> unusableFiles = new ArrayList<>();
+  private final List<String> rubbish = new ArrayList<>();
+  private final long run;
+  private Lineage lineage;
+  private Supplier<LogPosition> logSynced = () -> LogPosition.UNKNOWN;
   private Filter[] filters = new Filter[0];
   private List<Loss> losses;
   private List<Runnable> awaitingSave = new ArrayList<>();
@@ -39,6 +47,8 @@ final class Catalog {
     this.environment = environment;
     Disk disk = environment.disk();
     Manifest manifest = Manifest.load(disk);
+    run = environment.random().nextLong(1, Long.MAX_VALUE);
+    lineage = manifest.lineage();
     losses = new ArrayList<>(manifest.losses());
     forgottenThroughMs = manifest.forgottenThroughMs();
     TreeSet<Long> unnamed = new TreeSet<>(RecordFile.NAMES.list(disk));
@@ -54,13 +64,61 @@ final class Catalog {
         unnamed.remove(summary.id());
       } else {
         LOG.error("{} is damaged or missing", RecordFile.NAMES.of(summary.id()));
+        unusableFiles.add(RecordFile.NAMES.of(summary.id()));
         losses.add(new Loss(summary.bounds(), summary.newestMs()));
       }
     }
-    for (long id : unnamed) {
-      disk.delete(RecordFile.NAMES.of(id));
+    // Not yet: the manifest may be the wrong one, and the node may refuse to start.
+    unnamed.forEach(id -> rubbish.add(RecordFile.NAMES.of(id)));
+    reindex();
+  }
+
+  @Override
+  public boolean descendsFrom(StoreVersion version) {
+    return lineage.includes(version);
+  }
+
+  @Override
+  public LogPosition logSynced() {
+    return lineage.logSynced();
+  }
+
+  @Override
+  public List<String> unusableFiles() {
+    return unusableFiles;
+  }
+
+  @Override
+  public void keep(StoreVersion needed, Supplier<LogPosition> logSynced) throws IOException {
+    this.logSynced = logSynced;
+    lineage = lineage.trimmedFor(needed);
+    if (lineage.saves().isEmpty()) {
+      saveNow();
+    }
+    deleteRubbish();
+  }
+
+  @Override
+  public void discard(boolean lost, Supplier<LogPosition> logSynced) throws IOException {
+    this.logSynced = logSynced;
+    deleteRubbish();
+    while (!files.isEmpty()) {
+      files.removeLast().delete(environment.disk());
     }
     reindex();
+    losses = new ArrayList<>(lost ? List.of(new Loss(Bounds.ALL, Loss.UNDATED)) : List.of());
+    forgottenThroughMs = 0;
+    lineage = Lineage.NONE;
+    saveNow();
+  }
+
+  /** The last save that is durable. */
+  StoreVersion version() {
+    return lineage.saves().getLast();
+  }
+
+  List<String> fileNames() {
+    return Stream.concat(Stream.of(Manifest.NAME), files.stream().map(RecordFile::name)).toList();
   }
 
   List<RecordFile> files() {
@@ -229,19 +287,14 @@ final class Catalog {
     saving = true;
     List<Runnable> served = awaitingSave;
     awaitingSave = new ArrayList<>();
-    Manifest manifest =
-        new Manifest(
-            files.stream()
-                .map(file -> new Manifest.Entry(file.summary, List.copyOf(file.badBlocks)))
-                .toList(),
-            List.copyOf(losses),
-            forgottenThroughMs);
+    Manifest manifest = nextManifest();
     environment
         .workers()
         .submit(
             Workers.Lane.FLUSH,
             () -> manifest.save(environment.disk()),
             _ -> {
+              lineage = manifest.lineage();
               served.forEach(Runnable::run);
               saving = false;
               if (!awaitingSave.isEmpty()) {
@@ -253,6 +306,26 @@ final class Catalog {
               awaitingSave.addAll(0, served);
               environment.timers().after(DiskFailures.RETRY_MS, this::save);
             });
+  }
+
+  private void saveNow() throws IOException {
+    lineage = nextManifest().save(environment.disk()).lineage();
+  }
+
+  private Manifest nextManifest() {
+    return new Manifest(
+        files.stream()
+            .map(file -> new Manifest.Entry(file.summary, List.copyOf(file.badBlocks)))
+            .toList(),
+        List.copyOf(losses),
+        forgottenThroughMs,
+        lineage.savedAgain(run, logSynced.get()));
+  }
+
+  private void deleteRubbish() throws IOException {
+    while (!rubbish.isEmpty()) {
+      environment.disk().delete(rubbish.removeLast());
+    }
   }
 
   private void reindex() {

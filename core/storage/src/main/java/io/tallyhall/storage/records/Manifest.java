@@ -17,16 +17,17 @@ import java.util.concurrent.TimeUnit;
  *
  * @param forgottenThroughMs the time of the newest record that has expired
  */
-record Manifest(List<Entry> files, List<Loss> losses, long forgottenThroughMs) {
+record Manifest(List<Entry> files, List<Loss> losses, long forgottenThroughMs, Lineage lineage) {
   /** Version 1 did not record what it forgot, but kept every record for at least this long. */
   static final long VERSION_1_KEPT_MS = TimeUnit.HOURS.toMillis(25);
 
   static final long FORGOTTEN_UNRECORDED = Long.MAX_VALUE;
 
-  private static final String NAME = "records";
+  static final String NAME = "records";
+
   private static final int VERSION = 2;
   private static final Manifest ALL_LOST =
-      new Manifest(List.of(), List.of(new Loss(Bounds.ALL, Loss.UNDATED)), 0);
+      new Manifest(List.of(), List.of(new Loss(Bounds.ALL, Loss.UNDATED)), 0, Lineage.NONE);
 
   /** A file, and those of its blocks whose loss is accounted for. */
   record Entry(FileSummary summary, List<Integer> badBlocks) {
@@ -42,18 +43,17 @@ record Manifest(List<Entry> files, List<Loss> losses, long forgottenThroughMs) {
 
   /** If it is damaged, or missing beside record files, nothing is known and so all is lost. */
   static Manifest load(Disk disk) throws IOException {
-    Manifest manifest;
     try {
       Optional<List<byte[]>> pieces = PieceFile.read(disk, NAME);
       if (pieces.isPresent()) {
         return decode(pieces.get().getFirst());
       }
-      manifest =
-          RecordFile.NAMES.list(disk).isEmpty() ? new Manifest(List.of(), List.of(), 0) : ALL_LOST;
     } catch (DamagedException e) {
-      manifest = ALL_LOST;
+      return ALL_LOST;
     }
-    return manifest.save(disk);
+    return RecordFile.NAMES.list(disk).isEmpty()
+        ? new Manifest(List.of(), List.of(), 0, Lineage.NONE)
+        : ALL_LOST;
   }
 
   Manifest save(Disk disk) throws IOException {
@@ -62,12 +62,13 @@ record Manifest(List<Entry> files, List<Loss> losses, long forgottenThroughMs) {
   }
 
   byte[] encode() {
-    return new ByteWriter()
-        .u8(VERSION)
-        .list(files, Entry::write)
-        .list(losses, Loss::write)
-        .varint(forgottenThroughMs)
-        .toArray();
+    ByteWriter out =
+        new ByteWriter()
+            .u8(VERSION)
+            .list(files, Entry::write)
+            .list(losses, Loss::write)
+            .varint(forgottenThroughMs);
+    return lineage.write(out).toArray();
   }
 
   static Manifest decode(byte[] bytes) {
@@ -83,6 +84,7 @@ record Manifest(List<Entry> files, List<Loss> losses, long forgottenThroughMs) {
     return new Manifest(
         in.list(Entry::read),
         in.list(Loss::read),
-        version == 1 ? FORGOTTEN_UNRECORDED : in.varint());
+        version == 1 ? FORGOTTEN_UNRECORDED : in.varint(),
+        version == 1 ? Lineage.OF_VERSION_1 : Lineage.read(in));
   }
 }

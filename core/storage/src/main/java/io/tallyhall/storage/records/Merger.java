@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -53,10 +54,20 @@ final class Merger {
     plan();
   }
 
+  /** Copies each of these files from its open handle to a new one. */
+  void rewrite(Set<String> names) {
+    for (RecordFile file : catalog.files()) {
+      if (names.contains(file.name()) && !isMerging(file)) {
+        begin(List.of(file));
+      }
+    }
+    step();
+  }
+
   void plan() {
     TreeMap<Long, List<RecordFile>> windows = new TreeMap<>();
     for (RecordFile file : catalog.files()) {
-      if (merges.stream().noneMatch(merge -> merge.inputs.contains(file))) {
+      if (!isMerging(file)) {
         windows.computeIfAbsent(file.summary.windowMs(), _ -> new ArrayList<>()).add(file);
       }
     }
@@ -67,6 +78,10 @@ final class Merger {
           begin(choose(files, past ? PAST_GROWTH : OPEN_GROWTH));
         });
     step();
+  }
+
+  private boolean isMerging(RecordFile file) {
+    return merges.stream().anyMatch(merge -> merge.inputs.contains(file));
   }
 
   /** The most small files whose sum is {@code growth} times the largest of them. */

@@ -18,6 +18,9 @@ final class RecordFile {
 
   static final int COPY_BYTES = 256 << 10;
 
+  /** A checksum of all the blocks, which files of version 1 lack. */
+  static final int TRAILER_BYTES = Integer.BYTES;
+
   final FileSummary summary;
   final BlockIndex index;
   final Filter filter;
@@ -43,7 +46,8 @@ final class RecordFile {
   static Optional<RecordFile> load(Environment environment, FileSummary summary)
       throws IOException {
     Disk.File file = environment.disk().open(NAMES.of(summary.id()));
-    if (file.size() == summary.fileBytes()) {
+    long trailerBytes = file.size() - summary.fileBytes();
+    if (trailerBytes == TRAILER_BYTES || trailerBytes == 0) {
       CRC32C checksum = new CRC32C();
       byte[] index = new byte[summary.indexBytes()];
       for (int at = 0; at < index.length; at += COPY_BYTES) {
@@ -60,6 +64,9 @@ final class RecordFile {
         checksum.update(buffer, 0, length);
         filter.copyFrom(at, buffer, length);
       }
+      byte[] trailer = new byte[(int) trailerBytes];
+      file.read(summary.fileBytes(), ByteBuffer.wrap(trailer));
+      checksum.update(trailer);
       if ((int) checksum.getValue() == summary.checksum()) {
         return Optional.of(new RecordFile(summary, new BlockIndex(index), filter, file));
       }
@@ -67,6 +74,10 @@ final class RecordFile {
     }
     file.close();
     return Optional.empty();
+  }
+
+  String name() {
+    return NAMES.of(summary.id());
   }
 
   void close() throws IOException {
@@ -77,6 +88,6 @@ final class RecordFile {
   /** Blocks, so it belongs in a worker. */
   void delete(Disk disk) throws IOException {
     close();
-    disk.delete(NAMES.of(summary.id()));
+    disk.delete(name());
   }
 }

@@ -8,6 +8,7 @@ import io.tallyhall.storage.Appender;
 import io.tallyhall.storage.DiskFailures;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
 /** Writes one record file, in a worker, from rows in ascending order. */
@@ -24,6 +25,10 @@ final class RecordFileWriter {
   private final Blocks.Writer blocks;
   private final ByteWriter index = new ByteWriter();
   private final long[] hashes = new long[HASH_BATCH];
+
+  /** Not the blocks' own kind of checksum, which would largely cancel out over them. */
+  private final CRC32 contentChecksum = new CRC32();
+
   private final Row last = new Row();
   private int hashCount;
   private long records;
@@ -69,7 +74,7 @@ final class RecordFileWriter {
     if (blocks.openBytes() >= blockBytes) {
       blocks.endBlock();
       if (blocks.size() >= RecordFile.COPY_BYTES) {
-        appender.append(blocks.take());
+        appendBlocks();
       }
     }
   }
@@ -80,11 +85,11 @@ final class RecordFileWriter {
     if (blocks.openBytes() > 0) {
       blocks.endBlock();
     }
-    appender.append(blocks.take());
+    appendBlocks();
     long blocksEnd = appender.size();
     BlockIndex.write(index, last.position(), blocksEnd);
     byte[] entries = index.toArray();
-    int checksum = writeIndexAndFilter(entries);
+    int checksum = writeTail(entries);
     DiskFailures.sync(file);
     disk.syncNames();
     BlockIndex finished = new BlockIndex(entries);
@@ -109,7 +114,13 @@ final class RecordFileWriter {
     disk.delete(RecordFile.NAMES.of(id));
   }
 
-  private int writeIndexAndFilter(byte[] entries) throws IOException {
+  private void appendBlocks() throws IOException {
+    ByteBuffer ended = blocks.take();
+    contentChecksum.update(ended.duplicate());
+    appender.append(ended);
+  }
+
+  private int writeTail(byte[] entries) throws IOException {
     CRC32C checksum = new CRC32C();
     checksum.update(entries);
     for (int at = 0; at < entries.length; at += RecordFile.COPY_BYTES) {
@@ -123,6 +134,13 @@ final class RecordFileWriter {
       checksum.update(buffer, 0, length);
       appender.append(ByteBuffer.wrap(buffer, 0, length));
     }
+    // Another folder's file with the same keys may have the same index and filter.
+    byte[] trailer =
+        ByteBuffer.allocate(RecordFile.TRAILER_BYTES)
+            .putInt((int) contentChecksum.getValue())
+            .array();
+    checksum.update(trailer);
+    appender.append(ByteBuffer.wrap(trailer));
     return (int) checksum.getValue();
   }
 

@@ -7,6 +7,7 @@ import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DiskFailures;
+import io.tallyhall.storage.FileWatch;
 import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -79,7 +81,18 @@ public final class RecordStore implements KeyRecords {
     RecordStore store = new RecordStore(environment, settings, retentionMs);
     environment.timers().every(CHECK_DISK_EVERY_MS, store::checkDisk);
     environment.timers().every(TIDY_EVERY_MS, () -> store.tidy(clock));
+    FileWatch.start(environment, store.catalog::fileNames, store::filesVanished);
     return store;
+  }
+
+  /** Start-up must end by keeping or discarding what was found. */
+  public StoreCheck check() {
+    return catalog;
+  }
+
+  /** The last save that is durable; after a {@link #flush} or an import, it has their records. */
+  public StoreVersion version() {
+    return catalog.version();
   }
 
   @Override
@@ -227,6 +240,13 @@ public final class RecordStore implements KeyRecords {
   /** Closes the files, once the workers have stopped. */
   public void close() throws IOException {
     catalog.close();
+  }
+
+  private void filesVanished(Set<String> names) {
+    if (names.contains(Manifest.NAME)) {
+      catalog.whenSaved(() -> {});
+    }
+    merger.rewrite(names);
   }
 
   private void checkDisk() {

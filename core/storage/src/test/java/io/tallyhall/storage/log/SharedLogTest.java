@@ -1,5 +1,6 @@
 package io.tallyhall.storage.log;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -18,7 +20,11 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class SharedLogTest {
+  private static final long OWNER = 7;
+
   private FakeMachine machine = new FakeMachine(1);
+  private final Map<Long, LogPosition> positions =
+      new HashMap<>(Map.of(0L, LogPosition.start(OWNER)));
   private final TreeMap<Long, String> replayed = new TreeMap<>();
 
   @Test
@@ -106,6 +112,37 @@ class SharedLogTest {
   }
 
   @Test
+  void aLogThatLostItsEndIsDamaged() throws IOException {
+    SharedLog log = open(0);
+    commit(log, 2);
+    MemoryDisk older = machine.disk().copy();
+    commit(log, 1);
+    machine.kill();
+    machine.disk().takeFrom(older, Segment.NAMES.of(1));
+    assertThat(open(0).isDamaged()).isTrue();
+    assertThat(replayed).hasSize(2);
+  }
+
+  @Test
+  void aSegmentFromBeforeARestoreDoesNotPassForTheOneWrittenAfterIt() throws IOException {
+    commit(open(0), 2);
+    machine.kill();
+    MemoryDisk backup = machine.disk().copy();
+    commit(open(0), 2);
+    machine.kill();
+    MemoryDisk earlierLife = machine.disk().copy();
+    earlierLife.list().forEach(name -> machine.disk().takeFrom(backup, name));
+    commit(open(0), 2);
+    machine.kill();
+    commit(open(0), 2);
+    machine.kill();
+
+    machine.disk().takeFrom(earlierLife, Segment.NAMES.of(2));
+    assertThat(open(0).isDamaged()).isTrue();
+    assertThat(replayed).hasSize(4);
+  }
+
+  @Test
   void aBusyLogRecyclesItsSegmentsAndAnIdleOneGivesThemBack() throws IOException {
     SharedLog log = open(0);
     for (int round = 0; round < 20; round++) {
@@ -150,11 +187,15 @@ class SharedLogTest {
 
   private SharedLog open(long from) throws IOException {
     replayed.clear();
-    return SharedLog.open(
-        machine.environment(),
-        StorageSettings.TINY,
-        from,
-        (number, record) -> replayed.put(number, new String(record, StandardCharsets.UTF_8)));
+    LogRecovery found =
+        LogRecovery.read(
+            machine.disk(),
+            OWNER,
+            requireNonNull(positions.get(from)),
+            (number, record) -> replayed.put(number, new String(record, StandardCharsets.UTF_8)));
+    SharedLog log = SharedLog.open(machine.environment(), StorageSettings.TINY, found);
+    positions.put(log.end(), log.position());
+    return log;
   }
 
   private void commit(SharedLog log, int records) {
@@ -165,7 +206,8 @@ class SharedLogTest {
     }
   }
 
-  private static void append(SharedLog log, String text) {
+  private void append(SharedLog log, String text) {
     log.append(text.getBytes(StandardCharsets.UTF_8), 0, text.length());
+    positions.put(log.end(), log.position());
   }
 }

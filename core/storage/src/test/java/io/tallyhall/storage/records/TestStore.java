@@ -9,6 +9,7 @@ import io.tallyhall.platform.Workers;
 import io.tallyhall.platform.fake.FakeMachine;
 import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.StorageSettings;
+import io.tallyhall.storage.log.LogPosition;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -60,6 +61,7 @@ final class TestStore {
           }
         };
     store = RecordStore.open(machine.environment(), settings, clock, () -> retentionMs);
+    store.check().keep(StoreVersion.UNNUMBERED, () -> LogPosition.UNKNOWN);
   }
 
   void restart() throws IOException {

@@ -6,7 +6,8 @@ import io.tallyhall.platform.fake.FakeMachine;
 import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.PieceFile;
 import io.tallyhall.storage.StorageSettings;
-import io.tallyhall.storage.log.SharedLog;
+import io.tallyhall.storage.log.LogPosition;
+import io.tallyhall.storage.log.LogRecovery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -30,10 +31,9 @@ public final class DiskDecoders {
         ofFile(
             "storage.PieceFile.read", "state", machine -> PieceFile.read(machine.disk(), "state")),
         ofFile(
-            "storage.log.SharedLog.open",
+            "storage.log.LogRecovery.read",
             "log-0000000000000001",
-            machine ->
-                SharedLog.open(machine.environment(), StorageSettings.TINY, 0, (_, _) -> {})),
+            machine -> LogRecovery.read(machine.disk(), 1, LogPosition.start(1), (_, _) -> {})),
         ofFile(
             "storage.records.RecordStore.open",
             "records",
