@@ -40,7 +40,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords {
   final class Range implements Replica {
     final long id = ranges.size() + 1;
     final ArrayDeque<Runnable> log = new ArrayDeque<>();
-    final StateMachine follower;
+    StateMachine follower;
     StateMachine machine;
     Bounds bounds;
     boolean frozen;
@@ -73,6 +73,14 @@ final class Rig implements Clock, AgreedClock, KeyRecords {
             machine.apply(command, proposedIn == term ? proposal : null);
             withoutZones(() -> follower.apply(command, null));
           });
+    }
+
+    /** Both replicas start again from an image. */
+    void restore(List<byte[]> image) {
+      machine.follow();
+      machine = service.machines().restore(bounds, image.iterator());
+      follower = service.machines().restore(bounds, image.iterator());
+      machine.lead(this);
     }
 
     /** A new leader takes over from a snapshot; what was proposed commits or is lost. */

@@ -6,6 +6,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.Period;
 import io.tallyhall.range.leader.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -265,10 +266,9 @@ public final class Home {
 
   private void beginCount(Account account) {
     long nowMs = term.nowMs();
-    Set<Budget> budgets = new LinkedHashSet<>(claimed);
+    Set<Budget> budgets = new LinkedHashSet<>();
+    claimed.forEach(budget -> budgets.addAll(storedAs(account, budget)));
     claimed.clear();
-    // One that home does not have would be counted with a cap of 0, and so prove a denial.
-    budgets.removeIf(budget -> !account.has(budget));
     budgets.addAll(liveBudgets(account, nowMs));
     waiting.removeIf(reader -> !reader.openPeriods(account));
     waiting.forEach(reader -> budgets.addAll(reader.budgets(account, nowMs)));
@@ -290,6 +290,28 @@ public final class Home {
       begun.ask(holder);
       question(account, begun, holder);
     }
+  }
+
+  /**
+   * Under version 1 a holder worked out its own periods, so it may claim one that home lacks. That
+   * would be counted with a cap of 0. It is told of home's periods around it, and takes those.
+   */
+  private List<Budget> storedAs(Account account, Budget budget) {
+    if (account.has(budget)) {
+      return List.of(budget);
+    }
+    int limit = budget.limit();
+    Period around = term.periods().find(account, limit, budget.periodStartMs());
+    List<Budget> stored = new ArrayList<>();
+    if (around != null) {
+      for (long timeMs : List.of(around.startMs(), around.endMs())) {
+        term.periods().open(account, limit, timeMs);
+        if (account.hasPeriod(limit, timeMs)) {
+          stored.add(account.budgetAt(limit, timeMs));
+        }
+      }
+    }
+    return stored;
   }
 
   private static Set<Budget> liveBudgets(Account account, long timeMs) {
