@@ -25,6 +25,7 @@ import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.DecisionThread;
 import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.runtime.HugePages;
+import io.tallyhall.server.runtime.JdkZones;
 import io.tallyhall.server.runtime.NodeLink;
 import io.tallyhall.server.runtime.Pace;
 import io.tallyhall.server.runtime.RunningNode;
@@ -134,7 +135,8 @@ public final class Server {
             network,
             disk,
             new WorkerThreads(thread, metrics::timeLogWrite),
-            new HugePages());
+            new HugePages(),
+            new JdkZones());
     Tuning tuning = Tuning.DEFAULTS.withIndexMemory(settings.indexMemoryBytes());
     Node logic = Node.open(settings.node(), environment, tuning);
     logic.limitOpenHolds(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LED_HOLD);

@@ -22,17 +22,6 @@ public record Environment(
     this(clock, timers, random, network, disk, workers, Memory.PLAIN, Zones.UTC_ONLY);
   }
 
-  public Environment(
-      Clock clock,
-      Timers timers,
-      RandomGenerator random,
-      Network network,
-      Disk disk,
-      Workers workers,
-      Memory memory) {
-    this(clock, timers, random, network, disk, workers, memory, new JdkZones());
-  }
-
   public Environment withZones(Zones table) {
     return new Environment(clock, timers, random, network, disk, workers, memory, table);
   }

@@ -1,5 +1,6 @@
-package io.tallyhall.platform;
+package io.tallyhall.server.runtime;
 
+import io.tallyhall.platform.Zones;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;

@@ -3,12 +3,18 @@ package io.tallyhall.cli;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.tallyhall.ledger.Version1;
+import io.tallyhall.platform.Zones;
+import io.tallyhall.range.periods.NodeCalendar;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +44,19 @@ class ArchitectureTest {
               "java\\.lang\\.Math\\.random\\(\\)",
               "java\\.util\\.UUID\\.randomUUID\\(\\)",
               ".*\\.parallel(Stream)?\\(\\)"));
+
+  /** Calls whose result depends on the JDK's zone table or on the machine's locale. */
+  private static final Pattern LOCAL =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.time\\.ZoneId\\.(of|getAvailableZoneIds)\\(.*",
+              "java\\.time\\.ZonedDateTime\\.parse\\(.*",
+              "java\\.time\\.zone\\.ZoneRulesProvider\\..*",
+              "java\\.util\\.(TimeZone|(Gregorian)?Calendar)\\..*",
+              "java\\.util\\.Locale\\.getDefault\\(.*",
+              "java\\.lang\\.String\\.to(Lower|Upper)Case\\(\\)",
+              "java\\.text\\..*"));
 
   @ParameterizedTest
   @CsvSource({
@@ -107,6 +126,35 @@ class ArchitectureTest {
   }
 
   @Test
+  void theLogicReadsNeitherTheJdksZonesNorItsLocale() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(LOGIC)
+        .should()
+        .accessTargetWhere(
+            DescribedPredicate.describe(
+                "the result differs between machines",
+                access -> LOCAL.matcher(access.getTarget().getFullName()).matches()))
+        .check(CLASSES);
+  }
+
+  /** The ledger cannot see the platform, so it could only be handed zone rules or a calendar. */
+  @Test
+  void applyReachesZoneRulesOnlyForVersion1() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(packages("ledger"))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage("java.time..")
+        .check(CLASSES);
+    assertThat(callersOf(Zones.class)).containsExactly("NodeCalendar");
+    assertThat(callersOf(NodeCalendar.class)).containsExactly("PeriodOpener");
+    assertThat(callersOf(Version1.LocalCalendar.class)).containsExactly("Version1");
+    assertThat(callersOf(Version1.class)).containsExactly("Batch", "LedgerImage", "RangeMachine");
+  }
+
+  @Test
   void theLogicHasNoStaticVariables() {
     fields()
         .that()
@@ -117,6 +165,19 @@ class ArchitectureTest {
         .should()
         .beFinal()
         .check(CLASSES);
+  }
+
+  /** The classes of the logic that call or refer to one of that type's methods. */
+  private static List<String> callersOf(Class<?> type) {
+    return CLASSES.get(type).getMethods().stream()
+        .flatMap(method -> method.getAccessesToSelf().stream())
+        .map(JavaAccess::getOriginOwner)
+        .filter(JavaClass.Predicates.resideInAnyPackage(LOGIC))
+        .filter(caller -> !caller.isEquivalentTo(type))
+        .map(JavaClass::getSimpleName)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private static String[] packages(String modules) {

@@ -27,7 +27,7 @@ public final class PeriodOpener {
   }
 
   public static String unknownZone(LimitSpec spec) {
-    return "busy: the JDK of the range's leader lacks the time zone " + spec.timeZone();
+    return "busy: the JDK of the range's leader lacks a time zone; it needs " + spec.timeZone();
   }
 
   /** The current periods of all the limits on that cost. */
