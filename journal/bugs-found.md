@@ -65,6 +65,16 @@ All were found by the simulation's demand for progress.
 | Each retry on a full disk made a new log segment | Reading |
 | A client took a slow but healthy node for gone | Reading |
 
+## Found after the first release
+
+| Bug | Why it was missed |
+|---|---|
+| A follower without its `records*` files, or with an old manifest, charged old keys again (P1, P9) | Every disk fault in the tests flipped bits or replaced the whole folder. None deleted a file or mixed ages, and each file's tests opened it alone, where no file at all is a valid new store |
+| A log without its last segment, or with another folder's, passed as whole; another node's `node-1` was believed (P2, P9) | The same. Found by listing the other cases of that kind; see [mixed-files.md](mixed-files.md) |
+| A node that had lost its records, or every replica, could report ready (P9) | The simulation demands that nodes become ready, and never asked whether one was ready too early |
+| A full disk stopped the node unless the system's messages were in English | The simulated disk throws the right exception itself, and the one drill on a real disk ran in English |
+| `bench` passed a run that left requests undecided | Each caller that cared checked the report for itself, so the gap in the command was never met |
+
 ## What the pattern says
 
 - The core of escrow and of Raft, which had been modelled before they were written, gave the simulation

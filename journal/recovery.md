@@ -48,6 +48,8 @@ leader that still has them, and needs no snapshot.
 | A snapshot's file | That replica is empty. | |
 | A record file | The replica keeps its log and vote, answers no look-up in those bounds, hands over leadership, and asks its leader for the records. | The first plan emptied the replica. Then bad sectors on two nodes could have lost acknowledged entries from two sound logs. |
 
+Files that are sound but missing or of different ages are in [mixed-files.md](mixed-files.md).
+
 A group's only replica refuses to start from a damaged folder. A node that has found damage refuses
 `vouch`, since it knows the statement to be false.
 

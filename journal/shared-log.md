@@ -19,7 +19,8 @@ gap in the record numbers before a good frame is lost data, and is reported. To 
 frame, start-up scans past bad bytes one at a time. The header names its segment and is checksummed
 with its offset, so stale frames and bytes inside records do not pass.
 
-Rot in the very last frame still looks like a tear. A second sync to mark each frame complete would
+By the log alone, rot in the very last frame looks like a tear; the later [control file](mixed-files.md)
+tells them apart unless the power was cut. A second sync to mark each frame complete would
 double the cost of every write. It is not needed: an old copy of a disk also lacks acknowledged
 entries, so every restarted replica already distrusts its log until it has heard from its peers.
 
