@@ -23,20 +23,48 @@ public sealed interface Command {
     Spending with(Proof proof);
   }
 
-  /** A charge, or with a {@code ttlMs} a reservation; only that needs the {@code key} itself. */
-  record Admit(Position position, int rank, Cost cost, long ttlMs, byte[] key, Proof proof)
-      implements Spending {
+  /** A command under a new key, which the limits now on its meters apply to. */
+  sealed interface OnNewKey extends Spending {
+    /** With the position's workspace hash, names the account. */
+    int rank();
+
+    Cost cost();
+  }
+
+  /**
+   * A charge, or with a {@code ttlMs} a reservation; only that has a {@code key} and an {@code
+   * owner}.
+   */
+  record Admit(
+      Position position, int rank, Cost cost, long ttlMs, byte[] key, String owner, Proof proof)
+      implements OnNewKey {
     @Override
     public Admit with(Proof newProof) {
-      return new Admit(position, rank, cost, ttlMs, key, newProof);
+      return new Admit(position, rank, cost, ttlMs, key, owner, newProof);
     }
   }
 
-  /** {@code keptOpen} marks a retry: the commit came in time, then waited for its excess. */
-  record Commit(Position position, Cost asked, boolean keptOpen, Proof proof) implements Spending {
+  /** Work that was done with no hold. */
+  record RecordWork(Position position, int rank, Cost cost, Proof proof) implements OnNewKey {
+    @Override
+    public RecordWork with(Proof newProof) {
+      return new RecordWork(position, rank, cost, newProof);
+    }
+  }
+
+  /**
+   * @param keptOpen marks a retry: the commit came in time, then waited for its excess
+   * @param version1 whether every limit takes only what fits the tightest, and has no overage
+   */
+  record Commit(Position position, Cost asked, boolean keptOpen, Proof proof, boolean version1)
+      implements Spending {
+    public Commit(Position position, Cost asked, boolean keptOpen, Proof proof) {
+      this(position, asked, keptOpen, proof, false);
+    }
+
     @Override
     public Commit with(Proof newProof) {
-      return new Commit(position, asked, true, newProof);
+      return new Commit(position, asked, true, newProof, version1);
     }
   }
 
@@ -61,7 +89,8 @@ public sealed interface Command {
    * A {@link Request.PutLimit}, {@link Request.DeleteLimit} or {@link Request.Grant}.
    *
    * @param period a PUT's current period; null if its leader does not know the time zone
-   * @param version1 whether it is a PUT of version 1, under which a raise could lower the cap
+   * @param version1 whether it is a PUT or DELETE of version 1, under which a raise could lower the
+   *     cap, and the account remembered even a refusal
    */
   record Change(
       Position home, Request.OnWorkspace request, @Nullable Period period, boolean version1)

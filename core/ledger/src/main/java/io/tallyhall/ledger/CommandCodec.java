@@ -20,20 +20,24 @@ public final class CommandCodec {
   private enum Tag {
     CHARGE,
     RESERVE,
-    COMMIT,
+    VERSION_1_COMMIT,
     RELEASE,
     EXTEND,
     REVIEW,
     CLOSE,
     VERSION_1_PUT,
-    DELETE,
+    VERSION_1_DELETE,
     GRANT,
     ADOPT,
     SETTLE,
     GIVE,
     RECEIVE,
     PUT,
-    OPEN
+    OPEN,
+    COMMIT,
+    DELETE,
+    OWNED_RESERVE,
+    RECORD
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -44,16 +48,23 @@ public final class CommandCodec {
   public static void write(Command command, ByteWriter out) {
     switch (command) {
       case Command.Admit admit -> {
-        start(admit.ttlMs() == 0 ? Tag.CHARGE : Tag.RESERVE, admit.position(), out)
-            .varint(admit.rank());
+        start(tagOf(admit), admit.position(), out).varint(admit.rank());
         admit.cost().write(out);
         if (admit.ttlMs() != 0) {
           out.varint(admit.ttlMs()).bytes(admit.key());
         }
+        if (tagOf(admit) == Tag.OWNED_RESERVE) {
+          out.string(admit.owner());
+        }
         admit.proof().write(out);
       }
+      case Command.RecordWork work -> {
+        work.cost().write(start(Tag.RECORD, work.position(), out).varint(work.rank()));
+        work.proof().write(out);
+      }
       case Command.Commit commit -> {
-        commit.asked().write(start(Tag.COMMIT, commit.position(), out));
+        Tag tag = commit.version1() ? Tag.VERSION_1_COMMIT : Tag.COMMIT;
+        commit.asked().write(start(tag, commit.position(), out));
         commit.proof().write(out.bool(commit.keptOpen()));
       }
       case Command.Release(Position position) -> start(Tag.RELEASE, position, out);
@@ -84,27 +95,41 @@ public final class CommandCodec {
     return switch (tag) {
       case CHARGE ->
           new Command.Admit(
-              at, in.upTo(Integer.MAX_VALUE), Cost.read(in), 0, NO_KEY, Proof.read(in));
-      case RESERVE ->
+              at, in.upTo(Integer.MAX_VALUE), Cost.read(in), 0, NO_KEY, "", Proof.read(in));
+      case RESERVE, OWNED_RESERVE ->
           new Command.Admit(
               at,
               in.upTo(Integer.MAX_VALUE),
               Cost.read(in),
               in.varint(),
               in.bytes(),
+              tag == Tag.OWNED_RESERVE ? in.string() : "",
               Proof.read(in));
-      case COMMIT -> new Command.Commit(at, Cost.read(in), in.bool(), Proof.read(in));
+      case RECORD ->
+          new Command.RecordWork(at, in.upTo(Integer.MAX_VALUE), Cost.read(in), Proof.read(in));
+      case COMMIT, VERSION_1_COMMIT ->
+          new Command.Commit(
+              at, Cost.read(in), in.bool(), Proof.read(in), tag == Tag.VERSION_1_COMMIT);
       case RELEASE -> new Command.Release(at);
       case EXTEND -> new Command.Extend(at, in.varint());
       case REVIEW -> new Command.Review(at);
       case CLOSE -> new Command.Close(at);
-      case VERSION_1_PUT -> new Command.Change(at, readPut(in), null, true);
-      case PUT -> new Command.Change(at, readPut(in), in.bool() ? Period.read(in) : null, false);
+      case VERSION_1_PUT -> new Command.Change(at, readPut(true, in), null, true);
+      case PUT ->
+          new Command.Change(at, readPut(false, in), in.bool() ? Period.read(in) : null, false);
       case OPEN ->
           new Command.Open(at, in.string(), in.upTo(Plan.MAX_LIMITS_EVER), Period.read(in));
-      case DELETE ->
+      case DELETE, VERSION_1_DELETE ->
           new Command.Change(
-              at, new Request.DeleteLimit(in.string(), in.string(), readVersion(in), in.fixed64()));
+              at,
+              new Request.DeleteLimit(
+                  in.string(),
+                  in.string(),
+                  readVersion(in),
+                  in.fixed64(),
+                  tag == Tag.DELETE ? in.string() : ""),
+              null,
+              tag == Tag.VERSION_1_DELETE);
       case GRANT ->
           new Command.Change(
               at, new Request.Grant(in.string(), in.string(), in.string(), in.varint()));
@@ -117,6 +142,13 @@ public final class CommandCodec {
     };
   }
 
+  private static Tag tagOf(Command.Admit admit) {
+    if (admit.ttlMs() == 0) {
+      return Tag.CHARGE;
+    }
+    return admit.owner().isEmpty() ? Tag.RESERVE : Tag.OWNED_RESERVE;
+  }
+
   private static void writeChange(Command.Change change, ByteWriter out) {
     switch (change.request()) {
       case Request.PutLimit put -> {
@@ -124,12 +156,17 @@ public final class CommandCodec {
         put.spec().write(start(tag, change, out).string(put.name()));
         writeVersion(put.ifVersion(), out.varint(put.size())).fixed64(put.changeId());
         if (!change.version1()) {
-          writePeriod(change.period(), out);
+          writePeriod(change.period(), out.bool(put.replace()).string(put.key()));
         }
       }
-      case Request.DeleteLimit delete ->
-          writeVersion(delete.ifVersion(), start(Tag.DELETE, change, out).string(delete.name()))
-              .fixed64(delete.changeId());
+      case Request.DeleteLimit delete -> {
+        Tag tag = change.version1() ? Tag.VERSION_1_DELETE : Tag.DELETE;
+        writeVersion(delete.ifVersion(), start(tag, change, out).string(delete.name()))
+            .fixed64(delete.changeId());
+        if (!change.version1()) {
+          out.string(delete.key());
+        }
+      }
       case Request.Grant grant ->
           start(Tag.GRANT, change, out)
               .string(grant.name())
@@ -148,9 +185,16 @@ public final class CommandCodec {
     return out;
   }
 
-  private static Request.PutLimit readPut(ByteReader in) {
+  private static Request.PutLimit readPut(boolean version1, ByteReader in) {
     return new Request.PutLimit(
-        in.string(), in.string(), LimitSpec.read(in), in.varint(), readVersion(in), in.fixed64());
+        in.string(),
+        in.string(),
+        LimitSpec.read(in),
+        in.varint(),
+        readVersion(in),
+        in.fixed64(),
+        !version1 && in.bool(),
+        version1 ? "" : in.string());
   }
 
   private static void writePeriod(@Nullable Period period, ByteWriter out) {

@@ -13,6 +13,7 @@ import java.util.List;
  * An open reservation. It is range state until it ends, and only then gets its record.
  *
  * @param rank with the position's workspace hash, names the account
+ * @param owner the only one whose resends of the reserve are replayed while it is open
  * @param limits the ids of the limits that admitted it, which are those that settle it
  * @param periods where each of them admitted it; a split may take it to a range without them
  */
@@ -20,6 +21,7 @@ public record Hold(
     Position position,
     int rank,
     byte[] key,
+    String owner,
     Cost cost,
     int[] limits,
     List<Period> periods,
@@ -27,11 +29,13 @@ public record Hold(
     long expiresAtMs)
     implements KeyState {
   Hold expiringAt(long timeMs) {
-    return new Hold(position, rank, key, cost, limits, periods, decidedAtMs, timeMs);
+    return new Hold(position, rank, key, owner, cost, limits, periods, decidedAtMs, timeMs);
   }
 
-  Hold admittedIn(List<Period> newPeriods) {
-    return new Hold(position, rank, key, cost, limits, newPeriods, decidedAtMs, expiresAtMs);
+  /** Adds what version 1 did not write. */
+  Hold with(List<Period> newPeriods, String newOwner) {
+    return new Hold(
+        position, rank, key, newOwner, cost, limits, newPeriods, decidedAtMs, expiresAtMs);
   }
 
   void write(ByteWriter out) {
@@ -46,6 +50,7 @@ public record Hold(
     for (Period period : periods) {
       out.varint(decidedAtMs - period.startMs()).varint(period.endMs() - decidedAtMs);
     }
+    out.string(owner);
   }
 
   static Position positionOf(byte[] written) {
@@ -57,7 +62,7 @@ public record Hold(
     Period[] periods = new Period[hold.limits.length];
     Arrays.setAll(
         periods, _ -> new Period(hold.decidedAtMs - in.varint(), hold.decidedAtMs + in.varint()));
-    return hold.admittedIn(List.of(periods));
+    return hold.with(List.of(periods), in.string());
   }
 
   /** All that version 1 wrote. */
@@ -66,6 +71,7 @@ public record Hold(
         Position.read(in),
         in.upTo(Integer.MAX_VALUE),
         in.bytes(),
+        "",
         Cost.read(in),
         readLimits(in),
         List.of(),

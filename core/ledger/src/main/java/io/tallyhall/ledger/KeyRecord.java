@@ -34,9 +34,19 @@ public sealed interface KeyRecord extends KeyState {
   record Unused(long decidedAtMs, long expiresAtMs, Cost cost, HoldState state)
       implements KeyRecord {}
 
-  /** {@code charged} is less than {@code asked} where an excess over the hold did not fit. */
+  /** Work that was reported once it was done. */
+  sealed interface Reported extends KeyRecord {
+    Cost asked();
+
+    /** The part of {@link #asked} that fitted every limit. */
+    Cost charged();
+  }
+
+  /** {@code cost} was held. */
   record Committed(long decidedAtMs, long expiresAtMs, Cost cost, Cost asked, Cost charged)
-      implements KeyRecord {}
+      implements Reported {}
+
+  record Recorded(long decidedAtMs, Cost asked, Cost charged) implements Reported {}
 
   /** A PUT or DELETE, at {@link PastChange#positionOf} and so never under a decision's key. */
   record LimitChange(long decidedAtMs, PastChange change, long planVersion) implements KeyRecord {}
@@ -53,7 +63,8 @@ public sealed interface KeyRecord extends KeyState {
     COMMITTED_SHORT,
     LIMIT_CHANGE,
     CHARGE_DENIED,
-    RESERVE_DENIED
+    RESERVE_DENIED,
+    RECORDED
   }
 
   /** The store keeps {@code endedAtMs} itself, so times are written relative to it. */
@@ -81,6 +92,10 @@ public sealed interface KeyRecord extends KeyState {
         if (!whole) {
           committed.charged.write(out);
         }
+      }
+      case Recorded recorded -> {
+        recorded.asked.write(out.u8(Kind.RECORDED.ordinal()));
+        recorded.charged.write(out);
       }
       case LimitChange made -> {
         made.change.write(out.u8(Kind.LIMIT_CHANGE.ordinal()));
@@ -115,6 +130,7 @@ public sealed interface KeyRecord extends KeyState {
         yield new Committed(
             decidedAtMs, expiresAtMs, cost, asked, kind == Kind.COMMITTED ? asked : Cost.read(in));
       }
+      case RECORDED -> new Recorded(endedAtMs, Cost.read(in), Cost.read(in));
       case LIMIT_CHANGE -> new LimitChange(endedAtMs, PastChange.read(in), in.varint());
     };
   }

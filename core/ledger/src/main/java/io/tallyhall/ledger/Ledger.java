@@ -104,6 +104,13 @@ public final class Ledger {
   public @Nullable List<Units> needs(Command.Spending command, long nowMs) {
     List<Units> needs = new ArrayList<>(2);
     switch (command) {
+      case Command.RecordWork work -> {
+        Account account = accounts.get(work.position(), work.rank());
+        int[] limits = account.plan().limitsOn(work.cost());
+        return account.hasPeriods(limits, nowMs)
+            ? Excess.of(account, limits, work, nowMs).needs()
+            : null;
+      }
       case Command.Admit admit -> {
         Account account = accounts.get(admit.position(), admit.rank());
         int[] limits = account.plan().limitsOn(admit.cost());
@@ -125,13 +132,7 @@ public final class Ledger {
           if (!account.hasPeriods(hold.limits(), hold.decidedAtMs())) {
             return null;
           }
-          Cost charged = Spend.chargeable(account, hold, commit);
-          for (int limit : hold.limits()) {
-            needs.add(
-                new Units(
-                    account.budgetAt(limit, hold.decidedAtMs()),
-                    Spend.excessOn(account, limit, hold, charged)));
-          }
+          return Excess.of(account, hold, commit).needs();
         }
       }
     }
@@ -172,6 +173,7 @@ public final class Ledger {
       case Command.Release release ->
           onHold(release, false, hold -> giveBack(hold, HoldState.RELEASED));
       case Command.Extend extend -> onHold(extend, false, hold -> extend(hold, extend.ttlMs()));
+      case Command.RecordWork work -> recordWork(work);
       case Command.Review review -> onHold(review, false, hold -> hold);
     };
   }
@@ -219,6 +221,7 @@ public final class Ledger {
                 admit.position(),
                 admit.rank(),
                 admit.key(),
+                admit.owner(),
                 cost,
                 limits,
                 Arrays.stream(limits).mapToObj(id -> account.peek(id, timeMs).period()).toList(),
@@ -228,19 +231,32 @@ public final class Ledger {
   }
 
   private Outcome commit(Hold hold, Command.Commit commit) {
-    Account account = withPeriodsOf(hold);
-    Cost charged = Spend.chargeable(account, hold, commit);
-    for (int limit : hold.limits()) {
-      long excess = Spend.excessOn(account, limit, hold, charged);
-      if (excess > 0 && account.peek(limit, hold.decidedAtMs()).free() < excess) {
-        return Outcome.Plain.SHORT;
-      }
+    Excess excess = Excess.of(withPeriodsOf(hold), hold, commit);
+    if (!excess.isFree()) {
+      return Outcome.Plain.SHORT;
     }
-    end(hold, charged);
+    excess.charge();
+    end(hold, commit.asked());
     return record(
         hold.position(),
         new KeyRecord.Committed(
-            hold.decidedAtMs(), hold.expiresAtMs(), hold.cost(), commit.asked(), charged));
+            hold.decidedAtMs(), hold.expiresAtMs(), hold.cost(), commit.asked(), excess.fitted()));
+  }
+
+  private Outcome recordWork(Command.RecordWork work) {
+    Account account = accounts.edit(accounts.get(work.position(), work.rank()));
+    int[] limits = account.plan().limitsOn(work.cost());
+    if (limits.length == 0) {
+      return Outcome.Plain.NO_LIMIT;
+    } else if (!account.hasPeriods(limits, timeMs)) {
+      return Outcome.Plain.NO_PERIOD;
+    }
+    Excess excess = Excess.of(account, limits, work, timeMs);
+    if (!excess.isFree()) {
+      return Outcome.Plain.SHORT;
+    }
+    excess.charge();
+    return record(work.position(), new KeyRecord.Recorded(timeMs, work.cost(), excess.fitted()));
   }
 
   private Outcome giveBack(Hold hold, HoldState state) {

@@ -64,7 +64,10 @@ public final class LedgerImage {
     while (pieces.hasNext()) {
       for (ByteReader in = new ByteReader(pieces.next()); in.remaining() > 0; ) {
         switch (in.oneOf(Item.values())) {
-          case ACCOUNT -> ledger.accounts().put(Account.read(in));
+          case ACCOUNT ->
+              ledger
+                  .accounts()
+                  .put(format == Version1.FORMAT ? Account.readVersion1(in) : Account.read(in));
           case HOLD ->
               ledger
                   .holds()

@@ -36,7 +36,10 @@ final class LimitChanges {
     this.nowMs = nowMs;
   }
 
-  /** A change is remembered twice: its record lasts for the retention, its place here by count. */
+  /**
+   * Its record lasts for the retention. If it changed the plan, the account remembers it too, by
+   * count.
+   */
   Outcome apply() {
     Request.OnWorkspace request = change.request();
     long changeId = PastChange.idOf(request);
@@ -44,6 +47,7 @@ final class LimitChanges {
     if (earlier != null) {
       return outcomeOf(earlier);
     }
+    long planVersion = account.plan().version();
     Answer answer = make(request);
     if (answer == null) {
       return Outcome.Plain.NO_PERIOD;
@@ -52,8 +56,10 @@ final class LimitChanges {
     Position recordAt = PastChange.positionOf(request);
     if (recordAt != null) {
       PastChange past = new PastChange(changeId, changed.answer());
-      account = accounts.edit(account);
-      account.remember(past);
+      if (change.version1() || account.plan().version() != planVersion) {
+        account = accounts.edit(account);
+        account.remember(past);
+      }
       records.put(recordAt, nowMs, new KeyRecord.LimitChange(nowMs, past, changed.planVersion()));
     }
     return changed;
@@ -81,14 +87,15 @@ final class LimitChanges {
       return invalid("time_zone must be an IANA zone that the nodes know, such as Europe/Paris");
     }
     Limit live = plan.live(put.name());
+    Limit replaced = live == null || live.spec().equals(put.spec()) ? null : live;
     Answer conflict = versionConflict(put.ifVersion(), live);
     if (conflict != null) {
       return conflict;
-    } else if (live != null && !live.spec().equals(put.spec())) {
+    } else if (replaced != null && !put.replace()) {
       return new Answer.Conflict(
-          "a PUT changes only the size; delete the limit to change its meter, period, time_zone or anchor",
+          "a PUT changes only the size; to change the meter, period, time_zone or anchor, add \"replace\": true",
           null);
-    } else if (live != null && live.size() == put.size()) {
+    } else if (live != null && replaced == null && live.size() == put.size()) {
       return live.view();
     } else if (live == null && plan.live().size() == Plan.MAX_LIVE_LIMITS) {
       return invalid("name: a workspace may have " + Plan.MAX_LIVE_LIMITS + " limits");
@@ -106,6 +113,10 @@ final class LimitChanges {
             : change.period();
     if (period == null || !period.contains(nowMs)) {
       return null;
+    }
+    if (replaced != null) {
+      // Holders adopt only whole plans, so none of them is ever without both limits.
+      define(replaced.changed(replaced.size(), false));
     }
     define(limit);
     account.open(limit.id(), period, nowMs, nowMs);

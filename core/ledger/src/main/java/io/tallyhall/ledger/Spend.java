@@ -30,30 +30,9 @@ final class Spend {
     return NONE;
   }
 
-  /** What a commit should charge: all that was asked, less any excess known not to fit. */
-  static Cost chargeable(Account account, Hold hold, Command.Commit commit) {
-    Cost charged = commit.asked();
-    for (int limit : hold.limits()) {
-      long excess = excessOn(account, limit, hold, charged);
-      if (excess > 0) {
-        // What is free here does fit, even if it was freed after the proof.
-        long room =
-            Math.max(
-                room(account, limit, hold.decidedAtMs(), commit.proof()),
-                account.peek(limit, hold.decidedAtMs()).free());
-        if (room < excess) {
-          charged =
-              charged.capped(
-                  account.plan().limit(limit).meter(),
-                  amountOn(account, limit, hold.cost()) + room);
-        }
-      }
-    }
-    return charged;
-  }
-
-  static long excessOn(Account account, int limit, Hold hold, Cost charged) {
-    return Math.max(0, amountOn(account, limit, charged) - amountOn(account, limit, hold.cost()));
+  /** What is free here does fit, even if it was freed after the proof. */
+  static long mostThatFits(Account account, int limit, long timeMs, Proof proof) {
+    return Math.max(room(account, limit, timeMs, proof), account.peek(limit, timeMs).free());
   }
 
   static long amountOn(Account account, int limit, Cost cost) {

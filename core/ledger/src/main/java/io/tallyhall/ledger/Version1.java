@@ -75,10 +75,11 @@ public final class Version1 {
       throw new MalformedException("a hold has no account");
     }
     Account account = accounts.get(hold.rank());
-    return hold.admittedIn(
+    return hold.with(
         Arrays.stream(hold.limits())
             .mapToObj(limit -> periodAt(account, limit, hold.decidedAtMs()))
-            .toList());
+            .toList(),
+        "");
   }
 
   private Command prepare(Ledger ledger, Command.Admit admit) {

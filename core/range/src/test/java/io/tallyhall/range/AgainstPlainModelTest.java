@@ -63,7 +63,7 @@ class AgainstPlainModelTest {
         random.nextInt(4) == 0
             ? Amounts.of(Map.of("tokens", 20L * random.nextInt(3), "requests", 25L))
             : Rig.tokens(random.nextInt(3) * 17L);
-    return switch (random.nextInt(24)) {
+    return switch (random.nextInt(29)) {
       case 0, 1, 2 -> Request.Decide.charge(SHOP, key, amounts);
       case 3, 4, 5, 6, 7, 8, 9 -> Request.Decide.reserve(SHOP, key, amounts, ttlMs);
       case 10, 11, 12 -> Request.Decide.commit(SHOP, key, Rig.tokens(random.nextInt(4) * 30L));
@@ -79,11 +79,27 @@ class AgainstPlainModelTest {
           random.nextInt(4) == 0
               ? new Request.DeleteLimit(SHOP, limit, null, 0)
               : put(limit, 300 + step);
+      case 22, 23 -> Request.Decide.record(SHOP, key, amounts);
+      case 24 -> Request.Decide.reserve(SHOP, key, amounts, ttlMs).ownedBy("o" + random.nextInt(2));
+      case 25 -> respecify(random, limit, 100 + step);
+      case 26 -> put(limit, 300 + 100 * random.nextInt(2)).withKey("c" + random.nextInt(4));
       default -> new Request.ReadUsage(SHOP, null);
     };
   }
 
-  private static Request put(String name, long size) {
+  /** Mostly with {@code replace}, to another period or meter or back. */
+  private static Request respecify(Random random, String name, long size) {
+    LimitSpec spec =
+        switch (random.nextInt(4)) {
+          case 0 -> LimitSpec.of(name.replace(".burst", ""), PeriodKind.YEAR);
+          case 1 -> LimitSpec.of("requests", PeriodKind.MONTH);
+          default -> put(name, size).spec();
+        };
+    Request.PutLimit put = new Request.PutLimit(SHOP, name, spec, size, null, 0);
+    return random.nextInt(4) == 0 ? put : put.replacing();
+  }
+
+  private static Request.PutLimit put(String name, long size) {
     return new Request.PutLimit(
         SHOP, name, LimitSpec.of(name.replace(".burst", ""), PeriodKind.MONTH), size, null, 0);
   }

@@ -32,6 +32,36 @@ class LateChangeTest {
   }
 
   @Test
+  void aKeyStandsForOneChangeOfOneLimit() {
+    Request.PutLimit first = sized("tokens", 7).withKey("k");
+    Answer answer = rig.ask(first);
+    rig.split(4);
+    rig.settle();
+
+    for (Request other :
+        List.of(
+            sized("tokens", 8).withKey("k"),
+            first.replacing(),
+            new Request.DeleteLimit(SHOP, "tokens", null, 0).withKey("k"))) {
+      assertThat(rig.ask(other).status()).isEqualTo(Status.MISMATCH);
+    }
+    assertThat(rig.ask(first)).isEqualTo(answer);
+    assertThat(rig.usage().limit()).isEqualTo(7);
+    assertThat(rig.ask(sized("seats", 8).withKey("k")).status()).isEqualTo(Status.OK);
+  }
+
+  @Test
+  void aCopyFindsTheRecordThatVersionOneStoredByItsIdAlone() {
+    Request.PutLimit keyed = sized("tokens", 7).withKey("k");
+    Answer first =
+        rig.ask(new Request.PutLimit(SHOP, "tokens", keyed.spec(), 7, null, keyed.changeId()));
+    manyChanges().forEach(rig::ask);
+
+    assertThat(rig.ask(keyed)).isEqualTo(first);
+    assertThat(rig.usage().limit()).isEqualTo(LAST_SIZE);
+  }
+
+  @Test
   void aRefusedDeleteStaysRefused() {
     Request delete = new Request.DeleteLimit(SHOP, "seats", null, 7);
     rig.ask(delete);
@@ -89,5 +119,9 @@ class LateChangeTest {
   private static Request put(long size) {
     return new Request.PutLimit(
         SHOP, "tokens", LimitSpec.of("tokens", PeriodKind.MONTH), size, null, size);
+  }
+
+  private static Request.PutLimit sized(String name, long size) {
+    return new Request.PutLimit(SHOP, name, LimitSpec.of(name, PeriodKind.MONTH), size, null, 0);
   }
 }

@@ -3,6 +3,7 @@ package io.tallyhall.range;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
@@ -14,15 +15,18 @@ import java.util.TreeMap;
 /** The contract for one workspace within one period, written the obvious way: no ranges, no log. */
 final class PlainModel {
   private static final class Counter {
+    final LimitSpec spec;
     final String meter;
     long size;
     long limit;
     long granted;
     long used;
     long held;
+    long overage;
 
-    Counter(String meter) {
-      this.meter = meter;
+    Counter(LimitSpec spec) {
+      this.spec = spec;
+      this.meter = spec.meter();
     }
 
     long remaining() {
@@ -33,6 +37,7 @@ final class PlainModel {
   private static final class Key {
     Op op;
     Amounts amounts;
+    String owner;
     Status decision = Status.VOIDED;
     List<Counter> counters;
     HoldState hold;
@@ -42,8 +47,10 @@ final class PlainModel {
   }
 
   private final Map<String, Counter> live = new TreeMap<>();
-  private final Map<String, Counter> ever = new HashMap<>();
+  private final Map<List<Object>, Counter> ever = new HashMap<>();
   private final Map<String, Long> grants = new HashMap<>();
+  private final Map<List<String>, Request> changes = new HashMap<>();
+  private final Map<Request, String> changeAnswers = new HashMap<>();
   private final Map<String, Key> keys = new HashMap<>();
 
   /** The answer, in the words of {@link #describe}. */
@@ -53,12 +60,15 @@ final class PlainModel {
         .forEach(key -> end(key, HoldState.EXPIRED));
     return switch (request) {
       case Request.Decide decide -> decide(decide, nowMs);
-      case Request.PutLimit put -> put(put);
-      case Request.DeleteLimit delete -> live.remove(delete.name()) == null ? "NOT_FOUND" : "OK";
+      case Request.LimitChange change when change.key().isEmpty() -> change(change);
+      case Request.LimitChange change ->
+          changes.computeIfAbsent(List.of(change.name(), change.key()), _ -> change).equals(change)
+              ? changeAnswers.computeIfAbsent(change, _ -> change(change))
+              : "MISMATCH";
       case Request.Grant grant -> grant(grant);
       default ->
           live.values().stream()
-              .map(c -> List.of(c.limit, c.used, c.held, c.size))
+              .map(c -> List.of(c.limit, c.used, c.held, c.size, c.overage))
               .toList()
               .toString();
     };
@@ -71,16 +81,28 @@ final class PlainModel {
           "FOUND " + found.decision() + " " + (found.hold() == null ? null : found.hold().state());
       case Answer.Usage usage ->
           usage.limits().stream()
-              .map(u -> List.of(u.limit(), u.used(), u.held(), u.nextLimit()))
+              .map(u -> List.of(u.limit(), u.used(), u.held(), u.nextLimit(), u.overage()))
               .toList()
               .toString();
       default -> answer.status().name();
     };
   }
 
+  private String change(Request.LimitChange change) {
+    if (change instanceof Request.PutLimit put) {
+      return put(put);
+    }
+    return live.remove(change.name()) == null ? "NOT_FOUND" : "OK";
+  }
+
   private String put(Request.PutLimit put) {
-    Counter counter = ever.computeIfAbsent(put.name(), _ -> new Counter(put.spec().meter()));
-    if (live.put(put.name(), counter) == null || counter.size != put.size()) {
+    Counter before = live.get(put.name());
+    if (before != null && !before.spec.equals(put.spec()) && !put.replace()) {
+      return "CONFLICT";
+    }
+    Counter counter =
+        ever.computeIfAbsent(List.of(put.name(), put.spec()), _ -> new Counter(put.spec()));
+    if (!counter.equals(live.put(put.name(), counter)) || counter.size != put.size()) {
       long floor = put.size() < counter.size ? counter.used + counter.held : counter.limit;
       counter.size = put.size();
       counter.limit = Math.max(put.size() + counter.granted, floor);
@@ -108,11 +130,9 @@ final class PlainModel {
       return decideNew(request, nowMs);
     } else if (request.op() == Op.LOOKUP) {
       return "FOUND " + key.decision + " " + key.hold;
-    } else if (request.op() == Op.CHARGE || request.op() == Op.RESERVE) {
-      return key.op == null || (key.op == request.op() && key.amounts.equals(request.amounts()))
-          ? key.decision.name()
-          : "MISMATCH";
-    } else if (key.op == Op.CHARGE) {
+    } else if (List.of(Op.CHARGE, Op.RESERVE, Op.RECORD).contains(request.op())) {
+      return replay(key, request);
+    } else if (key.op == Op.CHARGE || key.op == Op.RECORD) {
       return "MISMATCH";
     } else if (request.op() == Op.RELEASE) {
       if (key.hold == HoldState.OPEN) {
@@ -130,12 +150,21 @@ final class PlainModel {
     return commit(key, request.amounts().isEmpty() ? key.amounts : request.amounts());
   }
 
+  private static String replay(Key key, Request.Decide request) {
+    if (key.op != null && (key.op != request.op() || !key.amounts.equals(request.amounts()))) {
+      return "MISMATCH";
+    } else if (key.hold == HoldState.OPEN && !key.owner.equals(request.owner())) {
+      return "CONFLICT";
+    }
+    return key.op == Op.RECORD ? key.commitAnswer : key.decision.name();
+  }
+
   private String decideNew(Request.Decide request, long nowMs) {
     Amounts amounts = request.amounts();
     if (request.finishOnly() || request.op() == Op.RELEASE) {
       keys.put(request.key(), new Key());
       return request.finishOnly() ? "VOIDED" : "RELEASED";
-    } else if (!List.of(Op.CHARGE, Op.RESERVE, Op.CHECK).contains(request.op())) {
+    } else if (!List.of(Op.CHARGE, Op.RESERVE, Op.CHECK, Op.RECORD).contains(request.op())) {
       return "NOT_FOUND";
     }
     Key key = new Key();
@@ -146,6 +175,13 @@ final class PlainModel {
     }
     key.op = request.op();
     key.amounts = amounts;
+    key.owner = request.owner();
+    if (key.op == Op.RECORD) {
+      keys.put(request.key(), key);
+      key.decision = Status.ALLOWED;
+      report(key, amounts);
+      return key.commitAnswer;
+    }
     key.decision =
         key.counters.stream().allMatch(c -> amounts.get(c.meter) <= c.remaining())
             ? Status.ALLOWED
@@ -166,13 +202,21 @@ final class PlainModel {
   private String commit(Key key, Amounts asked) {
     if (key.hold == HoldState.OPEN && asked.toMap().keySet().equals(key.amounts.toMap().keySet())) {
       end(key, HoldState.COMMITTED);
-      Map<String, Long> charged = asked.toMap();
-      key.counters.forEach(c -> charged.merge(c.meter, c.remaining(), Math::min));
-      key.counters.forEach(c -> c.used += charged.get(c.meter));
-      key.committed = asked;
-      key.commitAnswer = "COMMITTED " + charged;
+      report(key, asked);
     }
     return asked.equals(key.committed) ? key.commitAnswer : "MISMATCH";
+  }
+
+  private static void report(Key key, Amounts work) {
+    Map<String, Long> charged = work.toMap();
+    for (Counter counter : key.counters) {
+      long taken = Math.min(work.get(counter.meter), counter.remaining());
+      counter.used += taken;
+      counter.overage += work.get(counter.meter) - taken;
+      charged.merge(counter.meter, taken, Math::min);
+    }
+    key.committed = work;
+    key.commitAnswer = "COMMITTED " + charged;
   }
 
   private static void end(Key key, HoldState state) {

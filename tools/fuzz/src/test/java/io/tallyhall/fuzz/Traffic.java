@@ -95,10 +95,17 @@ final class Traffic {
     ask(Request.Decide.release(WORKSPACE, "c"));
     ask(Request.Decide.charge(WORKSPACE, "too much", Amounts.of("tokens", 90)));
     ask(new Request.Grant(WORKSPACE, "daily", "gift", 10));
+    ask(Request.Decide.reserve(WORKSPACE, "owned", five, 600_000).ownedBy("worker"));
+    ask(Request.Decide.record(WORKSPACE, "done", Amounts.of("tokens", 200)));
+    ask(Request.Decide.lookup(WORKSPACE, "done"));
+    ask(new Request.FindGrants(WORKSPACE, "gift"));
     ask(new Request.ReadUsage(WORKSPACE, null));
     ask(new Request.ListLimits(WORKSPACE));
     ask(new Request.ListHolds(WORKSPACE, Position.home(WORKSPACE), 10));
     ask(new Request.ReadAllotments(WORKSPACE, Position.home(WORKSPACE)));
+    LimitSpec weekly = LimitSpec.of("tokens", PeriodKind.WEEK);
+    ask(new Request.PutLimit(WORKSPACE, "daily", weekly, 100, null, 0).replacing().withKey("move"));
+    ask(new Request.DeleteLimit(WORKSPACE, "none", null, 0).withKey("drop"));
   }
 
   private void startNode() throws IOException {

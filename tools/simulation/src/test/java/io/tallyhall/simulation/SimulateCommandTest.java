@@ -22,6 +22,8 @@ class SimulateCommandTest {
     assertThat(output.toString())
         .contains(Stream.of(Fault.values()).map(fault -> "fault " + fault + " ").toList())
         .contains(Stream.of(Moment.values()).map(moment -> "aimed at " + moment + " ").toList())
+        .contains("COMMIT with a shortfall", "RECORD with a shortfall", "RESERVE CONFLICT")
+        .contains("limit replaced", "PutLimit MISMATCH", "DeleteLimit MISMATCH")
         .contains("CHARGE TOO_OLD", "with a shortfall", "replica dropped", "200 seeds, 0 failed");
   }
 

@@ -12,6 +12,7 @@ import io.tallyhall.ledger.plan.Period;
 import io.tallyhall.ledger.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -246,10 +247,18 @@ public final class Account {
   }
 
   public static Account read(ByteReader in) {
+    return read(in, Periods::read);
+  }
+
+  public static Account readVersion1(ByteReader in) {
+    return read(in, Periods::readVersion1);
+  }
+
+  private static Account read(ByteReader in, Function<ByteReader, Periods> readPeriods) {
     Account account = new Account(in.string(), Position.read(in), Position.read(in), in.bool());
     account.settledVersion = in.varint();
     account.plan = Plan.read(in);
-    account.periodsByLimit.addAll(in.list(Periods::read));
+    account.periodsByLimit.addAll(in.list(readPeriods));
     account.changes.addAll(in.list(PastChange::read));
     return account;
   }

@@ -8,6 +8,7 @@ import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /** One holder's share of one budget. Its methods are the only ways in which budget moves. */
 public final class Allotment {
@@ -19,6 +20,7 @@ public final class Allotment {
   private long admitted;
   private long freed;
   private long openHolds;
+  private long overage;
 
   Allotment(Period period, Pool pool, Figures figures) {
     this.period = period;
@@ -28,10 +30,11 @@ public final class Allotment {
     admitted = figures.admitted();
     freed = figures.freed();
     openHolds = figures.openHolds();
+    overage = figures.overage();
   }
 
   static Allotment unspent(Period period, Pool pool, long free) {
-    return new Allotment(period, pool, new Figures(free, 0, 0, 0, 0));
+    return new Allotment(period, pool, new Figures(free, 0, 0, 0, 0, 0));
   }
 
   public Period period() {
@@ -47,7 +50,7 @@ public final class Allotment {
   }
 
   public Figures figures() {
-    return new Figures(free, used, admitted, freed, openHolds);
+    return new Figures(free, used, admitted, freed, openHolds, overage);
   }
 
   public Link link(Position peer) {
@@ -65,16 +68,19 @@ public final class Allotment {
     used += amount;
   }
 
+  public void addOverage(long amount) {
+    overage = Figures.addOverage(overage, amount);
+  }
+
   public void hold(long amount) {
     take(amount);
     admitted += amount;
     openHolds++;
   }
 
-  /** Ends a hold of {@code held}, of which {@code charged} becomes usage; that may be more. */
+  /** Ends a hold of {@code held}, of which up to {@code charged} becomes usage. */
   public void settle(long held, long charged) {
     long covered = Math.min(held, charged);
-    charge(charged - covered);
     used += covered;
     freed += held - covered;
     free += held - covered;
@@ -166,7 +172,15 @@ public final class Allotment {
   }
 
   static Allotment read(ByteReader in) {
-    Allotment allotment = new Allotment(Period.read(in), Pool.read(in), Figures.read(in));
+    return read(in, Figures::read);
+  }
+
+  static Allotment readVersion1(ByteReader in) {
+    return read(in, Figures::readVersion1);
+  }
+
+  private static Allotment read(ByteReader in, Function<ByteReader, Figures> figures) {
+    Allotment allotment = new Allotment(Period.read(in), Pool.read(in), figures.apply(in));
     for (int left = in.count(); left > 0; left--) {
       allotment.links.put(Position.read(in), Link.read(in));
     }

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.budget;
 
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 
@@ -10,9 +11,11 @@ import io.tallyhall.api.bytes.ByteWriter;
  *
  * @param admitted everything ever charged or held
  * @param freed everything that holds ever gave back
+ * @param overage work that was reported and did not fit; it stops at {@link Rules#MAX_AMOUNT}
  */
-public record Figures(long free, long used, long admitted, long freed, long openHolds) {
-  public static final Figures ZERO = new Figures(0, 0, 0, 0, 0);
+public record Figures(
+    long free, long used, long admitted, long freed, long openHolds, long overage) {
+  public static final Figures ZERO = new Figures(0, 0, 0, 0, 0, 0);
 
   public long held() {
     return admitted - freed - used;
@@ -24,14 +27,24 @@ public record Figures(long free, long used, long admitted, long freed, long open
         used + other.used,
         admitted + other.admitted,
         freed + other.freed,
-        openHolds + other.openHolds);
+        openHolds + other.openHolds,
+        addOverage(overage, other.overage));
   }
 
   public void write(ByteWriter out) {
-    out.varint(free).varint(used).varint(admitted).varint(freed).varint(openHolds);
+    out.varint(free).varint(used).varint(admitted).varint(freed).varint(openHolds).varint(overage);
   }
 
   public static Figures read(ByteReader in) {
-    return new Figures(in.varint(), in.varint(), in.varint(), in.varint(), in.varint());
+    return new Figures(
+        in.varint(), in.varint(), in.varint(), in.varint(), in.varint(), in.varint());
+  }
+
+  static Figures readVersion1(ByteReader in) {
+    return new Figures(in.varint(), in.varint(), in.varint(), in.varint(), in.varint(), 0);
+  }
+
+  static long addOverage(long overage, long more) {
+    return Math.min(overage + more, Rules.MAX_AMOUNT);
   }
 }

@@ -15,25 +15,30 @@ import org.jspecify.annotations.Nullable;
  */
 public record PastChange(long id, Answer answer) {
   /**
-   * Where the change's record lies; null for a grant or a change without an id. Splits fall only on
-   * a {@code keyLow} of 0, so the record stays with the workspace's home.
+   * Where the change's record lies: by its idempotency key if it has one, so that other content
+   * under that key finds it. Null for a grant or a change without an id.
    */
   public static @Nullable Position positionOf(Request.OnWorkspace request) {
+    return request instanceof Request.LimitChange change && !change.key().isEmpty()
+        ? atHome(request, change.name() + " " + change.key())
+        : positionById(request);
+  }
+
+  /** Where the record lies if the change has no key, or if version 1 made it. */
+  public static @Nullable Position positionById(Request.OnWorkspace request) {
     long id = idOf(request);
-    if (id == 0) {
-      return null;
-    }
-    Position hash = Position.of(request.workspace(), Long.toString(id));
-    return new Position(hash.workspace(), 0, hash.keyLow());
+    return id == 0 ? null : atHome(request, Long.toString(id));
   }
 
   /** 0 if it has none. */
   public static long idOf(Request request) {
-    return switch (request) {
-      case Request.PutLimit put -> put.changeId();
-      case Request.DeleteLimit delete -> delete.changeId();
-      default -> 0;
-    };
+    return request instanceof Request.LimitChange change ? change.changeId() : 0;
+  }
+
+  /** Splits fall only on a {@code keyLow} of 0, so this stays with the workspace's home. */
+  private static Position atHome(Request.OnWorkspace request, String text) {
+    Position hash = Position.of(request.workspace(), text);
+    return new Position(hash.workspace(), 0, hash.keyLow());
   }
 
   public void write(ByteWriter out) {

@@ -111,8 +111,16 @@ public final class Periods {
   }
 
   static Periods read(ByteReader in) {
+    return of(in.list(Allotment::read));
+  }
+
+  static Periods readVersion1(ByteReader in) {
+    return of(in.list(Allotment::readVersion1));
+  }
+
+  private static Periods of(List<Allotment> allotments) {
     Periods periods = new Periods();
-    in.list(Allotment::read).forEach(periods::keep);
+    allotments.forEach(periods::keep);
     return periods;
   }
 

@@ -1,8 +1,11 @@
 package io.tallyhall.range.calls;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.KeyRecord;
@@ -25,10 +28,17 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt at a PUT, DELETE or grant: repeat its recorded answer, or log it. */
 final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
+  private static final Outcome KEY_REUSED =
+      new Outcome.Changed(
+          new Answer.Refused(
+              Status.MISMATCH, "this idempotency key was used for another change of this limit"),
+          0);
+
   private final Escrow escrow;
   private final Set<Position> inFlight;
   private final Request.OnWorkspace request;
   private final @Nullable Position recordAt;
+  private boolean lookedById;
 
   /** The reason to give if the change turns out to need a period that could not be opened. */
   private @Nullable String unknownZone;
@@ -59,7 +69,10 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
       var record =
           (KeyRecord.LimitChange)
               KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload()));
-      applied(new Outcome.Changed(record.change().answer(), record.planVersion()));
+      applied(
+          record.change().id() == PastChange.idOf(request)
+              ? new Outcome.Changed(record.change().answer(), record.planVersion())
+              : KEY_REUSED);
     }
   }
 
@@ -68,7 +81,11 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     if (!stillOwned()) {
       return;
     }
-    if (term.node().records().hasRoom()) {
+    Position byId = requireNonNull(PastChange.positionById(request));
+    if (!lookedById && !byId.equals(recordAt)) {
+      lookedById = true;
+      term.node().records().find(byId, this);
+    } else if (term.node().records().hasRoom()) {
       propose();
     } else {
       refuse("busy: no room for more key records");

@@ -98,7 +98,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
       propose(null);
     } else if (request.finishOnly() || request.op() == Op.RELEASE) {
       proposeNew(new Command.Close(call.position()));
-    } else if (request.op().admits()) {
+    } else if (takesBudget()) {
       admit();
     } else {
       propose(null);
@@ -146,7 +146,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
             ? null
             : request.amounts().isEmpty() ? hold.cost() : plan().costOf(request.amounts());
     if (asked != null && asked.hasMetersOf(hold.cost())) {
-      return new Command.Commit(position, asked, false, Proof.NONE);
+      return new Command.Commit(position, asked, false, term.initialProof(position));
     }
     return switch (request.op()) {
       case RELEASE -> new Command.Release(position);
@@ -171,11 +171,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
       refuse(unknownZone);
       return;
     }
-    byte[] key =
-        request.op() == Op.RESERVE ? request.key().getBytes(StandardCharsets.UTF_8) : NO_KEY;
-    Command.Admit admit =
-        new Command.Admit(
-            call.position(), (int) account.slot().keyLow(), cost, request.ttlMs(), key, Proof.NONE);
+    Command.OnNewKey admit = commandFor(account, cost);
     Command ready =
         account.isShared() ? keys.escrow.holder(account).prepare(account, admit) : admit;
     if (ready == null) {
@@ -183,6 +179,22 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     } else {
       proposeNew(ready);
     }
+  }
+
+  private Command.OnNewKey commandFor(Account account, Cost cost) {
+    Position position = call.position();
+    int rank = (int) account.slot().keyLow();
+    Proof proof = term.initialProof(position);
+    if (request.op() == Op.RECORD) {
+      return new Command.RecordWork(position, rank, cost, proof);
+    }
+    byte[] key =
+        request.op() == Op.RESERVE ? request.key().getBytes(StandardCharsets.UTF_8) : NO_KEY;
+    return new Command.Admit(position, rank, cost, request.ttlMs(), key, request.owner(), proof);
+  }
+
+  private boolean takesBudget() {
+    return request.op().admits() || request.op() == Op.RECORD;
   }
 
   /** Runs inside an entry proposed after the look-up, so the key really is unused. */
@@ -195,8 +207,11 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
           new Answer.Refused(
               Status.TOO_OLD,
               "first_sent_at is older than keys are remembered, so this key may have been used"));
-    } else if (!request.op().admits()) {
-      reply(new Answer.Refused(Status.NOT_FOUND, "nothing is recorded under this key"));
+    } else if (!takesBudget()) {
+      reply(
+          plan().limits().isEmpty()
+              ? HomeCalls.noSuchWorkspace()
+              : new Answer.Refused(Status.NOT_FOUND, "nothing is recorded under this key"));
     } else {
       String meter = plan().uncappedMeter(request.amounts());
       if (meter == null) {

@@ -24,12 +24,8 @@ final class Replies {
   /** {@code fresh} says that this very attempt brought the key to that state. */
   static Answer to(Request.Decide request, KeyState state, Plan plan, boolean fresh) {
     return switch (request.op()) {
-      case CHARGE, RESERVE -> decision(request, state, plan, !fresh);
+      case CHARGE, RESERVE, RECORD -> decision(request, state, plan, !fresh);
       case COMMIT, RELEASE, EXTEND -> settlement(request, state, plan, !fresh);
-      case RECORD ->
-          state instanceof KeyRecord.Voided
-              ? new Answer.Closed(Status.VOIDED, true)
-              : mismatch("this key was used for another call");
       case LOOKUP -> found(state, plan);
       case CHECK -> throw new AssertionError("a check has no key");
     };
@@ -48,10 +44,18 @@ final class Replies {
     Cost cost = costOf(state);
     if (cost == null) {
       return new Answer.Closed(Status.VOIDED, replayed);
-    } else if (replayed && isCharge(state) != (request.op() == Op.CHARGE)) {
-      return mismatch("this key was used for a " + (isCharge(state) ? "charge" : "reservation"));
+    } else if (replayed && callOf(state) != request.op()) {
+      return mismatch(usedFor(callOf(state)));
     } else if (replayed && !cost.equals(plan.costOf(request.amounts()))) {
       return mismatch("this key was used with the amounts " + plan.amountsOf(cost));
+    } else if (state instanceof Hold hold && !hold.owner().equals(request.owner())) {
+      return new Answer.Conflict("the hold is open under another owner", HoldState.OPEN);
+    } else if (state instanceof KeyRecord.Recorded record) {
+      return new Answer.Committed(
+          plan.amountsOf(record.charged()),
+          shortfall(record, plan),
+          replayed,
+          record.decidedAtMs());
     }
     return state instanceof KeyRecord.Denied denied
         ? new Answer.Denied(
@@ -61,8 +65,8 @@ final class Replies {
 
   private static Answer settlement(
       Request.Decide request, KeyState state, Plan plan, boolean replayed) {
-    if (isCharge(state)) {
-      return mismatch("this key was used for a charge, which has no hold");
+    if (callOf(state) != Op.RESERVE) {
+      return mismatch(usedFor(callOf(state)) + ", which has no hold");
     }
     boolean release = request.op() == Op.RELEASE;
     return switch (state) {
@@ -83,7 +87,7 @@ final class Replies {
           release
               ? new Answer.Closed(Status.RELEASED, replayed)
               : new Answer.Conflict("the hold was released", HoldState.RELEASED);
-      case KeyRecord.Denied _, KeyRecord.Voided _, KeyRecord.Charged _ ->
+      case KeyRecord.Denied _, KeyRecord.Voided _, KeyRecord.Charged _, KeyRecord.Recorded _ ->
           release
               ? NOTHING_TO_RELEASE
               : new Answer.Conflict("no hold was granted under this key", null);
@@ -103,7 +107,7 @@ final class Replies {
         plan.amountsOf(record.charged()), shortfall(record, plan), replayed);
   }
 
-  private static Amounts shortfall(KeyRecord.Committed record, Plan plan) {
+  private static Amounts shortfall(KeyRecord.Reported record, Plan plan) {
     if (record.asked().equals(record.charged())) {
       return Amounts.NONE;
     }
@@ -121,7 +125,7 @@ final class Replies {
             ? Status.VOIDED
             : state instanceof KeyRecord.Denied ? Status.DENIED : Status.ALLOWED;
     Amounts committed =
-        state instanceof KeyRecord.Committed record
+        state instanceof KeyRecord.Reported record
             ? plan.amountsOf(record.charged())
             : Amounts.NONE;
     return new Answer.Found(
@@ -130,13 +134,27 @@ final class Replies {
         state.decidedAtMs(),
         holdOf(state),
         committed,
-        state instanceof KeyRecord.Committed record ? shortfall(record, plan) : Amounts.NONE,
+        state instanceof KeyRecord.Reported record ? shortfall(record, plan) : Amounts.NONE,
         state instanceof KeyRecord.Denied denied ? plan.limit(denied.limit()).name() : null);
   }
 
-  private static boolean isCharge(KeyState state) {
-    return state instanceof KeyRecord.Charged
-        || (state instanceof KeyRecord.Denied denied && !denied.reservation());
+  /** The call that used the key. A voided key is settled as a reservation's would be. */
+  private static Op callOf(KeyState state) {
+    return switch (state) {
+      case KeyRecord.Charged _ -> Op.CHARGE;
+      case KeyRecord.Denied denied when !denied.reservation() -> Op.CHARGE;
+      case KeyRecord.Recorded _ -> Op.RECORD;
+      default -> Op.RESERVE;
+    };
+  }
+
+  private static String usedFor(Op op) {
+    return "this key was used for a "
+        + switch (op) {
+          case CHARGE -> "charge";
+          case RECORD -> "record";
+          default -> "reservation";
+        };
   }
 
   private static @Nullable Cost costOf(KeyState state) {
@@ -144,6 +162,7 @@ final class Replies {
       case KeyRecord.Charged charged -> charged.cost();
       case Hold hold -> hold.cost();
       case KeyRecord.Committed committed -> committed.cost();
+      case KeyRecord.Recorded recorded -> recorded.asked();
       case KeyRecord.Unused unused -> unused.cost();
       case KeyRecord.Denied denied -> denied.cost();
       case KeyRecord.Voided _ -> null;
@@ -153,7 +172,8 @@ final class Replies {
 
   private static Answer.@Nullable HoldView holdOf(KeyState state) {
     return switch (state) {
-      case KeyRecord.Charged _, KeyRecord.Denied _, KeyRecord.Voided _ -> null;
+      case KeyRecord.Charged _, KeyRecord.Denied _, KeyRecord.Voided _, KeyRecord.Recorded _ ->
+          null;
       case Hold hold -> new Answer.HoldView(HoldState.OPEN, hold.expiresAtMs());
       case KeyRecord.Committed committed ->
           new Answer.HoldView(HoldState.COMMITTED, committed.expiresAtMs());

@@ -60,7 +60,10 @@ final class UsageReader extends Reader {
       }
       Census.Total total = requireNonNull(census.total(budget));
       Limit limit = account.plan().limit(budget.limit());
-      if (!limit.live() && total.sum().used() == 0 && total.sum().openHolds() == 0) {
+      if (!limit.live()
+          && total.sum().used() == 0
+          && total.sum().overage() == 0
+          && total.sum().openHolds() == 0) {
         continue;
       }
       Period period = pool.period();
@@ -76,7 +79,8 @@ final class UsageReader extends Reader {
               period.startMs(),
               period.endMs(),
               closed,
-              !limit.live()));
+              !limit.live(),
+              total.sum().overage()));
     }
     return new Answer.Usage(usage);
   }

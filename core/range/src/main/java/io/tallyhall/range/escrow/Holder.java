@@ -62,18 +62,18 @@ public final class Holder {
   }
 
   /** The command to propose at once, or null if the request should be parked instead. */
-  public Command.@Nullable Spending prepare(Account account, Command.Admit admit) {
-    demand.note(account.plan(), admit.cost());
-    if (Ledger.hasFree(account, admit.cost(), term.nowMs())) {
+  public Command.@Nullable Spending prepare(Account account, Command.OnNewKey command) {
+    demand.note(account.plan(), command.cost());
+    if (Ledger.hasFree(account, command.cost(), term.nowMs())) {
       if (!expectingNotice && isLow(account)) {
         askSoon();
       }
-      return admit;
+      return command;
     }
-    Command.Spending proven = admit.with(byUsageAlone);
+    Command.Spending proven = command.with(byUsageAlone);
     List<Units> needs = term.ledger().needs(proven, term.nowMs());
     // At home, a period that is not stored yet is opened by the same entry.
-    return (needs == null ? account.isHome() : needs.isEmpty()) ? proven : null;
+    return (needs == null ? account.isHome() : areFree(account, needs, Map.of())) ? proven : null;
   }
 
   public void park(Parked request) {
@@ -197,19 +197,23 @@ public final class Holder {
     dismiss(
         request -> {
           List<Units> needs = term.ledger().needs(request.command, term.nowMs());
-          if (needs == null) {
+          if (needs == null || !areFree(account, needs, spare)) {
             return false;
-          }
-          for (Units need : needs) {
-            if (need.amount()
-                > account.peek(need.budget()).free() + spare.getOrDefault(need.budget(), 0L)) {
-              return false;
-            }
           }
           needs.forEach(need -> spare.merge(need.budget(), -need.amount(), Long::sum));
           return true;
         },
         request -> request.retry(request.command));
+  }
+
+  private static boolean areFree(Account account, List<Units> needs, Map<Budget, Long> spare) {
+    for (Units need : needs) {
+      if (need.amount()
+          > account.peek(need.budget()).free() + spare.getOrDefault(need.budget(), 0L)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void afterNotice(Letter.Notice notice) {

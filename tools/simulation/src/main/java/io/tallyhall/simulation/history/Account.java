@@ -1,10 +1,13 @@
 package io.tallyhall.simulation.history;
 
 import static io.tallyhall.simulation.history.Exchange.CLOCK_ERROR;
+import static java.util.Objects.requireNonNull;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +19,7 @@ final class Account {
 
   final LimitStory limit;
   final Period period;
-  final List<Spending> spendings = new ArrayList<>();
+  final Map<KeyStory, Spending> spendings = new LinkedHashMap<>();
   final List<TopUp> topUps = new ArrayList<>();
 
   Account(LimitStory limit, Period period) {
@@ -26,7 +29,7 @@ final class Account {
 
   long sum(ToLongFunction<Spending> part) {
     long sum = 0;
-    for (Spending spending : spendings) {
+    for (Spending spending : spendings.values()) {
       sum += part.applyAsLong(spending);
     }
     return sum;
@@ -38,6 +41,19 @@ final class Account {
 
   long mostTaken(long from, long to) {
     return sum(spending -> spending.mostTaken(from, to));
+  }
+
+  /** Whether nothing can have been left, had the key's commit or record used that much. */
+  boolean mayBeFullWith(KeyStory key, long used) {
+    Spending own = requireNonNull(spendings.get(key));
+    long from = own.useAskedAt();
+    long to = own.useSeenAt();
+    long others = mostTaken(from, to) - own.mostTaken(from, to);
+    return others + used >= leastLimit(from, to);
+  }
+
+  void tookExactly(KeyStory key, long used) {
+    spendings.put(key, requireNonNull(spendings.get(key)).usingExactly(used));
   }
 
   long leastLimit(long from, long to) {

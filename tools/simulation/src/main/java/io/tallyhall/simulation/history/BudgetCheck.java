@@ -13,10 +13,12 @@ import java.util.stream.Stream;
 
 /** The promises about one workspace's budget: P5 and P8. */
 final class BudgetCheck {
+  private final LimitStories stories;
   private final Collection<LimitStory> limits;
 
-  BudgetCheck(Collection<LimitStory> limits) {
-    this.limits = limits;
+  BudgetCheck(LimitStories stories) {
+    this.stories = stories;
+    this.limits = stories.all();
   }
 
   /** Enters an allowed key in the account of every limit that may have applied to it. */
@@ -31,13 +33,41 @@ final class BudgetCheck {
       key.require(!applying.isEmpty(), "P5", "allowed on a meter that no limit caps");
       for (LimitStory limit : applying) {
         boolean sure = applying.size() == 1 || limit.mustExist(key.askedAt, key.decisionSeenAt);
+        Spending spending = spending(key, meter, sure);
         limit
             .accountAt(requireNonNull(key.decidedAtMs))
             .spendings
-            .add(
-                key.isHold()
-                    ? hold(key, limit, sure)
-                    : Spending.charge(sure, amounts.get(meter), key.askedAt, key.decisionSeenAt));
+            .put(key, applying.size() == 1 ? spending.usingExactly(spending.usedLow()) : spending);
+      }
+    }
+  }
+
+  /**
+   * Once every key is entered. A shortfall needs a limit that was full with just what the answer
+   * says, and a limit that had room for all the work took all of it.
+   */
+  void placeShortfall(KeyStory key) {
+    for (String meter : key.reported().toMap().keySet()) {
+      long reported = key.reported().get(meter);
+      long fitted = requireNonNull(key.committed).get(meter);
+      if (fitted == reported) {
+        continue;
+      }
+      List<Account> accounts =
+          on(meter)
+              .map(limit -> limit.accountAt(requireNonNull(key.decidedAtMs)))
+              .filter(account -> account.spendings.containsKey(key))
+              .toList();
+      List<Account> tightest =
+          accounts.stream().filter(account -> account.mayBeFullWith(key, fitted)).toList();
+      key.require(
+          !tightest.isEmpty(), "P8", "a shortfall on " + meter + " while every limit had room");
+      for (Account account : accounts) {
+        if (tightest.equals(List.of(account))) {
+          account.tookExactly(key, fitted);
+        } else if (!account.mayBeFullWith(key, reported - 1)) {
+          account.tookExactly(key, reported);
+        }
       }
     }
   }
@@ -45,7 +75,7 @@ final class BudgetCheck {
   void checkNoLimitWasExceeded() {
     for (LimitStory limit : limits) {
       for (Account account : limit.accounts()) {
-        for (Spending spending : account.spendings) {
+        for (Spending spending : account.spendings.values()) {
           checkWithinLimit(account, spending.allowedAt() + 1);
           if (spending.usedLow() > spending.amount()) {
             checkWithinLimit(account, spending.useSeenAt() + 1);
@@ -55,12 +85,11 @@ final class BudgetCheck {
     }
   }
 
-  /** Denials, shortfalls and {@code no_limit} each need a reason. */
+  /** Denials and {@code no_limit} each need a reason. */
   void checkRefusals(KeyStory key) {
     for (Exchange attempt : key.attempts) {
       switch (attempt.answer()) {
         case Answer.Denied denied -> checkDenial(attempt, denied, key.askedAt, key.decisionSeenAt);
-        case Answer.Committed committed -> checkShortfall(key, committed);
         case null, default -> checkNoLimit(attempt);
       }
     }
@@ -75,10 +104,13 @@ final class BudgetCheck {
     }
   }
 
-  private static Spending hold(KeyStory key, LimitStory limit, boolean sure) {
-    long amount = requireNonNull(key.admission).amounts().get(limit.spec.meter());
-    long used = key.committed == null ? 0 : key.committed.get(limit.spec.meter());
-    boolean excessCounts = limit.mustExist(key.askedAt, key.endingSeenAt);
+  private static Spending spending(KeyStory key, String meter, boolean sure) {
+    long amount = requireNonNull(key.admission).amounts().get(meter);
+    if (!key.isHold()) {
+      long fitted = key.isRecord() ? requireNonNull(key.committed).get(meter) : amount;
+      return Spending.atOnce(sure, amount, fitted, key.askedAt, key.decisionSeenAt);
+    }
+    long reported = key.reported().get(meter);
     return new Spending(
         sure,
         amount,
@@ -86,8 +118,9 @@ final class BudgetCheck {
         key.decisionSeenAt,
         key.surelyOpenUntil(),
         key.possiblyOpenUntil(),
-        excessCounts ? used : Math.min(used, amount),
-        used,
+        reported,
+        key.committed == null ? 0 : key.committed.get(meter),
+        reported,
         key.commitAskedAt,
         key.committed == null ? NEVER : key.endingSeenAt);
   }
@@ -104,8 +137,7 @@ final class BudgetCheck {
   }
 
   private void checkDenial(Exchange attempt, Answer.Denied denied, long from, long to) {
-    LimitStory limit =
-        limits.stream().filter(l -> l.name.equals(denied.limit())).findAny().orElse(null);
+    LimitStory limit = stories.named(denied.limit(), denied.resetsAtMs());
     attempt.require(limit != null && limit.mayExist(from, to), "P8", "there was no such limit");
     Account account = requireNonNull(limit).accountAt(denied.decidedAtMs());
     attempt.require(
@@ -118,20 +150,6 @@ final class BudgetCheck {
           false,
           "P8",
           "%s: denied with at most %d of at least %d taken".formatted(account, taken, size));
-    }
-  }
-
-  private void checkShortfall(KeyStory key, Answer.Committed committed) {
-    long from = key.commitAskedAt;
-    long to = key.endingSeenAt;
-    for (String meter : committed.shortfall().toMap().keySet()) {
-      key.require(
-          on(meter)
-              .filter(limit -> limit.mayExist(key.askedAt, to))
-              .map(limit -> limit.accountAt(requireNonNull(key.decidedAtMs)))
-              .anyMatch(account -> account.mostTaken(from, to) >= account.leastLimit(from, to)),
-          "P8",
-          "a shortfall on " + meter + " while every limit had room");
     }
   }
 
@@ -156,7 +174,11 @@ final class BudgetCheck {
     if (attempt.status() == Status.NO_LIMIT) {
       attempt.require(
           KeyStory.request(attempt).amounts().toMap().keySet().stream()
-              .anyMatch(m -> on(m).noneMatch(l -> l.mustExist(attempt.start(), attempt.end()))),
+              .anyMatch(
+                  m ->
+                      on(m)
+                          .noneMatch(
+                              l -> stories.nameMustExist(l.name, attempt.start(), attempt.end()))),
           "P2",
           "every meter had an acknowledged limit");
     }

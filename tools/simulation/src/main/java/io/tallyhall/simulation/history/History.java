@@ -7,7 +7,6 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +47,7 @@ public final class History {
     callsByAttempt.forEach((attempt, call) -> CallCheck.check(call, attempt));
     Map<String, List<Exchange>> callsByKey = group(calls, History::decisionKey);
     for (List<Exchange> attempts : attemptsByWorkspace.values()) {
-      Collection<LimitStory> limits = limits(attempts);
+      LimitStories limits = new LimitStories(group(attempts, History::changeKey).values());
       BudgetCheck budget = new BudgetCheck(limits);
       List<KeyStory> keys = new ArrayList<>();
       group(attempts, History::decisionKey)
@@ -60,6 +59,7 @@ public final class History {
                 budget.enter(key);
                 keys.add(key);
               });
+      keys.forEach(budget::placeShortfall);
       budget.checkNoLimitWasExceeded();
       keys.forEach(budget::checkRefusals);
       ReadCheck reads = new ReadCheck(limits);
@@ -99,9 +99,8 @@ public final class History {
               || key.attempts.stream().anyMatch(attempt -> answer.equals(attempt.answer())),
           "router",
           "no node gave this answer");
-      Op op = KeyStory.op(call);
       inDoubt |=
-          (op == Op.CHARGE || op == Op.RESERVE)
+          KeyStory.usesAKey(KeyStory.op(call))
               && call.start() < key.askedAt
               && !call.wasTurnedAway();
     }
@@ -109,23 +108,6 @@ public final class History {
         inDoubt || key.decision != Status.ALLOWED,
         "P6",
         "charged, though every caller was told moving or busy");
-  }
-
-  private static Collection<LimitStory> limits(List<Exchange> attempts) {
-    Map<String, LimitStory> limits = new TreeMap<>();
-    for (List<Exchange> change : group(attempts, History::changeKey).values()) {
-      switch (change.getFirst().request()) {
-        case Request.PutLimit put ->
-            limits
-                .computeIfAbsent(put.name(), name -> new LimitStory(name, put.spec()))
-                .addChange(change);
-        case Request.DeleteLimit delete ->
-            requireNonNull(limits.get(delete.name())).addChange(change);
-        case Request.Grant grant -> requireNonNull(limits.get(grant.name())).addGrant(change);
-        default -> throw new AssertionError(change);
-      }
-    }
-    return limits.values();
   }
 
   private static @Nullable String decisionKey(Request request) {

@@ -13,6 +13,7 @@ import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -32,6 +33,7 @@ final class KeyCheck {
     check.decisionHasACause();
     check.firstAnswersAreGivenOnce();
     key.attempts.forEach(check::answerFitsTheStory);
+    check.holdHasOneOwner();
     if (key.isHold()) {
       check.endingHasACause();
       key.attempts.forEach(check::holdIsShownAsItWas);
@@ -82,10 +84,15 @@ final class KeyCheck {
     boolean clashes = clashes(request(attempt));
     switch (attempt.status()) {
       case MOVING, BUSY, UNKNOWN -> {}
-      case ALLOWED, DENIED, VOIDED -> require(admits && !clashes, "P3", attempt);
+      case ALLOWED, DENIED, VOIDED ->
+          require(
+              (admits || (op == Op.RECORD && attempt.status() == Status.VOIDED)) && !clashes,
+              "P3",
+              attempt);
       case COMMITTED -> {
-        require(op == Op.COMMIT && key.isHold() && !clashes, "P3", attempt);
-        commitAddsUp(attempt);
+        require((op == Op.RECORD || (op == Op.COMMIT && key.isHold())) && !clashes, "P3", attempt);
+        Answer.Committed answer = (Answer.Committed) requireNonNull(attempt.answer());
+        commitAddsUp(answer.amounts(), answer.shortfall());
       }
       case RELEASED ->
           require(
@@ -94,17 +101,10 @@ final class KeyCheck {
               attempt);
       case EXTENDED -> require(op == Op.EXTEND && key.isHold(), "P3", attempt);
       case EXPIRED -> require(settles && key.isHold(), "P3", attempt);
-      case CONFLICT -> require(conflicts(op), "P3", attempt);
+      case CONFLICT -> require(conflicts(attempt), "P3", attempt);
       case MISMATCH -> require(clashes, "P3", attempt);
-      case FOUND ->
-          require(
-              op == Op.LOOKUP
-                  && (key.decision == Status.VOIDED
-                      || (attempt.answer() instanceof Answer.Found found
-                          && found.amounts().equals(requireNonNull(key.admission).amounts()))),
-              "P3",
-              attempt);
-      case NO_LIMIT -> require(admits && mayBeUnknown(attempt), "P3", attempt);
+      case FOUND -> lookupShowsTheStory(attempt, (Answer.Found) requireNonNull(attempt.answer()));
+      case NO_LIMIT -> require(KeyStory.usesAKey(op) && mayBeUnknown(attempt), "P3", attempt);
       case NOT_FOUND ->
           require((settles || op == Op.LOOKUP) && mayBeUnknown(attempt), "P2", attempt);
       case TOO_OLD ->
@@ -125,16 +125,24 @@ final class KeyCheck {
       case CHARGE, RESERVE, RECORD ->
           request.op() != requireNonNull(first).op() || !request.amounts().equals(first.amounts());
       case COMMIT, RELEASE, EXTEND ->
-          (first != null && first.op() == Op.CHARGE)
+          (first != null && first.op() != Op.RESERVE)
               || (request.op() == Op.COMMIT
                   && !request.amounts().equals(requireNonNull(key.commit).amounts()));
       case CHECK, LOOKUP -> false;
     };
   }
 
-  private boolean conflicts(Op op) {
+  private boolean conflicts(Exchange attempt) {
     boolean neverGranted = key.decision != Status.ALLOWED;
-    return switch (op) {
+    return switch (op(attempt)) {
+      case RESERVE ->
+          Sighting.of(attempt.answer()).hold() == HoldState.OPEN
+              && !clashes(request(attempt))
+              && key.firstStart(
+                      other ->
+                          op(other) == Op.RESERVE
+                              && !request(other).owner().equals(request(attempt).owner()))
+                  < attempt.end();
       case COMMIT -> neverGranted || key.ending == HoldState.RELEASED;
       case RELEASE -> key.ending == HoldState.COMMITTED;
       case EXTEND ->
@@ -149,18 +157,50 @@ final class KeyCheck {
     return attempt.start() < key.decisionSeenAt || attempt.end() - endedAt > RETENTION;
   }
 
-  private void commitAddsUp(Exchange attempt) {
-    Answer.Committed answer = (Answer.Committed) requireNonNull(attempt.answer());
-    Amounts held = requireNonNull(key.admission).amounts();
-    Amounts asked = request(attempt).amounts().isEmpty() ? held : request(attempt).amounts();
-    for (String meter : held.toMap().keySet()) {
-      long charged = answer.amounts().get(meter);
+  private void lookupShowsTheStory(Exchange attempt, Answer.Found found) {
+    require(
+        op(attempt) == Op.LOOKUP
+            && (key.decision == Status.VOIDED
+                || found.amounts().equals(requireNonNull(key.admission).amounts()))
+            && (found.limit() != null) == (key.decision == Status.DENIED)
+            && key.attempts.stream()
+                .allMatch(
+                    other ->
+                        !(other.answer() instanceof Answer.Denied denied)
+                            || denied.limit().equals(found.limit())),
+        "P3",
+        attempt);
+    if (!found.committed().isEmpty()) {
+      commitAddsUp(found.committed(), found.shortfall());
+    }
+  }
+
+  private void commitAddsUp(Amounts committed, Amounts shortfall) {
+    Amounts held = key.isRecord() ? Amounts.NONE : requireNonNull(key.admission).amounts();
+    Amounts asked = key.reported();
+    for (String meter : asked.toMap().keySet()) {
+      long charged = committed.get(meter);
       key.require(
-          charged + answer.shortfall().get(meter) == asked.get(meter)
+          charged + shortfall.get(meter) == asked.get(meter)
               && charged >= Math.min(asked.get(meter), held.get(meter)),
           "P1",
           "a commit does not add up");
     }
+  }
+
+  /** One owner is told to go ahead, and that owner is never told otherwise. */
+  private void holdHasOneOwner() {
+    Set<String> admitted = new TreeSet<>();
+    Set<String> refused = new TreeSet<>();
+    for (Exchange attempt : key.attempts) {
+      if (op(attempt) == Op.RESERVE && Sighting.of(attempt.answer()).hold() == HoldState.OPEN) {
+        (attempt.status() == Status.ALLOWED ? admitted : refused).add(request(attempt).owner());
+      }
+    }
+    key.require(
+        admitted.size() <= 1 && Collections.disjoint(admitted, refused),
+        "owner",
+        "an open hold does not have one owner");
   }
 
   private void endingHasACause() {

@@ -24,7 +24,7 @@ final class KeyStory {
 
   final List<Exchange> attempts;
 
-  /** The key's first charge or reservation; any other one is a deliberate mismatch. */
+  /** The key's first charge, reservation or record; any other one is a deliberate mismatch. */
   final Request.@Nullable Decide admission;
 
   final Request.@Nullable Decide commit;
@@ -48,7 +48,7 @@ final class KeyStory {
 
   KeyStory(List<Exchange> attempts) {
     this.attempts = attempts;
-    admission = firstRequest(op -> op == Op.CHARGE || op == Op.RESERVE);
+    admission = firstRequest(KeyStory::usesAKey);
     commit = firstRequest(op -> op == Op.COMMIT);
     decision = agreed("P3", "decisions", Sighting::decision);
     decidedAtMs = agreed("P1", "times of decision", Sighting::decidedAtMs);
@@ -66,6 +66,25 @@ final class KeyStory {
 
   static Op op(Exchange attempt) {
     return request(attempt).op();
+  }
+
+  /** Whether the call can be the first under a key, and take budget. */
+  static boolean usesAKey(Op op) {
+    return op.admits() || op == Op.RECORD;
+  }
+
+  boolean isRecord() {
+    return admission != null && admission.op() == Op.RECORD;
+  }
+
+  /** The work that its commit or record reported, if that went through. */
+  Amounts reported() {
+    if (committed == null) {
+      return Amounts.NONE;
+    }
+    return isRecord() || requireNonNull(commit).amounts().isEmpty()
+        ? requireNonNull(admission).amounts()
+        : requireNonNull(commit).amounts();
   }
 
   boolean isHold() {
@@ -144,7 +163,7 @@ final class KeyStory {
     if (decision == Status.VOIDED) {
       return request.finishOnly() || request.op() == Op.RELEASE;
     }
-    return (request.op() == Op.CHARGE || request.op() == Op.RESERVE) && !request.finishOnly();
+    return usesAKey(request.op()) && !request.finishOnly();
   }
 
   private static boolean wasReleased(Exchange attempt) {

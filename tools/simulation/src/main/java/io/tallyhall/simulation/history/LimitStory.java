@@ -3,10 +3,8 @@ package io.tallyhall.simulation.history;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Status;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,33 +32,25 @@ final class LimitStory {
     this.spec = spec;
   }
 
-  /** Takes all the attempts of the next change. */
-  void addChange(List<Exchange> attempts) {
-    Exchange done = firstAnswered(attempts, Status.OK);
-    if (done == null) {
-      return;
-    }
-    boolean exists = done.request() instanceof Request.PutLimit;
-    long size =
-        done.request() instanceof Request.PutLimit put ? put.size() : changes.getLast().size();
-    if (exists
-        && !changes.isEmpty()
-        && changes.getLast().exists()
-        && changes.getLast().size() == size) {
+  /** The next change: a put of that size, or with none a delete. */
+  void addChange(@Nullable Long newSize, long askedAt, long seenAt) {
+    boolean exists = newSize != null;
+    long size = newSize == null ? changes.getLast().size() : newSize;
+    if (exists && exists() && changes.getLast().size() == size) {
       return; // It changed nothing, so an earlier cut still stands where it stopped.
     }
-    long askedAt = attempts.getFirst().start();
     Change last = changes.isEmpty() ? null : changes.getLast();
-    Cut cut = last == null ? null : size < last.size() ? new Cut(askedAt, done.end()) : last.cut();
-    changes.add(new Change(exists, size, cut, askedAt, done.end()));
+    Cut cut = last == null ? null : size < last.size() ? new Cut(askedAt, seenAt) : last.cut();
+    changes.add(new Change(exists, size, cut, askedAt, seenAt));
   }
 
-  /** Takes all the attempts of one grant key. */
-  void addGrant(List<Exchange> attempts) {
-    Exchange done = firstAnswered(attempts, Status.GRANTED);
-    if (done == null || !(done.answer() instanceof Answer.Granted first)) {
-      return;
-    }
+  /** Whether it exists after the changes added so far. */
+  boolean exists() {
+    return !changes.isEmpty() && changes.getLast().exists();
+  }
+
+  /** Takes all the attempts of one grant key; {@code done} was answered first. */
+  void addGrant(List<Exchange> attempts, Exchange done, Answer.Granted first) {
     for (Exchange attempt : attempts) {
       if (attempt.answer() instanceof Answer.Granted again) {
         attempt.require(
@@ -114,12 +104,5 @@ final class LimitStory {
 
   Collection<Account> accounts() {
     return accounts.values();
-  }
-
-  private static @Nullable Exchange firstAnswered(List<Exchange> attempts, Status status) {
-    return attempts.stream()
-        .filter(attempt -> attempt.status() == status)
-        .min(Comparator.comparingLong(Exchange::end))
-        .orElse(null);
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one answer reveals about its key; null where it says nothing.
  *
- * @param committed what a commit charged
+ * @param committed what a commit or a record charged
  */
 record Sighting(
     @Nullable Status decision,
@@ -25,7 +25,7 @@ record Sighting(
       case Answer.Denied d -> decided(Status.DENIED, d.decidedAtMs(), null, null);
       case Answer.Found f -> decided(f.decision(), f.decidedAtMs(), f.hold(), f.committed());
       case Answer.Committed c ->
-          new Sighting(Status.ALLOWED, null, HoldState.COMMITTED, null, c.amounts());
+          new Sighting(Status.ALLOWED, c.decidedAtMs(), HoldState.COMMITTED, null, c.amounts());
       case Answer.Extended e ->
           new Sighting(Status.ALLOWED, null, HoldState.OPEN, e.expiresAtMs(), null);
       case Answer.Conflict c when c.hold() != null ->
@@ -41,7 +41,8 @@ record Sighting(
   private static Sighting decided(
       Status decision, long atMs, Answer.@Nullable HoldView hold, @Nullable Amounts committed) {
     return hold == null
-        ? new Sighting(decision, atMs, null, null, null)
+        ? new Sighting(
+            decision, atMs, null, null, Amounts.NONE.equals(committed) ? null : committed)
         : new Sighting(
             decision,
             atMs,

@@ -5,6 +5,7 @@ package io.tallyhall.simulation.history;
  * instant it was allowed.
  *
  * @param sure false if the limit was being put or deleted meanwhile, and so may not have applied
+ * @param reported the work that it reported, which is usage or else overage
  * @param usedLow the least that became usage, as {@code usedHigh} is the most
  */
 record Spending(
@@ -14,13 +15,39 @@ record Spending(
     long allowedAt,
     long surelyOpenUntil,
     long possiblyOpenUntil,
+    long reported,
     long usedLow,
     long usedHigh,
     long useAskedAt,
     long useSeenAt) {
 
-  static Spending charge(boolean sure, long amount, long askedAt, long allowedAt) {
-    return new Spending(sure, amount, askedAt, allowedAt, 0, 0, amount, amount, askedAt, allowedAt);
+  /** A charge, or a record of which at least {@code fitted} became usage. */
+  static Spending atOnce(boolean sure, long reported, long fitted, long askedAt, long allowedAt) {
+    return new Spending(
+        sure, fitted, askedAt, allowedAt, 0, 0, reported, fitted, reported, askedAt, allowedAt);
+  }
+
+  Spending usingExactly(long used) {
+    return new Spending(
+        sure,
+        amount,
+        askedAt,
+        allowedAt,
+        surelyOpenUntil,
+        possiblyOpenUntil,
+        reported,
+        used,
+        used,
+        useAskedAt,
+        useSeenAt);
+  }
+
+  long leastReported(long at) {
+    return sure && useSeenAt < at ? reported : 0;
+  }
+
+  long mostReported(long at) {
+    return useAskedAt < at ? reported : 0;
   }
 
   long leastUsed(long at) {

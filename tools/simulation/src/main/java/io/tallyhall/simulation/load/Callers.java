@@ -114,7 +114,11 @@ final class Callers {
             ? "call gave up " + answer.status()
             : "answer " + call + " " + answer.status());
     if (answer instanceof Answer.Committed committed && !committed.shortfall().isEmpty()) {
-      world.reached("answer COMMIT with a shortfall");
+      world.reached("answer " + call + " with a shortfall");
+    } else if (request instanceof Request.PutLimit put
+        && put.replace()
+        && answer instanceof Answer.Limit) {
+      world.reached("limit replaced");
     }
   }
 }

@@ -27,6 +27,9 @@ final class Key {
 
   void admit() {
     send(admission);
+    if (!admission.owner().isEmpty() && dice.chance(0.5)) {
+      send(rival());
+    }
   }
 
   void followUp() {
@@ -45,23 +48,44 @@ final class Key {
 
   /** Changes nothing once the key is decided, so it is safe at any age. */
   void askAgain() {
-    send(dice.pick(List.of(admission, admission, admission.asFinishOnly(), lookup())));
+    send(dice.pick(List.of(admission, rival(), finish(), lookup())));
   }
 
   void askUntilAnswered() {
-    callers.insist(dice.pick(List.of(admission.asFinishOnly(), lookup())), _ -> {});
+    callers.insist(dice.pick(List.of(finish(), lookup())), _ -> {});
   }
 
   /** Leaves nothing in doubt, so that the history can be judged. A hold may stay open. */
   void settle() {
+    if (admission.op() == Op.RECORD) {
+      releaseAndLookUp();
+      return;
+    }
     callers.insist(
         admission.asFinishOnly(),
-        _ -> {
+        answer -> {
           if (admission.op() == Op.RESERVE && (commitSent || dice.chance(0.5))) {
-            callers.insist(
-                about(Op.RELEASE, Amounts.NONE, 0), _ -> callers.insist(lookup(), _ -> {}));
+            releaseAndLookUp();
+          } else if (answer instanceof Answer.Conflict) {
+            callers.insist(lookup(), _ -> {});
           }
         });
+  }
+
+  /** A release also closes the key of a record that never arrived. */
+  private void releaseAndLookUp() {
+    callers.insist(about(Op.RELEASE, Amounts.NONE, 0), _ -> callers.insist(lookup(), _ -> {}));
+  }
+
+  private Request.Decide finish() {
+    return admission.op() == Op.RECORD ? admission : admission.asFinishOnly();
+  }
+
+  /** The same reservation from another caller, if it has an owner. */
+  private Request.Decide rival() {
+    return admission.owner().isEmpty()
+        ? admission
+        : admission.ownedBy(dice.pick(List.of("", "rival")));
   }
 
   private void commit() {
@@ -73,15 +97,18 @@ final class Key {
   private Request.Decide misuse() {
     Map<String, Long> more = admission.amounts().toMap();
     more.replaceAll((meter, amount) -> amount + commitAmounts.get(meter) + 1);
-    if (committed) {
+    if (committed && admission.op() == Op.RESERVE) {
       return about(Op.COMMIT, Amounts.of(more), 0);
     }
     Request.Decide otherAmounts = about(admission.op(), Amounts.of(more), admission.ttlMs());
+    Request.Decide otherCall =
+        about(admission.op() == Op.RECORD ? Op.CHARGE : Op.RECORD, admission.amounts(), 0);
     return admission.op() == Op.RESERVE
-        ? dice.pick(List.of(otherAmounts, about(Op.CHARGE, admission.amounts(), 0)))
+        ? dice.pick(List.of(otherAmounts, otherCall, about(Op.CHARGE, admission.amounts(), 0)))
         : dice.pick(
             List.of(
                 otherAmounts,
+                otherCall,
                 about(Op.RESERVE, admission.amounts(), 1_000),
                 about(Op.COMMIT, Amounts.NONE, 0),
                 about(Op.RELEASE, Amounts.NONE, 0)));
@@ -106,7 +133,10 @@ final class Key {
     callers.call(
         request,
         answer -> {
-          decided |= answer instanceof Answer.Allowed || answer instanceof Answer.Denied;
+          decided |=
+              answer instanceof Answer.Allowed
+                  || answer instanceof Answer.Denied
+                  || answer instanceof Answer.Committed;
           committed |= answer instanceof Answer.Committed;
         });
   }

@@ -26,6 +26,7 @@ public final class Workload {
   private final List<Workspace> workspaces = new ArrayList<>();
   private final List<Key> keys = new ArrayList<>();
   private final double reserveShare;
+  private final double recordShare;
   private final double changeShare;
   private final double grantShare;
   private int settledKeys;
@@ -40,6 +41,7 @@ public final class Workload {
       workspaces.add(new Workspace("w" + dice.between(100, 999) + "-" + i, world, callers));
     }
     reserveShare = dice.pickInt(0, 30, 60, 90) / 100.0;
+    recordShare = dice.pickInt(0, 10, 50) / 100.0;
     changeShare = dice.pickInt(0, 1, 5) / 100.0;
     grantShare = dice.pickInt(0, 1, 5) / 100.0;
   }
@@ -141,7 +143,9 @@ public final class Workload {
             dice,
             reserves
                 ? admission(workspace, Op.RESERVE, amounts, ttlMs)
-                : admission(workspace, Op.CHARGE, amounts, 0),
+                    .ownedBy(dice.chance(0.3) ? "first" : "")
+                : admission(
+                    workspace, dice.chance(recordShare) ? Op.RECORD : Op.CHARGE, amounts, 0),
             commitOf(amounts));
     keys.add(key);
     key.admit();

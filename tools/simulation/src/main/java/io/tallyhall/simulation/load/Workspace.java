@@ -15,6 +15,7 @@ import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -28,7 +29,11 @@ final class Workspace {
   /** A limit as its one administrator knows it. */
   private static final class Limit {
     final String name;
-    final LimitSpec spec;
+    LimitSpec spec;
+
+    /** What it is replaced by, and then replaces again; null for a lifetime limit. */
+    @Nullable LimitSpec other;
+
     boolean exists;
     long lastTaken;
 
@@ -68,7 +73,10 @@ final class Workspace {
           period != PeriodKind.LIFETIME && dice.chance(0.7)
               ? Long.valueOf(world.epochMillis() + dice.between(1_000, 12_000))
               : null;
-      limits.add(new Limit("limit" + i, new LimitSpec(dice.pick(METERS), period, "UTC", anchorMs)));
+      Limit limit =
+          new Limit("limit" + i, new LimitSpec(dice.pick(METERS), period, "UTC", anchorMs));
+      limit.other = period == PeriodKind.LIFETIME ? null : shifted(limit.spec);
+      limits.add(limit);
     }
   }
 
@@ -95,6 +103,11 @@ final class Workspace {
     Limit limit = dice.pick(limits);
     if (limit.exists && dice.chance(0.15)) {
       change(limit, new Request.DeleteLimit(name, limit.name, null, dice.random().nextLong()));
+    } else if (limit.exists && limit.other != null && dice.chance(0.25)) {
+      LimitSpec old = limit.spec;
+      limit.spec = limit.other;
+      limit.other = old;
+      change(limit, putOf(limit, null).replacing());
     } else {
       put(limit, dice.chance(0.1) ? Long.valueOf(Rules.MAX_AMOUNT) : null);
     }
@@ -127,7 +140,7 @@ final class Workspace {
     } else {
       Long atMs =
           dice.chance(0.2) ? Long.valueOf(world.epochMillis() - dice.between(1_000, 70_000)) : null;
-      callers.call(new Request.ReadUsage(name, atMs), this::noteUsage);
+      callers.call(new Request.ReadUsage(name, atMs, dice.chance(0.3)), this::noteUsage);
     }
   }
 
@@ -149,7 +162,7 @@ final class Workspace {
   void audit(long atMs) {
     long now = world.epochMillis();
     callers.insist(
-        new Request.ReadUsage(name, atMs),
+        new Request.ReadUsage(name, atMs, true),
         answer ->
             figures(answer).stream()
                 .allMatch(
@@ -177,20 +190,33 @@ final class Workspace {
     }
   }
 
-  /** Sizes lie around what is taken, so that limits are often cut, exhausted or nearly so. */
+  /**
+   * No period of the result starts when one of {@code spec} does, so the judges can tell them
+   * apart.
+   */
+  private LimitSpec shifted(LimitSpec spec) {
+    long anchorMs = Objects.requireNonNullElse(spec.anchorMs(), 0L) + dice.between(1, 59_999);
+    return new LimitSpec(
+        spec.meter(), dice.pick(List.of(PeriodKind.MINUTE, PeriodKind.HOUR)), "UTC", anchorMs);
+  }
+
   private void put(Limit limit, @Nullable Long ifVersion) {
+    Request.PutLimit put = putOf(limit, ifVersion);
+    change(limit, dice.chance(0.3) ? put.withKey("change" + put.changeId()) : put);
+  }
+
+  /** Sizes lie around what is taken, so that limits are often cut, exhausted or nearly so. */
+  private Request.PutLimit putOf(Limit limit, @Nullable Long ifVersion) {
     long room = dice.scaleBetween(1, 2_000) * typicalAmount;
     long size =
         dice.chance(0.25)
             ? dice.between(0, limit.lastTaken + typicalAmount)
             : limit.lastTaken + room;
-    change(
-        limit,
-        new Request.PutLimit(
-            name, limit.name, limit.spec, size, ifVersion, dice.random().nextLong()));
+    return new Request.PutLimit(
+        name, limit.name, limit.spec, size, ifVersion, dice.random().nextLong());
   }
 
-  private void change(Limit limit, Request request) {
+  private void change(Limit limit, Request.LimitChange request) {
     changing = true;
     callers.insist(
         request,
@@ -201,13 +227,30 @@ final class Workspace {
             throw new Violation("P2", request + " gave " + answer);
           }
           limit.exists = doomed ? limit.exists : request instanceof Request.PutLimit;
+          if (!request.key().isEmpty()) {
+            reuseKey(limit, request.key());
+          }
+        });
+  }
+
+  private void reuseKey(Limit limit, String key) {
+    Request other =
+        dice.chance(0.5)
+            ? putOf(limit, null).replacing().withKey(key)
+            : new Request.DeleteLimit(name, limit.name, null, 0).withKey(key);
+    callers.insist(
+        other,
+        answer -> {
+          if (answer.status() != Status.MISMATCH) {
+            throw new Violation("P1", other + " reused a key and gave " + answer);
+          }
         });
   }
 
   private void noteUsage(Answer answer) {
     for (LimitUsage usage : figures(answer)) {
       limits.stream()
-          .filter(limit -> limit.name.equals(usage.name()))
+          .filter(limit -> limit.name.equals(usage.name()) && !usage.deleted())
           .forEach(limit -> limit.lastTaken = usage.used() + usage.held());
     }
   }

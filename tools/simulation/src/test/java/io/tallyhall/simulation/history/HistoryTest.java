@@ -39,7 +39,7 @@ class HistoryTest {
     answer(reserve("b", 6), held());
     answer(charge("c", 1), denied());
     answer(Request.Decide.commit("w", "b", tokens(9)), committed(6, 3));
-    answer(read(), usage(10, 10, 0));
+    answer(read(), usage(row("tokens", 10, 10, 3)));
     history.check();
   }
 
@@ -157,15 +157,88 @@ class HistoryTest {
     assertBroken("P9");
   }
 
+  @Test
+  void catchesOverageThatIsLost() {
+    answer(Request.Decide.record("w", "a", tokens(12)), recorded(10, 2));
+    answer(read(), usage(row("tokens", 10, 10, 1)));
+    assertBroken("P7");
+  }
+
+  @Test
+  void catchesARecordThatFallsShortWithRoomLeft() {
+    answer(Request.Decide.record("w", "a", tokens(9)), recorded(8, 1));
+    assertBroken("P8");
+  }
+
+  @Test
+  void acceptsARoomyLimitThatTakesAllTheWork() {
+    overshootBesideARoomyLimit();
+    answer(read(), usage(row("bill", 100, 12, 0), row("tokens", 10, 10, 2)));
+    history.check();
+  }
+
+  @Test
+  void catchesOverageOnALimitThatHadRoom() {
+    overshootBesideARoomyLimit();
+    answer(read(), usage(row("bill", 100, 10, 2), row("tokens", 10, 10, 2)));
+    assertBroken("P7");
+  }
+
+  @Test
+  void catchesTwoOwnersOfOneHold() {
+    Answer.Allowed first = (Answer.Allowed) held();
+    answer(reserve("a", 2).ownedBy("one"), first);
+    answer(
+        reserve("a", 2).ownedBy("two"),
+        new Answer.Allowed(first.decidedAtMs(), first.hold(), true));
+    assertBroken("owner");
+  }
+
+  @Test
+  void catchesAChargeThatFallsBetweenALimitAndItsReplacement() {
+    put("bill", 100);
+    LimitSpec hourly = LimitSpec.of("tokens", PeriodKind.HOUR);
+    Exchange replace = begin(new Request.PutLimit("w", "bill", hourly, 100, null, 1).replacing());
+    answer(charge("a", 3), allowed());
+    end(replace, new Answer.Limit("bill", hourly, 100, 3));
+    LimitUsage empty =
+        new LimitUsage("bill", "tokens", 100, 0, 0, 100, START_MS, START_MS + 3_600_000, false);
+    answer(new Request.ReadUsage("w", nowMs, true), usage(empty, row("tokens", 10, 3, 0)));
+    assertThatThrownBy(history::check).hasMessageContaining("the work under this name is 0");
+  }
+
+  private void overshootBesideARoomyLimit() {
+    put("bill", 100);
+    answer(reserve("a", 2), held());
+    answer(Request.Decide.commit("w", "a", tokens(12)), committed(10, 2));
+  }
+
+  private Answer recorded(long charged, long shortfall) {
+    return new Answer.Committed(tokens(charged), tokens(shortfall), false, nowMs);
+  }
+
+  private static Answer usage(LimitUsage... rows) {
+    return new Answer.Usage(List.of(rows));
+  }
+
+  private static LimitUsage row(String name, long limit, long used, long overage) {
+    return new LimitUsage(
+        name, "tokens", limit, used, 0, limit, 0, Answer.NEVER, false, false, overage);
+  }
+
   private void assertBroken(String rule) {
     assertThatThrownBy(history::check)
         .isInstanceOfSatisfying(Violation.class, found -> assertThat(found.rule()).isEqualTo(rule));
   }
 
   private void put(long size) {
+    put("tokens", size);
+  }
+
+  private void put(String name, long size) {
     answer(
-        new Request.PutLimit("w", "tokens", SPEC, size, null, nowMs),
-        new Answer.Limit("tokens", SPEC, size, 1));
+        new Request.PutLimit("w", name, SPEC, size, null, nowMs),
+        new Answer.Limit(name, SPEC, size, 1));
   }
 
   private void answer(Request request, Answer answer) {

@@ -1,0 +1,109 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.budget.Units;
+import io.tallyhall.ledger.plan.Cost;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Work that no hold covers: a commit's excess, or all of a record. Each limit takes all of it, less
+ * what is known not to fit, and counts that as its overage.
+ */
+final class Excess {
+  private final Account account;
+  private final int[] limits;
+  private final long timeMs;
+  private final @Nullable Cost held;
+  private final Cost reported;
+
+  /** In the order of {@link #limits}. */
+  private final long[] taken;
+
+  private Excess(
+      Account account, int[] limits, long timeMs, @Nullable Cost held, Cost reported, Proof proof) {
+    this.account = account;
+    this.limits = limits;
+    this.timeMs = timeMs;
+    this.held = held;
+    this.reported = reported;
+    taken = new long[limits.length];
+    for (int i = 0; i < limits.length; i++) {
+      long excess = on(limits[i]);
+      taken[i] =
+          excess == 0 ? 0 : Math.min(excess, Spend.mostThatFits(account, limits[i], timeMs, proof));
+    }
+  }
+
+  static Excess of(Account account, Hold hold, Command.Commit commit) {
+    Excess excess =
+        new Excess(
+            account,
+            hold.limits(),
+            hold.decidedAtMs(),
+            hold.cost(),
+            commit.asked(),
+            commit.proof());
+    return commit.version1()
+        ? new Excess(
+            account,
+            hold.limits(),
+            hold.decidedAtMs(),
+            hold.cost(),
+            excess.fitted(),
+            commit.proof())
+        : excess;
+  }
+
+  static Excess of(Account account, int[] limits, Command.RecordWork work, long timeMs) {
+    return new Excess(account, limits, timeMs, null, work.cost(), work.proof());
+  }
+
+  /** What must be free in this holder. */
+  List<Units> needs() {
+    List<Units> needs = new ArrayList<>(limits.length);
+    for (int i = 0; i < limits.length; i++) {
+      needs.add(new Units(account.budgetAt(limits[i], timeMs), taken[i]));
+    }
+    return needs;
+  }
+
+  boolean isFree() {
+    for (int i = 0; i < limits.length; i++) {
+      if (taken[i] > 0 && account.peek(limits[i], timeMs).free() < taken[i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The part of the reported work that fits every limit. */
+  Cost fitted() {
+    Cost fitted = reported;
+    for (int i = 0; i < limits.length; i++) {
+      long overage = on(limits[i]) - taken[i];
+      if (overage > 0) {
+        int meter = account.plan().limit(limits[i]).meter();
+        fitted = fitted.capped(meter, reported.on(meter) - overage);
+      }
+    }
+    return fitted;
+  }
+
+  /** The account must be ready to be changed, and {@link #isFree} true. */
+  void charge() {
+    for (int i = 0; i < limits.length; i++) {
+      Allotment allotment = account.touch(limits[i], timeMs);
+      allotment.charge(taken[i]);
+      allotment.addOverage(on(limits[i]) - taken[i]);
+    }
+  }
+
+  private long on(int limit) {
+    long covered = held == null ? 0 : Spend.amountOn(account, limit, held);
+    return Math.max(0, Spend.amountOn(account, limit, reported) - covered);
+  }
+}
