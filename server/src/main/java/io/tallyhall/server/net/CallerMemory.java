@@ -72,10 +72,13 @@ public final class CallerMemory {
       return;
     }
     long now = nanos.getAsLong();
+    // A small request that waits long, as through a failover, is not what filled the node.
+    long holders = shares.stream().filter(share -> share.bytes.get() > 0).count();
+    long halfTheMean = heldBytes.get() / Math.max(1, 2 * holders);
     List<Candidate> worstFirst =
         shares.stream()
+            .filter(share -> share.bytes.get() > halfTheMean)
             .map(share -> new Candidate(share, share.byteNanos(now)))
-            .filter(candidate -> candidate.byteNanos() > 0)
             .sorted(Comparator.comparingDouble(Candidate::byteNanos).reversed())
             .toList();
     for (Candidate candidate : worstFirst) {

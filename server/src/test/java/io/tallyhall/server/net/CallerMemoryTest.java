@@ -33,6 +33,7 @@ class CallerMemoryTest {
   void whoeverHeldMostForLongestIsClosedAndNobodyElse() {
     EmbeddedChannel idle = holding(0);
     EmbeddedChannel waiting = holding(5);
+    nanos += 1_000_000;
     EmbeddedChannel slow = holding(400);
     nanos += 1_000;
     EmbeddedChannel prompt = holding(600);
