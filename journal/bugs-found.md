@@ -74,6 +74,8 @@ All were found by the simulation's demand for progress.
 | A node that had lost its records, or every replica, could report ready (P9) | The simulation demands that nodes become ready, and never asked whether one was ready too early |
 | A full disk stopped the node unless the system's messages were in English | The simulated disk throws the right exception itself, and the one drill on a real disk ran in English |
 | `bench` passed a run that left requests undecided | Each caller that cared checked the report for itself, so the gap in the command was never met |
+| Apply worked periods out from each JDK's zone table: a key's decision changed, a month's usage was overwritten, and a zone that followers lacked stopped them (P2, P3, P7) | Every node of every test ran on one JDK, and the simulation used only UTC. The architecture test listed clocks and randomness as inputs, but not the zone table; see [periods.md](periods.md) |
+| A raise after a cut lowered the period's limit, and so took away a grant | The plain model had the same formula as the ledger, and the judges checked only that a limit was at least its size plus its grants, never that it had not fallen |
 
 ## What the pattern says
 
