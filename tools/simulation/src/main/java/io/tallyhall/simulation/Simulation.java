@@ -32,6 +32,7 @@ final class Simulation {
   private static final long PATIENCE = 15 * SECOND;
 
   private static final int MAX_WAITS = 4;
+  private static final int OUTAGE_KEYS = 40;
 
   private final World world;
   private final Dice dice;
@@ -84,6 +85,11 @@ final class Simulation {
       runRound(round);
     }
     demand("restoring every replica", cluster::isWhole);
+    long outageMs = world.epochMillis();
+    if (nemesis.runOutage(nanos -> workload.start(OUTAGE_KEYS, nanos))) {
+      healAndAudit(outageMs);
+      demand("restoring every replica after an outage", cluster::isWhole);
+    }
     complete("asking for every key again", workload::askForEveryKey);
     nemesis.restartEverything();
     complete("asking for every key after a restart", workload::askForEveryKey);
@@ -108,6 +114,10 @@ final class Simulation {
       workload.flood(dice.between(0, duration));
     }
     world.runFor(duration);
+    healAndAudit(startMs);
+  }
+
+  private void healAndAudit(long startMs) {
     workload.stop();
     world.trace(() -> "HEALING");
     nemesis.heal();
@@ -131,5 +141,6 @@ final class Simulation {
       }
       nemesis.help();
     }
+    nemesis.dismissOperator();
   }
 }

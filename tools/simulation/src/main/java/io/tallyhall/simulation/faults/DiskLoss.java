@@ -7,8 +7,6 @@ import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 
 /**
  * Faults that lose what a node had acknowledged. No system survives those on a majority, so they
@@ -20,7 +18,6 @@ final class DiskLoss {
   private final Dice dice;
   private final List<Machine> unlucky = new ArrayList<>();
   private final List<List<MemoryDisk>> backups = new ArrayList<>();
-  private final Set<String> restored = new TreeSet<>();
 
   DiskLoss(World world, Cluster cluster) {
     this.world = world;
@@ -39,11 +36,6 @@ final class DiskLoss {
     return unlucky.contains(aimedAt) ? aimedAt : dice.pick(unlucky);
   }
 
-  /** Whether an operator could truthfully say that this disk is not an old copy. */
-  boolean canVouchFor(Machine machine) {
-    return !restored.contains(machine.name());
-  }
-
   void takeBackup(Machine victim) {
     MemoryDisk backup = victim.disk().copy();
     backup.setCapacity(Long.MAX_VALUE);
@@ -52,7 +44,6 @@ final class DiskLoss {
 
   void restore(Machine victim) {
     if (!backupsOf(victim).isEmpty()) {
-      restored.add(victim.name());
       replaceDisk(victim, dice.pick(backupsOf(victim)).copy());
     }
   }
@@ -63,7 +54,6 @@ final class DiskLoss {
 
   /** Rot in the log's last write looks like a torn tail, which makes the disk an old copy. */
   void rot(Machine victim) {
-    restored.add(victim.name());
     victim.rotDisk();
   }
 

@@ -31,6 +31,8 @@ public enum Fault {
   OLD_DISK,
   /** See {@link Ambush}. */
   OLD_DISK_AT_A_SPLIT,
+  /** See {@link ForgottenHandover}. */
+  OLD_DISK_AT_A_HANDOVER,
   EMPTY_DISK,
   MACHINE_LOST,
   CLOCK_JUMP,
@@ -48,6 +50,7 @@ public enum Fault {
     return this == BIT_ROT
         || this == OLD_DISK
         || this == OLD_DISK_AT_A_SPLIT
+        || this == OLD_DISK_AT_A_HANDOVER
         || this == EMPTY_DISK
         || this == MACHINE_LOST;
   }

@@ -4,7 +4,6 @@ import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 
-import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.world.Cluster;
 import io.tallyhall.simulation.world.Dice;
@@ -15,11 +14,11 @@ import io.tallyhall.simulation.world.Wires;
 import io.tallyhall.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /** Strikes at random times and at delicate moments, and undoes every fault when told to heal. */
 public final class Nemesis {
@@ -30,6 +29,7 @@ public final class Nemesis {
   private static final int MAX_FREEZES_PER_ROUND = 4;
 
   private static final int MAX_AIMED_PER_ROUND = 8;
+  private static final double OUTAGE_CHANCE = 0.25;
 
   private final World world;
   private final Cluster cluster;
@@ -37,10 +37,12 @@ public final class Nemesis {
   private final List<Fault> allFaults;
   private final List<Moment> aims;
   private final Operator operator;
+  private final Runbook runbook;
   private final DiskLoss diskLoss;
   private final Machine wrongClock;
   private final Set<Runnable> undos = new LinkedHashSet<>();
   private final List<Ambush> ambushes = new ArrayList<>();
+  private final List<ForgottenHandover> handovers = new ArrayList<>();
   private List<Fault> faults = List.of();
   private boolean active;
   private int freezesLeft;
@@ -53,6 +55,7 @@ public final class Nemesis {
     this.allFaults = faults;
     this.aims = dice.some(List.of(Moment.values()), 0.4);
     this.operator = new Operator(world, cluster, workspaces);
+    this.runbook = new Runbook(world, operator);
     this.diskLoss = new DiskLoss(world, cluster);
     this.wrongClock = dice.pick(cluster.machines());
     cluster.onMoment(this::aim);
@@ -91,35 +94,35 @@ public final class Nemesis {
   }
 
   /**
-   * Does what an operator must after a loss, and nothing otherwise: vouches, where that is true,
-   * for nodes in one of the documented waits. A lost identity and a wrong clock together can also
-   * leave no majority for any time of day.
+   * Calls in an operator, until {@link #dismissOperator}. A lost identity and a wrong clock
+   * together can leave no majority for any time of day, so that clock is put right.
    */
   public void help() {
     operator.undoDrains();
-    Set<Long> gone = cluster.goneIdentities();
-    if (!gone.isEmpty()) {
+    if (!cluster.goneIdentities().isEmpty()) {
       wrongClock.setClockJump(0);
     }
-    boolean lost = !gone.isEmpty() || !cluster.machines().stream().allMatch(diskLoss::canVouchFor);
-    for (Machine machine : cluster.machinesInService()) {
-      if (!lost || !diskLoss.canVouchFor(machine)) {
-        continue;
-      }
-      if (machine.replicas().stream()
-          .anyMatch(r -> r.voters().size() == 2 && !Collections.disjoint(r.voters(), gone))) {
-        world.reached("vouched for the survivor of two");
-        operator.vouchAlone(machine);
-      } else if (machine.replicas().stream()
-          .anyMatch(r -> !Collections.disjoint(r.unheard(), gone))) {
-        world.reached("vouched beside a lost node");
-        operator.vouchFor(machine);
-      } else if (machine.replicas().stream()
-          .anyMatch(r -> r.bounds() == null && r.leader() == Peers.NOBODY)) {
-        world.reached("vouched for an empty replica");
-        operator.vouchFor(machine);
-      }
+    runbook.follow(cluster.machinesInService());
+  }
+
+  public void dismissOperator() {
+    runbook.stop();
+  }
+
+  /** Sometimes runs an {@link Outage} to its end, and says whether it did. Then {@link #heal}. */
+  public boolean runOutage(LongConsumer startLoad) {
+    if (cluster.replicas() != 3 || !dice.chance(OUTAGE_CHANCE)) {
+      return false;
     }
+    Outage outage = new Outage(world, cluster, runbook, startLoad);
+    boolean rots = allFaults.contains(Fault.BIT_ROT);
+    boolean cuts = allFaults.contains(Fault.PARTITION);
+    if (rots && (!cuts || dice.chance(0.5))) {
+      outage.besideDamage(diskLoss.victim(anyMachine()));
+    } else if (cuts) {
+      outage.duringRepair();
+    }
+    return rots || cuts;
   }
 
   private void start(List<Fault> chosen, int strikes, long durationNanos) {
@@ -137,6 +140,7 @@ public final class Nemesis {
 
   private void aim(Moment moment, Machine machine) {
     ambushes.forEach(ambush -> ambush.reached(moment, machine));
+    handovers.forEach(handover -> handover.reached(moment, machine));
     if (active && aimedLeft > 0 && aims.contains(moment) && dice.chance(0.1)) {
       aimedLeft--;
       world.reached("fault aimed at " + moment);
@@ -158,7 +162,8 @@ public final class Nemesis {
           repair.run();
         };
     undos.add(undo);
-    long least = fault == Fault.OLD_DISK_AT_A_SPLIT ? 3 * SECOND : 5 * MILLI;
+    boolean staged = fault == Fault.OLD_DISK_AT_A_SPLIT || fault == Fault.OLD_DISK_AT_A_HANDOVER;
+    long least = staged ? 3 * SECOND : 5 * MILLI;
     world.after(dice.scaleBetween(least, 6 * SECOND), () -> undo(undo));
   }
 
@@ -202,6 +207,7 @@ public final class Nemesis {
       case BIT_ROT -> until(() -> diskLoss.rot(victim), () -> restartSometimes(victim));
       case OLD_DISK -> until(() -> diskLoss.takeBackup(victim), () -> restore(victim));
       case OLD_DISK_AT_A_SPLIT -> ambush(victim);
+      case OLD_DISK_AT_A_HANDOVER -> forgetHandover(victim);
       case EMPTY_DISK -> until(() -> diskLoss.wipe(victim), victim::start);
       case MACHINE_LOST -> once(() -> diskLoss.lose(victim));
       case CLOCK_JUMP -> jumpClock();
@@ -302,6 +308,16 @@ public final class Nemesis {
     return () -> {
       ambush.end();
       ambushes.remove(ambush);
+    };
+  }
+
+  private Runnable forgetHandover(Machine victim) {
+    var handover = new ForgottenHandover(world, cluster, diskLoss, victim, anyMachine());
+    handovers.add(handover);
+    operator.handOverFrom(victim);
+    return () -> {
+      handover.end();
+      handovers.remove(handover);
     };
   }
 

@@ -8,6 +8,7 @@ import io.tallyhall.simulation.world.Cluster;
 import io.tallyhall.simulation.world.Dice;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -85,12 +86,26 @@ final class Operator {
     List.copyOf(drained).forEach(machine -> drain(machine, true));
   }
 
-  void vouchFor(Machine machine) {
-    ask(machine, new AdminRequest.Vouch(machine.name()), _ -> {});
+  /** Asks a machine to hand over one range that it leads. */
+  void handOverFrom(Machine leader) {
+    ask(
+        new AdminRequest.ListRanges(null),
+        reply -> {
+          if (reply instanceof AdminReply.Ranges listed) {
+            listed.ranges().stream()
+                .filter(range -> leader.name().equals(range.leader()))
+                .findFirst()
+                .ifPresent(range -> handOver(leader, range));
+          }
+        });
   }
 
-  void vouchAlone(Machine machine) {
-    ask(machine, new AdminRequest.VouchAlone(machine.name(), null), _ -> {});
+  private void handOver(Machine leader, AdminReply.RangeInfo range) {
+    List<String> successors = new ArrayList<>(range.replicas());
+    successors.remove(leader.name());
+    if (!successors.isEmpty()) {
+      ask(new AdminRequest.Move(range.id(), leader.name(), dice.pick(successors), 0, true));
+    }
   }
 
   private void retireOnceDrained(Machine machine) {
@@ -140,7 +155,7 @@ final class Operator {
     ask(dice.pick(cluster.machinesInService()), request, then);
   }
 
-  private void ask(Machine machine, AdminRequest request, Consumer<AdminReply> then) {
+  void ask(Machine machine, AdminRequest request, Consumer<AdminReply> then) {
     world.trace(() -> machine.name() + " is asked " + request);
     machine.input(
         node ->

@@ -94,6 +94,16 @@ public final class Cluster {
     return wires;
   }
 
+  /** Cuts a machine off from all the others, until the action returned is run. */
+  public Runnable isolate(Machine machine) {
+    List<Runnable> repairs = new ArrayList<>();
+    for (Machine other : machines) {
+      repairs.add(wires.cut(machine, other));
+      repairs.add(wires.cut(other, machine));
+    }
+    return () -> repairs.forEach(Runnable::run);
+  }
+
   /** Those that a wipe, an older disk or the loss of their machine has ended. */
   public Set<Long> goneIdentities() {
     Set<Long> gone = new TreeSet<>();

@@ -6,6 +6,7 @@ import static io.tallyhall.simulation.world.World.MILLI;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.platform.Disk;
+import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.simulation.history.Violation;
@@ -203,7 +204,8 @@ public final class Machine {
       world.reached("replica waits for " + now.waitsFor());
     }
     if (before != null && now.term() > before.term()) {
-      reached(Moment.ELECTION);
+      boolean handedOver = before.serving() && now.leader() != Peers.NOBODY;
+      reached(handedOver ? Moment.HANDOVER : Moment.ELECTION);
     }
     if (before != null
         && !(now.voters().equals(before.voters()) && now.learners().equals(before.learners()))) {

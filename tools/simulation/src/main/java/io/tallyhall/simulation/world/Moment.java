@@ -3,6 +3,7 @@ package io.tallyhall.simulation.world;
 /** A delicate step on some node, at which faults are aimed. */
 public enum Moment {
   ELECTION,
+  HANDOVER,
   SPLIT,
   MEMBERSHIP_CHANGE,
   SNAPSHOT,

@@ -61,6 +61,10 @@ public final class NodeProcess implements Workers, Clock {
         });
   }
 
+  public long id() {
+    return node().id();
+  }
+
   public boolean isAlive() {
     return alive;
   }

@@ -4,7 +4,9 @@ import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 
 import io.tallyhall.platform.Network;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The network. Frames between two machines keep their order unless it is told to reorder. */
@@ -13,11 +15,14 @@ public final class Wires {
 
   private record Connection(Link link, Network.Lane lane) {}
 
+  private record Hold(Machine from, long until, List<Runnable> arrivals) {}
+
   private final World world;
   private final Dice dice;
   private final long latency;
   private final Map<Link, Integer> cuts = new HashMap<>();
   private final Map<Connection, Long> clearAt = new HashMap<>();
+  private final List<Hold> holds = new ArrayList<>();
   private double loss;
   private double duplication;
   private double reordering;
@@ -55,6 +60,19 @@ public final class Wires {
     }
   }
 
+  /**
+   * Keeps what a machine sends for a while, until the action returned is run. Later frames overtake
+   * these, as when an old connection delivers after a new one.
+   */
+  public Runnable holdBack(Machine from, long nanos) {
+    Hold hold = new Hold(from, world.elapsed() + nanos, new ArrayList<>());
+    holds.add(hold);
+    return () -> {
+      holds.remove(hold);
+      hold.arrivals().forEach(arrival -> world.after(0, arrival));
+    };
+  }
+
   /** One trip between a caller and a node. Callers reach both sides of a partition. */
   public void carry(Runnable arrival) {
     if (!dice.chance(loss / 2)) {
@@ -71,6 +89,12 @@ public final class Wires {
     Link link = new Link(from.name(), to.name());
     if (cuts.containsKey(link) || dice.chance(loss)) {
       return;
+    }
+    for (Hold hold : holds) {
+      if (hold.from().equals(from) && world.elapsed() < hold.until()) {
+        hold.arrivals().add(() -> arrive(from, to, frame));
+        return;
+      }
     }
     long arrival = world.elapsed() + trip() + frame.length * MICRO / 1_000;
     long delay = clearAt.merge(new Connection(link, lane), arrival, Math::max) - world.elapsed();

@@ -1,0 +1,117 @@
+package io.tallyhall.simulation.faults;
+
+import static io.tallyhall.simulation.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.simulation.world.Cluster;
+import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+
+/**
+ * Outages so long that the operator takes machines for lost which later return. Each runs the world
+ * itself, on a whole cluster of three replicas and with no other fault.
+ */
+final class Outage {
+  private static final String CHECKPOINT = "checkpoint";
+
+  private final World world;
+  private final Cluster cluster;
+  private final Runbook runbook;
+  private final LongConsumer startLoad;
+  private final Dice dice;
+
+  /** {@code startLoad} sends requests for that many nanoseconds. */
+  Outage(World world, Cluster cluster, Runbook runbook, LongConsumer startLoad) {
+    this.world = world;
+    this.cluster = cluster;
+    this.runbook = runbook;
+    this.startLoad = startLoad;
+    this.dice = world.newDice();
+  }
+
+  /** Of the two machines with a range's newest entries, one is damaged and the other stays away. */
+  void besideDamage(Machine victim) {
+    if (victim.replicas().isEmpty() || !victim.disk().list().contains(CHECKPOINT)) {
+      return;
+    }
+    List<Long> voters = dice.pick(List.copyOf(victim.replicas())).voters();
+    List<Machine> others = new ArrayList<>(running());
+    others.removeIf(machine -> machine.equals(victim) || !voters.contains(idOf(machine)));
+    if (others.size() != 2) {
+      return;
+    }
+    world.reached("long outage beside damage");
+    Machine absent = dice.pick(others);
+    others.remove(absent);
+    Runnable reconnect = cluster.isolate(others.getFirst());
+    runUnderLoad(2 * SECOND);
+    absent.cutPower();
+    victim.cutPower();
+    victim.disk().rot(CHECKPOINT, victim.disk().size(CHECKPOINT) / 2);
+    reconnect.run();
+    victim.start();
+    world.runFor(dice.between(0, 80 * SECOND));
+    if (dice.chance(0.5)) {
+      victim.kill();
+      victim.start();
+    }
+    followRunbook(running());
+  }
+
+  /** One voter of a pair is cut off during a repair, and the operator can reach only that one. */
+  void duringRepair() {
+    if (running().size() <= cluster.replicas()) {
+      return;
+    }
+    dice.pick(running()).cutPower();
+    world.runUntil(() -> followerOfAPair().isPresent(), 20 * SECOND);
+    followerOfAPair()
+        .ifPresent(
+            follower -> {
+              world.reached("long outage during a repair");
+              Runnable reconnect = cluster.isolate(follower);
+              runUnderLoad(2 * SECOND);
+              followRunbook(List.of(follower));
+              reconnect.run();
+            });
+  }
+
+  private void followRunbook(List<Machine> reachable) {
+    runbook.follow(reachable);
+    world.runFor(6 * SECOND);
+    runUnderLoad(3 * SECOND);
+    runbook.stop();
+  }
+
+  private void runUnderLoad(long nanos) {
+    startLoad.accept(nanos);
+    world.runFor(nanos);
+  }
+
+  private Optional<Machine> followerOfAPair() {
+    return running().stream()
+        .filter(m -> m.replicas().stream().anyMatch(view -> followsInAPair(view, idOf(m))))
+        .findFirst();
+  }
+
+  private static boolean followsInAPair(ReplicaView view, long self) {
+    return view.voters().size() == 2
+        && view.voters().contains(self)
+        && view.leader() != self
+        && !view.learners().isEmpty();
+  }
+
+  private List<Machine> running() {
+    return cluster.machines().stream().filter(machine -> machine.process() != null).toList();
+  }
+
+  private static long idOf(Machine machine) {
+    return requireNonNull(machine.process()).id();
+  }
+}
