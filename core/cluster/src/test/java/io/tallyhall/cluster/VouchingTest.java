@@ -2,6 +2,7 @@ package io.tallyhall.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.Advice;
@@ -58,6 +59,30 @@ class VouchingTest {
     assertThat(again.message()).startsWith("nothing changed");
     assertRefused(cluster, asked, new Vouch("n2", 12_345L), "no such replica");
     assertRefused(cluster, asked, new VouchAlone("n2", 0L), "not one of two voters");
+  }
+
+  @Test
+  void statusNamesASplitsChildThatHasNeverHadALeader() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode leader = cluster.node("n3");
+    Descriptor parent =
+        cluster.groups().stream()
+            .filter(group -> group.group() != 0 && group.leader() == leader.id())
+            .findFirst()
+            .orElseThrow();
+    Position point = new Position(parent.bounds().first().workspace() + 1, 0, 0);
+    leader.input(() -> assertThat(leader.host.split(parent.group(), List.of(point))).isTrue());
+    cluster.await("the split is applied", 100, () -> leader.host.views().size() > GROUPS);
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.node("n1").start();
+    cluster.node("n2").start();
+    cluster.run(5_000);
+    cluster.admin(cluster.node("n1"), new Vouch(null), Vouched.class);
+    cluster.run(10_000);
+
+    assertThat(waits(cluster, cluster.node("n1")))
+        .singleElement()
+        .matches(wait -> wait.vouch() != null && wait.nodes().equals(List.of("n3")));
   }
 
   @Test

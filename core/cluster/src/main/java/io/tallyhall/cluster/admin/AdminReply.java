@@ -37,6 +37,8 @@ public sealed interface AdminReply {
    * @param underReplicated ranges with fewer live replicas than they should have
    * @param unavailableRanges how many of the {@code ranges} cannot decide
    * @param unavailable the first hundred of them, and the directory (range 0)
+   * @param recovering up to a hundred ranges that decide, but have a replica waiting for a dead
+   *     node
    */
   record Health(
       String state,
@@ -48,7 +50,8 @@ public sealed interface AdminReply {
       int moving,
       int unavailableRanges,
       @Nullable String directoryLeader,
-      List<Wait> unavailable)
+      List<Wait> unavailable,
+      List<Wait> recovering)
       implements AdminReply {
     public Health(
         int nodes,
@@ -58,7 +61,8 @@ public sealed interface AdminReply {
         int moving,
         int unavailableRanges,
         @Nullable String directoryLeader,
-        List<Wait> unavailable) {
+        List<Wait> unavailable,
+        List<Wait> recovering) {
       this(
           stateOf(
               unavailableRanges == ranges,
@@ -72,7 +76,8 @@ public sealed interface AdminReply {
           moving,
           unavailableRanges,
           directoryLeader,
-          unavailable);
+          unavailable,
+          recovering);
     }
 
     private static String stateOf(boolean allWait, boolean someWait, boolean degraded) {

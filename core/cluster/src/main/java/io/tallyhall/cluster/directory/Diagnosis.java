@@ -7,11 +7,13 @@ import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,7 @@ public final class Diagnosis {
   private final LongFunction<String> names;
   private final Set<Long> up = new HashSet<>();
   private final Set<Long> timeless = new HashSet<>();
-  private final Map<Long, List<StuckOn>> stuckByGroup = new HashMap<>();
+  private final Map<Long, List<StuckOn>> stuckByGroup = new TreeMap<>();
 
   public Diagnosis(LongFunction<String> names) {
     this.names = names;
@@ -47,6 +49,22 @@ public final class Diagnosis {
     }
   }
 
+  /** Adds what only stuck replicas know, such as a split's child that has never had a leader. */
+  List<Descriptor> withReported(List<Descriptor> listed) {
+    Map<Long, Descriptor> groups = new LinkedHashMap<>();
+    listed.forEach(group -> groups.put(group.group(), group));
+    for (List<StuckOn> stuck : stuckByGroup.values()) {
+      for (StuckOn each : stuck) {
+        Descriptor known = each.stuck().descriptor();
+        if (known != null) {
+          groups.merge(
+              known.group(), known, (old, now) -> now.generation() > old.generation() ? now : old);
+        }
+      }
+    }
+    return List.copyOf(groups.values());
+  }
+
   public AdminReply.Health health(
       int nodes, List<Descriptor> groups, int wantedReplicas, @Nullable String directoryLeader) {
     int ranges = 0;
@@ -54,6 +72,7 @@ public final class Diagnosis {
     int moving = 0;
     int unavailable = 0;
     List<AdminReply.Wait> waits = new ArrayList<>();
+    List<AdminReply.Wait> recovering = new ArrayList<>();
     for (Descriptor group : groups) {
       int live = 0;
       for (long voter : group.voters()) {
@@ -71,10 +90,20 @@ public final class Diagnosis {
         if (waits.size() < MAX_WAITS) {
           waits.add(noMajority ? explain(group, stuck) : waitForTime(group));
         }
+      } else if (recovering.size() < MAX_WAITS) {
+        waitForSilentNode(group, stuck).ifPresent(recovering::add);
       }
     }
     return new AdminReply.Health(
-        nodes, up.size(), ranges, underReplicated, moving, unavailable, directoryLeader, waits);
+        nodes,
+        up.size(),
+        ranges,
+        underReplicated,
+        moving,
+        unavailable,
+        directoryLeader,
+        waits,
+        recovering);
   }
 
   private AdminReply.Wait waitForTime(Descriptor group) {
@@ -92,28 +121,38 @@ public final class Diagnosis {
     if (2 * down.size() >= group.voters().size()) {
       return waitOf(group, down, "a majority of its replicas: start %s");
     }
-    List<StuckOn> sound = stuck.stream().filter(each -> !each.stuck().damaged()).toList();
-    for (StuckOn each : sound) {
-      List<Long> silent = downAmong(each.stuck().unheard());
-      if (!silent.isEmpty()) {
-        String text =
-            "%1$s, which %2$s has to hear from: start %1$s or, if lost for good, vouch for %2$s";
-        return advise(group, silent, text, each.node(), false);
-      }
-    }
-    List<Long> empty = nodesOf(stuck, each -> each.waitsFor() == ReplicaView.Wait.SNAPSHOT);
-    for (StuckOn each : sound) {
-      if (empty.size() > 1 && empty.contains(each.node())) {
-        String text =
-            "a copy of its data on %1$s: if that lasts, and at most one of them has lost data,"
-                + " vouch for %2$s";
-        return advise(group, empty, text, each.node(), false);
-      }
-    }
-    if (sound.size() < stuck.size() && !down.isEmpty()) {
-      return waitOf(group, down, "%1$s, since another replica's disk was damaged: start %1$s");
-    }
-    return waitOf(group, nodesOf(stuck, _ -> true), "an election or a copy of its data, on %s");
+    return waitForSilentNode(group, stuck)
+        .or(() -> waitOfEmptyReplicas(group, stuck))
+        .orElseGet(
+            () ->
+                down.isEmpty() || nodesOf(stuck, Stuck::damaged).isEmpty()
+                    ? waitOf(
+                        group,
+                        nodesOf(stuck, _ -> true),
+                        "an election or a copy of its data, on %s")
+                    : waitOf(
+                        group, down, "%1$s, since another replica's disk was damaged: start %1$s"));
+  }
+
+  private Optional<AdminReply.Wait> waitForSilentNode(Descriptor group, List<StuckOn> stuck) {
+    String text =
+        "%1$s, which %2$s has to hear from: start %1$s or, if lost for good, vouch for %2$s";
+    return stuck.stream()
+        .filter(each -> !each.stuck().damaged() && !downAmong(each.stuck().unheard()).isEmpty())
+        .findFirst()
+        .map(each -> advise(group, downAmong(each.stuck().unheard()), text, each.node(), false));
+  }
+
+  private Optional<AdminReply.Wait> waitOfEmptyReplicas(Descriptor group, List<StuckOn> stuck) {
+    Predicate<Stuck> isEmpty = each -> each.waitsFor() == ReplicaView.Wait.SNAPSHOT;
+    List<Long> empty = nodesOf(stuck, isEmpty);
+    String text =
+        "a copy of its data on %1$s: if that lasts, and at most one of them has lost data,"
+            + " vouch for %2$s";
+    return nodesOf(stuck, isEmpty.and(each -> !each.damaged())).stream()
+        .filter(_ -> empty.size() > 1)
+        .findFirst()
+        .map(node -> advise(group, empty, text, node, false));
   }
 
   private AdminReply.Wait explainPair(Descriptor group, List<Long> down) {

@@ -7,6 +7,7 @@ import io.tallyhall.cluster.load.Neighbourhood;
 import io.tallyhall.cluster.load.RangeLoad;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.routes.Descriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
@@ -57,8 +58,17 @@ public final class DirectoryProtocol {
       List<Long> silent,
       boolean knowsTime) {}
 
-  /** A replica that cannot take full part, and the voters that its node does not hear. */
-  public record Stuck(long group, ReplicaView.Wait waitsFor, List<Long> unheard, boolean damaged) {}
+  /**
+   * A replica that cannot take full part, and the members that it waits for.
+   *
+   * @param descriptor as the replica knows it, since only leaders publish theirs; null if empty
+   */
+  public record Stuck(
+      long group,
+      ReplicaView.Wait waitsFor,
+      List<Long> unheard,
+      boolean damaged,
+      @Nullable Descriptor descriptor) {}
 
   /** A node's place in the cluster. */
   public enum Standing {

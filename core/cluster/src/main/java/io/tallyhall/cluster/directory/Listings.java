@@ -90,7 +90,7 @@ record Listings(
     ranges.addAll(state.ranges().within(Bounds.ALL, Integer.MAX_VALUE));
     return diagnosis.health(
         state.members().size(),
-        ranges,
+        diagnosis.withReported(ranges),
         Replicas.wanted(state.members().size(), configuredReplicas),
         leaderName());
   }

@@ -98,7 +98,14 @@ public final class Reporter {
     List<Stuck> stuck =
         node.replicas().all().stream()
             .filter(view -> view.waitsFor() != ReplicaView.Wait.NOTHING)
-            .map(view -> new Stuck(view.group(), view.waitsFor(), view.unheard(), view.damaged()))
+            .map(
+                view ->
+                    new Stuck(
+                        view.group(),
+                        view.waitsFor(),
+                        view.unheard(),
+                        view.damaged(),
+                        Descriptor.of(view)))
             .toList();
     List<Long> silent =
         node.replicas().companions().stream()

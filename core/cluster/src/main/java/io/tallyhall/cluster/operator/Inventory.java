@@ -243,6 +243,7 @@ final class Inventory {
         listed.moving(),
         Math.max(listed.unavailableRanges(), near.unavailableRanges()),
         null,
-        List.copyOf(waits.values()));
+        List.copyOf(waits.values()),
+        near.recovering());
   }
 }

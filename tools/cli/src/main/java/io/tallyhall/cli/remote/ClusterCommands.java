@@ -67,6 +67,10 @@ public final class ClusterCommands {
           out.printf("%n%d more ranges wait and are not listed%n", more);
         }
       }
+      if (!health.path("recovering").isEmpty()) {
+        out.printf("%nthese ranges decide, but a restarted replica takes no part in them:%n");
+        showWaits(health.path("recovering"), out);
+      }
     }
 
     /** One dead node stops many ranges for one reason, so each reason is given once. */

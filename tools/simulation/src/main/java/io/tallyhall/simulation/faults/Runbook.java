@@ -60,6 +60,7 @@ final class Runbook {
         reply -> {
           if (reply instanceof AdminReply.Health health && reachable.contains(machine)) {
             health.unavailable().forEach(wait -> takeAdvice(machine, wait));
+            health.recovering().forEach(wait -> takeAdvice(machine, wait));
           }
         });
     world.after(LOOK_EVERY, this::look);
