@@ -1119,7 +1119,7 @@ components:
     Health:
       type: object
       additionalProperties: false
-      required: [status, state, stale, nodes, nodes_up, ranges, under_replicated, moving, unavailable_ranges, directory_leader, unavailable]
+      required: [status, state, stale, nodes, nodes_up, ranges, under_replicated, moving, unavailable_ranges, directory_leader, unavailable, recovering]
       properties:
         status: { enum: [ok] }
         state: { enum: [healthy, degraded, partly_unavailable, unavailable] }
@@ -1132,6 +1132,10 @@ components:
         moving: { type: integer }
         directory_leader: { type: [string, "null"] }
         unavailable: { type: array, items: { $ref: "#/components/schemas/Wait" } }
+        recovering:
+          type: array
+          description: Up to 100 ranges that decide, but have a replica waiting for a node that is down.
+          items: { $ref: "#/components/schemas/Wait" }
     Token:
       type: object
       additionalProperties: false
