@@ -5,14 +5,18 @@ import static io.tallyhall.range.Rig.tokens;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Instant;
@@ -72,6 +76,25 @@ class Version1Test {
   @Test
   void aLogThatNeedsAnUnknownZoneIsRefusedByName() {
     assertThatThrownBy(this::replayLog).hasMessageContaining("America/Vancouver");
+  }
+
+  @Test
+  void aCommitAboveItsHoldStillChargesEveryLimitWhatFitsTheTightest() {
+    rig.put("tokens", 10_000);
+    rig.ask(
+        new Request.PutLimit(SHOP, "rate", LimitSpec.of("tokens", PeriodKind.DAY), 100, null, 0));
+    rig.reserve("k", 50, 60_000);
+    // The format and time; a commit's tag and key; 400 on meter 0, not kept open, with no proof.
+    ByteWriter entry = new ByteWriter().u8(1).varint(rig.millis()).u8(2);
+    Position.of(SHOP, "k").write(entry);
+    entry.varint(0).varint(400).bool(false).varint(0);
+    rig.ranges.getFirst().machine.apply(entry.toArray(), null);
+
+    assertThat(((Answer.Usage) rig.ask(new Request.ReadUsage(SHOP, null))).limits())
+        .extracting(LimitUsage::used, LimitUsage::overage)
+        .containsExactly(tuple(100L, 0L), tuple(100L, 0L));
+    assertThat(rig.ask(Decide.commit(SHOP, "k", tokens(400))))
+        .isEqualTo(new Answer.Committed(tokens(100), tokens(300), true));
   }
 
   private void assertFigures() {

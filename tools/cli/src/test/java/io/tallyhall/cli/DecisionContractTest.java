@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +43,65 @@ class DecisionContractTest {
           .with("/decided_at", "'" + decidedAt + "'");
     }
     second.usage(workspace).with("/usage/0/used", "30").with("/usage/0/remaining", "70");
+  }
+
+  @Test
+  void answersAndRefusalsEchoTheirWorkspaceAndKey() {
+    String named = "{'workspace':'" + workspace + "'";
+    for (Http.Response answer :
+        List.of(
+            first.charge(workspace, "é", 1).expect(200, "allowed"),
+            first.charge(workspace, "é", 2).expect(422, "mismatch"),
+            first.charge(workspace, "é", -1).expectInvalid("amounts"),
+            first.post("/v1/lookup", named + ",'key':'é','typo':1}").expectInvalid("typo"))) {
+      answer.with("/workspace", "'" + workspace + "'").with("/key", "'é'");
+    }
+    first.header("Idempotency-Key", "h").post("/v1/lookup", named + "}").with("/key", "'h'");
+    first.charge(workspace, "k".repeat(256), 1).expectInvalid("key").without("/key");
+    first
+        .post(
+            "/v1/batch",
+            "{'requests':[%s,'op':'lookup','key':'a'},%s,'op':'x','key':'b'},7]}"
+                .formatted(named, named))
+        .with("/answers/0/key", "'a'")
+        .with("/answers/1/key", "'b'")
+        .with("/answers/1/workspace", "'" + workspace + "'")
+        .with("/answers/2/status", "'invalid'");
+  }
+
+  @Test
+  void aRecordIsNeverDeniedAndALookUpShowsWhatDidNotFit() {
+    String work = "{'workspace':'" + workspace + "','key':'k','amounts':{'tokens':130}";
+    first.post("/v1/record", work + ",'finish_only':true}").expectInvalid("finish_only");
+    String decidedAt =
+        first
+            .post("/v1/record", work + "}")
+            .expect(200, "committed")
+            .with("/amounts/tokens", "100")
+            .with("/shortfall/tokens", "30")
+            .text("/decided_at");
+    second.usage(workspace).with("/usage/0/used", "100").with("/usage/0/overage", "30");
+    lookUp("k")
+        .with("/amounts/tokens", "130")
+        .with("/committed/tokens", "100")
+        .with("/shortfall/tokens", "30")
+        .with("/decided_at", "'" + decidedAt + "'");
+
+    first.charge(workspace, "late", 1).expect(429, "denied");
+    lookUp("late").with("/amounts/tokens", "1").with("/limit", "'tokens'");
+  }
+
+  @Test
+  void anotherOwnerOfAnOpenHoldGetsConflict() {
+    String reserve =
+        "{'workspace':'" + workspace + "','key':'k','amounts':{'tokens':1},'owner':'%s'}";
+    first.post("/v1/reserve", reserve.formatted("é".repeat(33))).expectInvalid("owner");
+    first.post("/v1/reserve", reserve.formatted("é".repeat(32))).expect(200, "allowed");
+    second
+        .post("/v1/reserve", reserve.formatted("b"))
+        .expect(409, "conflict")
+        .with("/hold", "'open'");
+    second.post("/v1/reserve", reserve.formatted("é".repeat(32))).with("/replayed", "true");
   }
 
   @Test
@@ -245,5 +305,9 @@ class DecisionContractTest {
 
   private Http.Response reserve(String key, long tokens, String fields) {
     return first.decide("reserve", workspace, key, ",'amounts':{'tokens':" + tokens + "}" + fields);
+  }
+
+  private Http.Response lookUp(String key) {
+    return second.post("/v1/lookup", "{'workspace':'" + workspace + "','key':'" + key + "'}");
   }
 }

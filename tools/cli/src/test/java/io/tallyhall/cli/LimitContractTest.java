@@ -3,6 +3,8 @@ package io.tallyhall.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -53,15 +55,63 @@ class LimitContractTest {
 
   @Test
   void aLateCopyOfAKeyedChangeDoesNotUndoALaterOne() {
+    Http putting = http.header("Idempotency-Key", "change-1");
+    Http deleting = http.header("Idempotency-Key", "change-2");
+    putting.putLimit(workspace, "tokens", 50);
+    deleting.send("DELETE", limit, "").expect(200, "ok");
+    http.putLimit(workspace, "tokens", 70);
+    putting.putLimit(workspace, "tokens", 50);
+    deleting.send("DELETE", limit, "").expect(200, "ok");
+    http.get(limit).with("/limit", "70");
+  }
+
+  @Test
+  void aKeyReusedForAnotherChangeIsAMismatch() {
     Http keyed = http.header("Idempotency-Key", "change-1");
     keyed.putLimit(workspace, "tokens", 50);
-    keyed.send("DELETE", limit, "").expect(200, "ok");
-    http.putLimit(workspace, "tokens", 70);
-    keyed.putLimit(workspace, "tokens", 50);
-    keyed.send("DELETE", limit, "").expect(200, "ok");
-    http.get(limit).with("/limit", "70");
-    keyed.putLimit(workspace, "tokens", 60);
-    http.get(limit).with("/limit", "60");
+    keyed.send("PUT", limit, "{'limit':60,'period':'lifetime'}").expect(422, "mismatch");
+    keyed.send("DELETE", limit, "").expect(422, "mismatch");
+    http.get(limit).with("/limit", "50");
+  }
+
+  @Test
+  void replaceChangesThePeriodAndKeepsTheOldUsage() {
+    http.charge(workspace, "before", 3);
+    http.send("PUT", limit, "{'limit':9,'period':'year','replace':true,'if_version':99}")
+        .expect(409, "conflict");
+    http.send("PUT", limit, "{'limit':9,'period':'year','replace':true}").with("/period", "'year'");
+    http.charge(workspace, "after", 4);
+    http.get(base + "/usage?include_deleted=true")
+        .with("/usage/0/deleted", "true")
+        .with("/usage/0/used", "3")
+        .with("/usage/1/used", "4");
+  }
+
+  @Test
+  void anAnchorWithoutAZoneResetsOnItsOwnDayOfTheMonth() {
+    http.send(
+            "PUT",
+            base + "/limits/monthly",
+            "{'limit':5,'period':'month','anchor':'2026-03-01T00:00:00+01:00'}")
+        .with("/time_zone", "'+01:00'");
+    Instant end = Instant.parse(http.usage(workspace).text("/usage/0/period_end"));
+    assertThat(end.atOffset(ZoneOffset.ofHours(1)).toString()).endsWith("-01T00:00+01:00");
+  }
+
+  @Test
+  void aGrantEchoesItsKeyAndIsFoundByIt() {
+    http.post(limit + "/grants", "{'key':'a b','amount':-1}")
+        .expectInvalid("amount")
+        .with("/key", "'a b'");
+    http.post(limit + "/grants", "{'key':'a b','amount':5}")
+        .with("/workspace", "'" + workspace + "'")
+        .with("/key", "'a b'");
+    http.get(base + "/grants?key=a%20b")
+        .with("/grants/0/name", "'tokens'")
+        .with("/grants/0/amount", "5");
+    http.get(base + "/grants?key=other").with("/grants", "[]");
+    http.get(base + "/grants").expectInvalid("key");
+    http.get(base + "-typo/grants?key=a").expect(404, "not_found");
   }
 
   @Test
