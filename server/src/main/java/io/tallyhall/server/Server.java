@@ -57,8 +57,13 @@ public final class Server {
   private static final long STOP_POLL_MS = 10;
   private static final long MAX_HAND_OVER_MS = 5_500;
 
-  /** Allows for the holds that a node keeps as a follower, and for room to collect garbage in. */
-  private static final long HEAP_BYTES_PER_LED_HOLD = 2_048;
+  /** What a node needs with no state at all. */
+  private static final long BASE_HEAP_BYTES = 48 << 20;
+
+  /** Checkpoints, snapshots and a restart each copy the state, and the collector needs room. */
+  private static final long HEAP_BYTES_PER_STATE_BYTE = 4;
+
+  private static final long LEAST_STATE_BYTES = 2 << 20;
 
   private final ServerSettings settings;
   private final @Nullable Credentials credentials;
@@ -137,9 +142,11 @@ public final class Server {
             new WorkerThreads(thread, metrics::timeLogWrite),
             new HugePages(),
             new JdkZones());
-    Tuning tuning = Tuning.DEFAULTS.withIndexMemory(settings.indexMemoryBytes());
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    Tuning tuning = Tuning.DEFAULTS.within(heapBytes, settings.indexMemoryBytes());
     Node logic = Node.open(settings.node(), environment, tuning);
-    logic.limitOpenHolds(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_LED_HOLD);
+    logic.limitState(
+        Math.max(LEAST_STATE_BYTES, (heapBytes - BASE_HEAP_BYTES) / HEAP_BYTES_PER_STATE_BYTE));
     return new RunningNode(logic, thread);
   }
 

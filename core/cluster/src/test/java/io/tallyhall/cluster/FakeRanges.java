@@ -26,6 +26,9 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   /** By how much callers that time out and resend inflate what this node measures. */
   double surge = 1;
 
+  /** The heap of all accounts, which are spread evenly over the positions. */
+  long accountBytes;
+
   private final Demand demand;
   private final LongSupplier latestStampMs;
   private final Environment environment;
@@ -86,6 +89,14 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
     @Override
     public Optional<Position> loadMidpoint() {
       return demand.midpoint(bounds, false);
+    }
+
+    @Override
+    public Optional<Position> accountsMidpoint(long aboveBytes) {
+      long width = bounds.last().workspace() - bounds.first().workspace();
+      return (width >>> 44) * accountBytes / 0x1p20 > aboveBytes
+          ? Optional.of(new Position(bounds.first().workspace() + (width >>> 1), 0, 0))
+          : Optional.empty();
     }
 
     @Override

@@ -25,6 +25,20 @@ class MemoryTest {
   }
 
   @Test
+  void rangesAreSplitUntilTheirAccountsTakeAnEighthOfTheBudget() {
+    TestCluster cluster = TestCluster.ready(3);
+    int before = cluster.groups().size();
+    for (TestNode node : cluster.running()) {
+      node.host.memory().setBudget(8 << 20);
+      node.ranges.accountBytes = 40 << 20;
+    }
+    cluster.run(30_000);
+
+    assertThat(before).as("twelve ranges and the directory").isEqualTo(13);
+    assertThat(cluster.groups()).hasSize(49);
+  }
+
+  @Test
   void balancingGivesANodeNoMoreReplicasThanItHasMemoryFor() {
     TestCluster cluster = TestCluster.ready(3);
     cluster.plan(1).startAll();

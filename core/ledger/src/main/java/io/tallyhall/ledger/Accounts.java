@@ -6,9 +6,11 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.Warmth;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Footprint;
 import io.tallyhall.ledger.table.PagedMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ public final class Accounts {
 
   private final PagedMap<Account> bySlot;
   private Object token = new Object();
+  private Footprint footprint = Footprint.NONE;
 
   /** Accounts lately used, by some bits of hash: one step where the map takes five. */
   private @Nullable Account[] recent = new Account[1];
@@ -28,6 +31,16 @@ public final class Accounts {
 
   private Accounts(PagedMap<Account> bySlot) {
     this.bySlot = bySlot;
+  }
+
+  /** The sum over all accounts. Not kept by a frozen view. */
+  public Footprint footprint() {
+    return footprint;
+  }
+
+  /** A workspace's first position that about halves the accounts, unless they are very few. */
+  public Optional<Position> midpoint() {
+    return bySlot.midpoint().map(Position::firstOfWorkspace);
   }
 
   /** The account of the workspace that {@code position} lies in, for reading. */
@@ -72,7 +85,7 @@ public final class Accounts {
   Account edit(Account account) {
     Account owned = account.ownedBy(token);
     if (!owned.equals(account)) {
-      put(owned);
+      store(owned);
     }
     return owned;
   }
@@ -87,7 +100,18 @@ public final class Accounts {
         !bounds.covers(Bounds.ofWorkspace(home)));
   }
 
+  /** For an account that is not here yet. */
   void put(Account account) {
+    store(account);
+    measure(account);
+  }
+
+  /** Brings the sum up to date with an account here that has changed by more than its figures. */
+  void measure(Account account) {
+    footprint = footprint.minus(account.footprint()).plus(account.measure());
+  }
+
+  private void store(Account account) {
     bySlot.put(account.slot(), account, Long.MAX_VALUE);
     recent[recentIndex(account.slot())] = account;
   }
@@ -102,15 +126,22 @@ public final class Accounts {
     Position first = upper.first();
     recent = new Account[1];
     if (first.equals(first.firstOfWorkspace())) {
-      return new Accounts(bySlot.cutAt(first));
+      return cutAt(first);
     }
-    Accounts child = new Accounts(bySlot.cutAt(first.lastOfWorkspace()));
+    Accounts child = cutAt(first.lastOfWorkspace());
     for (Account account : sharingHash(first)) {
       // Home counts as one more whole workspace, and so keeps half of the budget as the pool.
       double claims = keyShare(account.holder(), bounds.last()) + (account.isHome() ? 1 : 0);
       child.put(edit(account).divide(first, keyShare(first, upper.last()) / claims, nowMs));
     }
     return child;
+  }
+
+  private Accounts cutAt(Position first) {
+    Accounts upper = new Accounts(bySlot.cutAt(first));
+    upper.bySlot.forEach(account -> upper.footprint = upper.footprint.plus(account.footprint()));
+    footprint = footprint.minus(upper.footprint);
+    return upper;
   }
 
   private @Nullable Account at(Position position, int rank) {

@@ -17,6 +17,8 @@ public final class Holds {
   public static final long GRACE_MS = 500;
 
   private static final int ARRAY_OVERHEAD_BYTES = 20;
+  private static final int BYTES_PER_HOLD = 140;
+  private static final int BYTES_PER_LIMIT = 20;
 
   private final PagedMap<byte[]> encoded;
   private final ByteWriter scratch = new ByteWriter();
@@ -35,6 +37,11 @@ public final class Holds {
 
   public long heapBytes() {
     return encoded.heapBytes();
+  }
+
+  /** About what a hold on that many limits will add to {@link #heapBytes}. */
+  public static int heapBytesFor(int keyBytes, int limits) {
+    return BYTES_PER_HOLD + keyBytes + limits * BYTES_PER_LIMIT;
   }
 
   /** About what the holds of the workspace that {@code position} lies in take. */

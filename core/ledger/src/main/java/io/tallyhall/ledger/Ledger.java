@@ -60,6 +60,11 @@ public final class Ledger {
     return holds;
   }
 
+  /** An estimate, which nothing that is applied depends on. */
+  public long heapBytes() {
+    return accounts.footprint().bytes() + holds.heapBytes();
+  }
+
   /** A range's time never goes back, whatever a new leader's clock says. */
   public void advanceTo(long stampMs) {
     timeMs = Math.max(timeMs, stampMs);
@@ -93,7 +98,14 @@ public final class Ledger {
     return switch (command) {
       case Command.OnKey onKey ->
           bounds.contains(onKey.position()) ? applyOnKey(onKey) : Outcome.Plain.MOVED;
-      case Command.OnAccount onAccount -> applyOnAccount(onAccount);
+      case Command.OnAccount onAccount -> {
+        Outcome outcome = applyOnAccount(onAccount);
+        Account account = accounts.find(onAccount.home(), onAccount.workspace());
+        if (account != null) {
+          accounts.measure(account);
+        }
+        yield outcome;
+      }
     };
   }
 

@@ -8,6 +8,7 @@ import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Account;
 import java.util.Iterator;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** A ledger at one instant, for checkpoints and snapshots. Any one thread may encode it. */
 public final class LedgerImage {
@@ -37,7 +38,8 @@ public final class LedgerImage {
     accounts.scan(
         Position.MIN,
         account -> {
-          account.write(startItem(Item.ACCOUNT, out, pieces));
+          startItem(Item.ACCOUNT, out, pieces);
+          account.write(() -> cutIfFull(out, pieces));
           return true;
         });
     holds.scan(
@@ -61,28 +63,52 @@ public final class LedgerImage {
     }
     Ledger ledger = new Ledger(bounds, records);
     ledger.advanceTo(head.varint());
-    while (pieces.hasNext()) {
-      for (ByteReader in = new ByteReader(pieces.next()); in.remaining() > 0; ) {
-        switch (in.oneOf(Item.values())) {
-          case ACCOUNT ->
-              ledger
-                  .accounts()
-                  .put(format == Version1.FORMAT ? Account.readVersion1(in) : Account.read(in));
-          case HOLD ->
-              ledger
-                  .holds()
-                  .put(format == Version1.FORMAT ? version1.readHold(ledger, in) : Hold.read(in));
-        }
+    Pieces items = new Pieces(pieces);
+    for (ByteReader in = items.get(); in.remaining() > 0; in = items.get()) {
+      switch (in.oneOf(Item.values())) {
+        case ACCOUNT ->
+            ledger
+                .accounts()
+                .put(
+                    format == Version1.FORMAT
+                        ? Account.readVersion1(items, ledger.timeMs())
+                        : Account.read(items, ledger.timeMs()));
+        case HOLD ->
+            ledger
+                .holds()
+                .put(format == Version1.FORMAT ? version1.readHold(ledger, in) : Hold.read(in));
       }
     }
     return ledger;
   }
 
   private static ByteWriter startItem(Item item, ByteWriter out, Consumer<byte[]> pieces) {
+    return cutIfFull(out, pieces).u8(item.ordinal());
+  }
+
+  private static ByteWriter cutIfFull(ByteWriter out, Consumer<byte[]> pieces) {
     if (out.size() >= PIECE_BYTES) {
       pieces.accept(out.toArray());
       out.clear();
     }
-    return out.u8(item.ordinal());
+    return out;
+  }
+
+  /** Gives the piece that has the next byte. */
+  private static final class Pieces implements Supplier<ByteReader> {
+    private final Iterator<byte[]> rest;
+    private ByteReader current = new ByteReader(new byte[0]);
+
+    Pieces(Iterator<byte[]> rest) {
+      this.rest = rest;
+    }
+
+    @Override
+    public ByteReader get() {
+      while (current.remaining() == 0 && rest.hasNext()) {
+        current = new ByteReader(rest.next());
+      }
+      return current;
+    }
   }
 }

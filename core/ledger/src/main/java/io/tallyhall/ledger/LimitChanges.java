@@ -120,7 +120,7 @@ final class LimitChanges {
     }
     define(limit);
     account.open(limit.id(), period, nowMs, nowMs);
-    for (Allotment allotment : account.periods(limit.id()).all()) {
+    for (Allotment allotment : account.periods(limit.id()).unpacked()) {
       if (allotment.period().endMs() <= nowMs) {
         continue;
       }
@@ -169,7 +169,7 @@ final class LimitChanges {
 
   private @Nullable Answer grant(Request.Grant grant) {
     for (Limit namesake : namesakes(grant.name())) {
-      for (Allotment allotment : account.periods(namesake.id()).all()) {
+      for (Allotment allotment : account.periods(namesake.id()).unpacked()) {
         Long granted = allotment.pool().grants().get(grant.key());
         if (granted != null) {
           return granted == grant.amount()

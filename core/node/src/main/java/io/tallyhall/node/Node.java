@@ -50,6 +50,7 @@ public final class Node {
             DirectoryState.factory(),
             tuning.replication(),
             cluster.pastRuns());
+    ranges.start(host.memory(), tuning.expiringAtOnce());
     host.listen(
         new ReplicaListener() {
           @Override
@@ -78,9 +79,9 @@ public final class Node {
     return new Node(settings, environment, tuning);
   }
 
-  /** Beyond this many in the ranges that this node leads, a new reservation is {@code busy}. */
-  public void limitOpenHolds(long max) {
-    ranges.limitOpenHolds(max);
+  /** The heap for the state of this node's replicas. Their leaders refuse what would not fit. */
+  public void limitState(long bytes) {
+    host.memory().setBudget(bytes);
   }
 
   /** The identity that goes with the data folder. */
@@ -147,6 +148,7 @@ public final class Node {
         peers(),
         wiring.clock().isKnown(),
         wiring.clock().errorMillis(),
+        StateStats.of(host, ranges, wiring.settings().current().values().size()),
         records.stats());
   }
 

@@ -17,4 +17,5 @@ public record NodeStats(
     int peers,
     boolean clockKnown,
     long clockErrorMs,
+    StateStats state,
     RecordStore.Stats records) {}

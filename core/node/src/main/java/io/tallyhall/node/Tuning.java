@@ -13,13 +13,17 @@ import java.util.function.UnaryOperator;
  *
  * @param wrapRanges applied to the factory of range state machines before the host gets it
  * @param observer told of every change to a replica, after the node itself
+ * @param expiringAtOnce how many of a range's expired holds may be on their way through its log
  */
 public record Tuning(
     StorageSettings storage,
     ReplicationSettings replication,
     PlacementSettings placement,
     UnaryOperator<StateMachine.Factory> wrapRanges,
-    ReplicaListener observer) {
+    ReplicaListener observer,
+    int expiringAtOnce) {
+  private static final int EXPIRING_AT_ONCE = 2_000;
+
   public static final ReplicaListener NO_OBSERVER =
       new ReplicaListener() {
         @Override
@@ -37,7 +41,23 @@ public record Tuning(
           UnaryOperator.identity(),
           NO_OBSERVER);
 
-  public Tuning withIndexMemory(long bytes) {
-    return new Tuning(storage.withMemoryBytes(bytes), replication, placement, wrapRanges, observer);
+  public Tuning(
+      StorageSettings storage,
+      ReplicationSettings replication,
+      PlacementSettings placement,
+      UnaryOperator<StateMachine.Factory> wrapRanges,
+      ReplicaListener observer) {
+    this(storage, replication, placement, wrapRanges, observer, EXPIRING_AT_ONCE);
+  }
+
+  /** With buffers that fit the heap, and that much memory outside it for the records' filters. */
+  public Tuning within(long heapBytes, long indexMemoryBytes) {
+    return new Tuning(
+        storage.within(heapBytes).withMemoryBytes(indexMemoryBytes),
+        replication.within(heapBytes),
+        placement,
+        wrapRanges,
+        observer,
+        expiringAtOnce);
   }
 }

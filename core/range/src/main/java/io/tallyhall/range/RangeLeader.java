@@ -4,6 +4,7 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.ledger.Accounts;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.range.calls.HomeCalls;
 import io.tallyhall.range.calls.KeyCalls;
@@ -125,6 +126,12 @@ final class RangeLeader implements LedRange {
   @Override
   public Optional<Position> loadMidpoint() {
     return load.midpoint();
+  }
+
+  @Override
+  public Optional<Position> accountsMidpoint(long aboveBytes) {
+    Accounts accounts = term.ledger().accounts();
+    return accounts.footprint().bytes() > aboveBytes ? accounts.midpoint() : Optional.empty();
   }
 
   @Override

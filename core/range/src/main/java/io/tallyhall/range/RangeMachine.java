@@ -8,6 +8,7 @@ import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Figures;
+import io.tallyhall.ledger.budget.Footprint;
 import io.tallyhall.ledger.budget.Link;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.range.leader.Batch;
@@ -74,6 +75,19 @@ public final class RangeMachine implements StateMachine {
   @Override
   public Image freeze() {
     return ledger.freeze()::encode;
+  }
+
+  @Override
+  public long heapBytes() {
+    return ledger.heapBytes();
+  }
+
+  public Footprint accountsFootprint() {
+    return ledger.accounts().footprint();
+  }
+
+  public int openHolds() {
+    return ledger.holds().size();
   }
 
   @Override

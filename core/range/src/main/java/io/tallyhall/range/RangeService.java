@@ -1,5 +1,7 @@
 package io.tallyhall.range;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
@@ -14,10 +16,12 @@ import io.tallyhall.ledger.Version1;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.range.leader.Call;
+import io.tallyhall.range.leader.MemoryGuard;
 import io.tallyhall.range.leader.Term;
 import io.tallyhall.replication.Courier;
 import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.Replica;
+import io.tallyhall.replication.StateBudget;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.storage.KeyRecords;
 import java.util.HashMap;
@@ -39,7 +43,6 @@ public final class RangeService {
   private static final long IDLE_TICK_MS = 300;
 
   private static final String MOVING = Answer.Retry.nothingCharged("moving");
-  private static final long DEFAULT_MAX_OPEN_HOLDS = 2_000_000;
 
   private final Environment environment;
   private final KeyRecords records;
@@ -52,8 +55,8 @@ public final class RangeService {
   private final Map<Long, RangeLeader> byRange = new HashMap<>();
   private final ByteWriter payload = new ByteWriter();
   private boolean quickTickSet;
-  private long maxOpenHolds = DEFAULT_MAX_OPEN_HOLDS;
-  private long holdsPerRange = maxOpenHolds;
+  private @Nullable MemoryGuard memory;
+  private int expiringAtOnce;
   private int parkedTicksLeft;
 
   public RangeService(
@@ -71,10 +74,15 @@ public final class RangeService {
     environment.timers().every(IDLE_TICK_MS, this::tick);
   }
 
-  /** Bounds the open holds of all the ranges led here; the fullest ranges are refused first. */
-  public void limitOpenHolds(long max) {
-    maxOpenHolds = max;
-    holdsPerRange = max;
+  /** Before any range is led. The budget comes from the host, which needs {@link #machines}. */
+  public void start(StateBudget budget, int mostExpiringAtOnce) {
+    memory = new MemoryGuard(budget);
+    expiringAtOnce = mostExpiringAtOnce;
+  }
+
+  /** How many calls have been refused for want of memory. */
+  public Map<MemoryGuard.Growth, Long> refusals() {
+    return surroundings.memory().refusals();
   }
 
   public StateMachine.Factory machines() {
@@ -181,12 +189,9 @@ public final class RangeService {
     surroundings.forgetClocks();
     parkedTicksLeft = Math.max(0, parkedTicksLeft - 1);
     boolean active = false;
-    long openHolds = 0;
     for (RangeLeader leader : List.copyOf(byFirstPosition.values())) {
       active |= leader.tick();
-      openHolds += leader.term().ledger().holds().size();
     }
-    holdsPerRange = openHolds < maxOpenHolds ? maxOpenHolds : maxOpenHolds / byRange.size();
     if (active) {
       tickQuickly();
     }
@@ -217,8 +222,13 @@ public final class RangeService {
     }
 
     @Override
-    public long holdsPerRange() {
-      return holdsPerRange;
+    public MemoryGuard memory() {
+      return requireNonNull(memory);
+    }
+
+    @Override
+    public int expiringAtOnce() {
+      return expiringAtOnce;
     }
 
     @Override

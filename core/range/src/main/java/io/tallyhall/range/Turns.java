@@ -123,7 +123,8 @@ abstract class Turns implements Surroundings {
     }
   }
 
-  void forgetClocks() {
+  @Override
+  public void forgetClocks() {
     clocksRead = false;
   }
 

@@ -230,17 +230,6 @@ class DecidingTest {
   }
 
   @Test
-  void reservationsBeyondTheBoundOnOpenHoldsAreBusyUntilOneEnds() {
-    rig.service.limitOpenHolds(1);
-    rig.reserve("a", 1, 60_000);
-    assertThat(rig.reserve("b", 1, 60_000).status()).isEqualTo(Status.BUSY);
-    assertThat(rig.charge("c", 1).status()).isEqualTo(Status.ALLOWED);
-
-    rig.ask(Decide.release(SHOP, "a"));
-    assertThat(rig.reserve("b", 1, 60_000).status()).isEqualTo(Status.ALLOWED);
-  }
-
-  @Test
   void aLeaderWithoutAgreedTimeDoesNotTakeAForgottenKeyForNew() {
     rig.timeAgreed = false;
     rig.skipTo(Rig.START_MS + 2 * Rules.MAX_TTL_MS);

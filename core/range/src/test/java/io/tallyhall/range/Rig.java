@@ -17,6 +17,7 @@ import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.replication.Replica;
+import io.tallyhall.replication.StateBudget;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.storage.KeyRecords;
 import java.time.Instant;
@@ -30,8 +31,9 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 
 /** Range leaders with a log, a record store and a courier that a test moves by hand. */
-final class Rig implements Clock, AgreedClock, KeyRecords {
+final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   static final String SHOP = "shop";
+  static final int EXPIRING_AT_ONCE = 20;
   static final long START_MS = Instant.parse("2027-01-15T00:00:00Z").toEpochMilli();
 
   record Mail(Position to, byte[] letter) {}
@@ -103,6 +105,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords {
   Predicate<Mail> delivers = _ -> true;
   Zones zones = Zones.UTC_ONLY;
   int entriesLogged;
+  long budgetBytes = 1L << 40;
   boolean slowDisk;
   boolean timeAgreed = true;
   private final Map<Position, Stored> stored = new HashMap<>();
@@ -118,6 +121,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords {
     service =
         new RangeService(
             environment, this, this, (to, letter) -> mail.add(new Mail(to, letter)), _ -> null);
+    service.start(this, EXPIRING_AT_ONCE);
     new Range(
         Bounds.ALL, service.machines().empty(Bounds.ALL), service.machines().empty(Bounds.ALL));
   }
@@ -266,10 +270,27 @@ final class Rig implements Clock, AgreedClock, KeyRecords {
     zones = leaders;
   }
 
-  private static List<byte[]> imageOf(StateMachine machine) {
+  static List<byte[]> imageOf(StateMachine machine) {
     List<byte[]> pieces = new ArrayList<>();
     machine.freeze().encode(pieces::add);
     return pieces;
+  }
+
+  long usedBytes() {
+    return ranges.stream().mapToLong(range -> range.machine.heapBytes()).sum();
+  }
+
+  @Override
+  public long freeBytes(long group, double share) {
+    return (long) (share * budgetBytes) - usedBytes();
+  }
+
+  @Override
+  public long bytesOfSlices(Position position) {
+    return ranges.stream()
+        .filter(range -> Bounds.ofWorkspace(position).covers(range.bounds))
+        .mapToLong(range -> range.machine.heapBytes())
+        .sum();
   }
 
   @Override

@@ -19,9 +19,7 @@ public interface LedRange {
   Optional<Position> loadMidpoint();
 
   /** A workspace boundary that about halves the accounts, if they take more heap than that. */
-  default Optional<Position> accountsMidpoint(long aboveBytes) {
-    return Optional.empty();
-  }
+  Optional<Position> accountsMidpoint(long aboveBytes);
 
   /** For tests: answers {@code moving} to every request for this long, as a slow handoff would. */
   void stall(long millis);

@@ -70,6 +70,7 @@ public final class Metrics implements NodeLink.Observer {
         .callback(this::reportAttempts)
         .register(registry);
     addNodeGauges();
+    addStateGauges();
     addProcessGauges();
     gauge("records", "Key records in sealed files", () -> state().stats().records().records());
     gauge("record_bytes", "The size of those files", () -> state().stats().records().diskBytes());
@@ -151,6 +152,38 @@ public final class Metrics implements NodeLink.Observer {
         "tallyhall_decision_thread_busy_seconds_total",
         "CPU time of the decision thread",
         () -> state().busyNanos() / NANOS_PER_SECOND);
+  }
+
+  private void addStateGauges() {
+    gauge(
+        "state_bytes",
+        "The heap that this node's replicas are estimated to take",
+        () -> state().stats().state().usedBytes());
+    gauge("state_max_bytes", "Their budget", () -> state().stats().state().budgetBytes());
+    GaugeWithCallback.builder()
+        .name("tallyhall_state_items")
+        .help("What this node's replicas hold")
+        .labelNames("kind")
+        .callback(
+            report ->
+                state()
+                    .stats()
+                    .state()
+                    .items()
+                    .forEach((kind, count) -> report.call(count.doubleValue(), kind)))
+        .register(registry);
+    CounterWithCallback.builder()
+        .name("tallyhall_state_refusals_total")
+        .help("Attempts refused because a node had no memory for what they would add")
+        .labelNames("kind")
+        .callback(
+            report ->
+                state()
+                    .stats()
+                    .state()
+                    .refusals()
+                    .forEach((kind, count) -> report.call(count.doubleValue(), kind)))
+        .register(registry);
   }
 
   private void addProcessGauges() {

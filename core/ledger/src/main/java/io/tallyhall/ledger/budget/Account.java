@@ -7,12 +7,14 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.ledger.plan.Period;
 import io.tallyhall.ledger.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,7 @@ public final class Account {
   private final List<PastChange> changes = new ArrayList<>(1);
   private Plan plan = Plan.EMPTY;
   private long settledVersion;
+  private Footprint footprint = Footprint.NONE;
   private boolean shared;
   private @Nullable Object owner;
 
@@ -82,6 +85,19 @@ public final class Account {
   /** At home: the newest plan version that every holder is known to obey. */
   public long settledVersion() {
     return settledVersion;
+  }
+
+  /** As last {@link #measure measured}. */
+  public Footprint footprint() {
+    return footprint;
+  }
+
+  public Footprint measure() {
+    footprint = Footprint.ofAccount(name, changes.size());
+    for (Limit limit : plan.limits()) {
+      footprint = footprint.plus(periods(limit.id()).footprint(limit.lifetime() != null));
+    }
+    return footprint;
   }
 
   public Periods periods(int limit) {
@@ -147,7 +163,7 @@ public final class Account {
       Period opened =
           requireNonNullElse(
               plan.limit(limit).lifetime(), period.within(periods.gapAround(timeMs)));
-      periods.forgetOld(!shared, nowMs);
+      periods.tidy(!shared, nowMs);
       periods.keep(unspent(limit, opened, timeMs));
     }
   }
@@ -176,14 +192,14 @@ public final class Account {
 
   public void settle(long planVersion) {
     settledVersion = Math.max(settledVersion, planVersion);
-    periodsByLimit.forEach(periods -> periods.all().forEach(each -> each.endCut(planVersion)));
+    periodsByLimit.forEach(periods -> periods.unpacked().forEach(each -> each.endCut(planVersion)));
   }
 
   /** At home: the budgets that a cut still wants something back from. */
   public List<Budget> budgetsBeingCut() {
     List<Budget> budgets = new ArrayList<>();
     for (Limit limit : plan.limits()) {
-      for (Allotment allotment : periods(limit.id()).all()) {
+      for (Allotment allotment : periods(limit.id()).unpacked()) {
         if (allotment.pool().owed() > 0) {
           budgets.add(new Budget(limit.id(), allotment.period().startMs()));
         }
@@ -213,7 +229,7 @@ public final class Account {
     Account child = new Account(name, slot, first, true);
     child.adopt(plan);
     for (Limit limit : plan.live()) {
-      for (Allotment allotment : periods(limit.id()).all()) {
+      for (Allotment allotment : periods(limit.id()).unpacked()) {
         if (allotment.period().endMs() > nowMs) {
           child.periods(limit.id()).keep(allotment.divide(fraction));
         }
@@ -230,36 +246,47 @@ public final class Account {
     Account copy = new Account(name, slot, holder, shared);
     copy.owner = token;
     copy.plan = plan;
+    copy.footprint = footprint;
     copy.settledVersion = settledVersion;
     copy.changes.addAll(changes);
     periodsByLimit.forEach(periods -> copy.periodsByLimit.add(periods.copy()));
     return copy;
   }
 
-  public void write(ByteWriter out) {
+  /** {@code pieces} gives the piece to go on in, which need not be the last that it gave. */
+  public void write(Supplier<ByteWriter> pieces) {
+    ByteWriter out = pieces.get();
     out.string(name);
     slot.write(out);
     holder.write(out);
     out.bool(shared).varint(settledVersion);
     plan.write(out);
-    out.list(periodsByLimit, Periods::write);
-    out.list(changes, PastChange::write);
+    out.varint(periodsByLimit.size());
+    periodsByLimit.forEach(periods -> periods.write(pieces));
+    pieces.get().list(changes, PastChange::write);
   }
 
-  public static Account read(ByteReader in) {
-    return read(in, Periods::read);
+  public static Account read(Supplier<ByteReader> pieces, long nowMs) {
+    return read(pieces, Allotment::read, nowMs);
   }
 
-  public static Account readVersion1(ByteReader in) {
-    return read(in, Periods::readVersion1);
+  public static Account readVersion1(Supplier<ByteReader> pieces, long nowMs) {
+    return read(pieces, Allotment::readVersion1, nowMs);
   }
 
-  private static Account read(ByteReader in, Function<ByteReader, Periods> readPeriods) {
+  private static Account read(
+      Supplier<ByteReader> pieces, Function<ByteReader, Allotment> readAllotment, long nowMs) {
+    ByteReader in = pieces.get();
     Account account = new Account(in.string(), Position.read(in), Position.read(in), in.bool());
     account.settledVersion = in.varint();
     account.plan = Plan.read(in);
-    account.periodsByLimit.addAll(in.list(readPeriods));
-    account.changes.addAll(in.list(PastChange::read));
+    for (int left = in.upTo(Plan.MAX_LIMITS_EVER); left > 0; left--) {
+      account.periodsByLimit.add(Periods.read(pieces, readAllotment, nowMs));
+    }
+    if (account.periodsByLimit.size() != account.plan.limits().size()) {
+      throw new MalformedException("an account's periods do not match its limits");
+    }
+    account.changes.addAll(pieces.get().list(PastChange::read));
     return account;
   }
 }

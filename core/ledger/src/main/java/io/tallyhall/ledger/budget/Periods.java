@@ -8,11 +8,17 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.ledger.plan.Period;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +33,10 @@ public final class Periods {
   private static final long SETTLING_MS = Rules.MAX_TTL_MS + 3_600_000;
 
   private final TreeMap<Long, Allotment> byStart = new TreeMap<>();
+
+  /** Periods that are over and have no grants and no cut. Touching one unpacks it. */
+  private PackedPeriods packed = PackedPeriods.NONE;
+
   private @Nullable Allotment lastUsed;
 
   /** The stored periods of the limit that the PUT would change; none if it makes a new one. */
@@ -35,25 +45,64 @@ public final class Periods {
     return account == null || same == null ? new Periods() : account.periods(same.id());
   }
 
-  public Collection<Allotment> all() {
+  /** Every period that has not ended, has grants or is being cut, and perhaps others. */
+  public Collection<Allotment> unpacked() {
     return byStart.values();
+  }
+
+  /** For reading only, in order of time. */
+  public List<Allotment> all() {
+    List<Allotment> all = new ArrayList<>(unpacked());
+    packed.entries().forEach(entry -> all.add(entry.unpack()));
+    all.sort(Comparator.comparingLong(allotment -> allotment.period().startMs()));
+    return all;
+  }
+
+  /** The allotment of the stored period that holds the instant, for reading only. */
+  public @Nullable Allotment find(long timeMs) {
+    if (lastUsed != null && lastUsed.period().contains(timeMs)) {
+      return lastUsed;
+    }
+    // An endless period also holds the instants before its start.
+    Map.Entry<Long, Allotment> before = byStart.floorEntry(timeMs);
+    Map.Entry<Long, Allotment> nearest = before == null ? byStart.firstEntry() : before;
+    if (nearest != null && nearest.getValue().period().contains(timeMs)) {
+      return nearest.getValue();
+    }
+    for (PackedPeriods.Entry entry : packed.entries()) {
+      if (entry.period.contains(timeMs)) {
+        return entry.unpack();
+      }
+    }
+    return null;
   }
 
   /**
    * From the stored end before the instant to the stored start after it; open where there is none.
    */
   public Period gapAround(long timeMs) {
-    Map.Entry<Long, Allotment> before = byStart.floorEntry(timeMs);
-    Long after = byStart.higherKey(timeMs);
-    return new Period(
-        before == null ? Period.ALL_TIME.startMs() : before.getValue().period().endMs(),
-        after == null ? Period.ALL_TIME.endMs() : after);
+    long startMs = Period.ALL_TIME.startMs();
+    for (Period period : periods()) {
+      if (period.startMs() > timeMs) {
+        return new Period(startMs, period.startMs());
+      }
+      startMs = period.endMs();
+    }
+    return new Period(startMs, Period.ALL_TIME.endMs());
   }
 
   @Nullable Allotment startingAt(long startMs) {
-    return lastUsed != null && lastUsed.period().startMs() == startMs
-        ? lastUsed
-        : byStart.get(startMs);
+    Allotment found = find(startMs);
+    return found != null && found.period().startMs() == startMs ? found : null;
+  }
+
+  /** At home. Every change opens its own period, so a gap has the size of the period before it. */
+  long sizeAt(Limit limit, long timeMs) {
+    Period nearest = null;
+    for (Period period : periods()) {
+      nearest = nearest == null || period.startMs() <= timeMs ? period : nearest;
+    }
+    return nearest == null ? limit.size() : get(nearest).pool().size();
   }
 
   /**
@@ -61,12 +110,11 @@ public final class Periods {
    * which each holder worked out its own, ran on nodes with different zone rules.
    */
   void conformTo(Period homes) {
-    for (Allotment own : List.copyOf(all())) {
-      Period period = own.period();
+    for (Period period : periods()) {
       if (period.overlaps(homes) && !period.equals(homes)) {
-        byStart.remove(period.startMs());
+        Allotment own = get(period);
+        remove(Set.of(period));
         keep(own.copyAs(period.contains(homes.middleMs()) ? homes : period.outside(homes)));
-        lastUsed = null;
       }
     }
   }
@@ -75,25 +123,36 @@ public final class Periods {
     Allotment allotment = requireNonNull(find(timeMs));
     // A store costs the collector more than a comparison does.
     if (!allotment.equals(lastUsed)) {
+      if (byStart.putIfAbsent(allotment.period().startMs(), allotment) == null) {
+        packed = packed.without(Set.of(allotment.period()));
+      }
       lastUsed = allotment;
     }
     return allotment;
   }
 
-  /** Drops periods that can be neither read nor changed. Only a sole holder knows its holds. */
-  void forgetOld(boolean soleHolder, long nowMs) {
-    Iterator<Allotment> oldest = byStart.values().iterator();
+  /**
+   * Drops periods that can be neither read nor changed, and packs the others that are over. Only a
+   * sole holder knows its holds.
+   */
+  void tidy(boolean soleHolder, long nowMs) {
+    List<Period> periods = periods();
+    Set<Period> forgotten = new HashSet<>();
+    Iterator<PackedPeriods.Entry> entries = packed.entries().iterator();
     // One more is kept for the period that is funded ahead.
-    for (int spare = byStart.size() - READABLE - 1; spare > 0; spare--) {
-      Allotment old = oldest.next();
-      boolean settled = old.period().endMs() < nowMs - SETTLING_MS;
-      if (soleHolder
-          ? old.figures().openHolds() == 0 && (settled || old.pool().grants().isEmpty())
-          : settled) {
-        oldest.remove();
-        lastUsed = null;
+    for (Period old : periods.subList(0, Math.max(0, periods.size() - READABLE - 1))) {
+      boolean settled = old.endMs() < nowMs - SETTLING_MS;
+      Allotment loose = byStart.get(old.startMs());
+      if (soleHolder ? isDone(loose == null ? entries.next().unpack() : loose, settled) : settled) {
+        forgotten.add(old);
       }
     }
+    remove(forgotten);
+    List<PackedPeriods.Entry> over = new ArrayList<>();
+    byStart
+        .values()
+        .removeIf(each -> canPack(each, nowMs) && over.add(PackedPeriods.Entry.of(each)));
+    packed = packed.with(over);
   }
 
   void keep(Allotment allotment) {
@@ -102,48 +161,77 @@ public final class Periods {
 
   Periods copy() {
     Periods copy = new Periods();
-    all().forEach(allotment -> copy.keep(allotment.copyAs(allotment.period())));
+    copy.packed = packed;
+    unpacked().forEach(allotment -> copy.keep(allotment.copyAs(allotment.period())));
     return copy;
   }
 
-  void write(ByteWriter out) {
-    out.list(all(), Allotment::write);
+  Footprint footprint(boolean endless) {
+    long links = 0;
+    long grants = 0;
+    for (Allotment allotment : unpacked()) {
+      links += allotment.links().size();
+      grants += allotment.pool().grants().size();
+    }
+    return Footprint.ofLimit(
+        endless, byStart.size(), packed.size(), packed.heapBytes(), links, grants);
   }
 
-  static Periods read(ByteReader in) {
-    return of(in.list(Allotment::read));
+  /** Each period may begin a new piece, so that no piece is much larger than one period. */
+  void write(Supplier<ByteWriter> pieces) {
+    pieces.get().varint(byStart.size() + packed.size());
+    Iterator<Allotment> loose = unpacked().iterator();
+    Iterator<PackedPeriods.Entry> entries = packed.entries().iterator();
+    for (Period period : periods()) {
+      if (byStart.containsKey(period.startMs())) {
+        loose.next().write(pieces.get());
+      } else {
+        entries.next().write(pieces.get());
+      }
+    }
   }
 
-  static Periods readVersion1(ByteReader in) {
-    return of(in.list(Allotment::readVersion1));
-  }
-
-  private static Periods of(List<Allotment> allotments) {
+  static Periods read(
+      Supplier<ByteReader> pieces, Function<ByteReader, Allotment> readAllotment, long nowMs) {
     Periods periods = new Periods();
-    allotments.forEach(periods::keep);
+    List<PackedPeriods.Entry> over = new ArrayList<>();
+    for (int left = pieces.get().upTo(Integer.MAX_VALUE); left > 0; left--) {
+      Allotment allotment = readAllotment.apply(pieces.get());
+      if (canPack(allotment, nowMs)) {
+        over.add(PackedPeriods.Entry.of(allotment));
+      } else {
+        periods.keep(allotment);
+      }
+    }
+    periods.packed = periods.packed.with(over);
     return periods;
   }
 
-  /** The allotment of the stored period that holds the instant. */
-  public @Nullable Allotment find(long timeMs) {
-    if (lastUsed != null && lastUsed.period().contains(timeMs)) {
-      return lastUsed;
-    }
-    Allotment nearest = nearest(timeMs);
-    return nearest != null && nearest.period().contains(timeMs) ? nearest : null;
+  private static boolean isDone(Allotment old, boolean settled) {
+    return old.figures().openHolds() == 0 && (settled || old.pool().grants().isEmpty());
   }
 
-  /** At home. Every change opens its own period, so a gap has the size of the period before it. */
-  long sizeAt(Limit limit, long timeMs) {
-    Allotment nearest = nearest(timeMs);
-    return nearest == null ? limit.size() : nearest.pool().size();
+  private static boolean canPack(Allotment allotment, long nowMs) {
+    Pool pool = allotment.pool();
+    return allotment.period().endMs() <= nowMs && pool.grants().isEmpty() && pool.owed() == 0;
   }
 
-  private @Nullable Allotment nearest(long timeMs) {
-    Map.Entry<Long, Allotment> entry = byStart.floorEntry(timeMs);
-    if (entry == null) {
-      entry = byStart.firstEntry();
-    }
-    return entry == null ? null : entry.getValue();
+  private Allotment get(Period stored) {
+    return requireNonNull(find(stored.startMs()));
+  }
+
+  private void remove(Set<Period> periods) {
+    periods.forEach(period -> byStart.remove(period.startMs()));
+    packed = packed.without(periods);
+    lastUsed = null;
+  }
+
+  /** In order of time. */
+  private List<Period> periods() {
+    List<Period> periods = new ArrayList<>(byStart.size() + packed.size());
+    packed.entries().forEach(entry -> periods.add(entry.period));
+    unpacked().forEach(allotment -> periods.add(allotment.period()));
+    periods.sort(Comparator.comparingLong(Period::startMs));
+    return periods;
   }
 }

@@ -4,6 +4,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.Warmth;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -58,6 +59,11 @@ public final class PagedMap<V> {
   /** About the part of {@link #heapBytes} that lies within the bounds, to the nearest page. */
   public long heapBytesWithin(Bounds bounds) {
     return heapBytes / pages.size() * (pages.floor(bounds.last()) - pages.floor(bounds.first()));
+  }
+
+  /** The key at which the middle page begins, if there are several pages. */
+  public Optional<Position> midpoint() {
+    return pages.size() < 2 ? Optional.empty() : Optional.of(pages.key(pages.size() / 2));
   }
 
   /** Whether it is too large to stay in the cache, so that {@link #warm} pays. */

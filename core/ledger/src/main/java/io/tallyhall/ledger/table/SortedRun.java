@@ -65,6 +65,10 @@ final class SortedRun<V> {
     return (V) requireNonNull(values[index]);
   }
 
+  Position key(int index) {
+    return new Position(keys[index * WORDS], keys[index * WORDS + 1], keys[index * WORDS + 2]);
+  }
+
   void set(int index, V value) {
     values[index] = value;
   }

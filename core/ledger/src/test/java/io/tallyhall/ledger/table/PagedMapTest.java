@@ -2,6 +2,7 @@ package io.tallyhall.ledger.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,13 +14,16 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PagedMapTest {
+  /** So large that the pages' own bytes stay below it. */
+  private static final int ITEM_BYTES = 1 << 24;
+
   private record Item(Position key, long due) {}
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5})
   void behavesLikeATreeMapThroughFreezesAndCuts(int seed) {
     Random random = new Random(seed);
-    PagedMap<Item> map = new PagedMap<>(Item::key);
+    PagedMap<Item> map = new PagedMap<>(Item::key, _ -> ITEM_BYTES);
     TreeMap<Position, Item> plain = new TreeMap<>();
     Map<PagedMap<Item>, List<Item>> setAside = new LinkedHashMap<>();
     for (int step = 0; step < 40_000; step++) {
@@ -33,6 +37,7 @@ class PagedMapTest {
       map.warm(new Position[] {key}, 1, Item::due);
       assertThat(map.get(key)).isEqualTo(plain.get(key));
       assertThat(map.size()).isEqualTo(plain.size());
+      assertThat(map.heapBytes() / ITEM_BYTES).isEqualTo(plain.size());
       int choice = random.nextInt(2_000);
       if (choice == 0) {
         setAside.put(map.freeze(), List.copyOf(plain.values()));
@@ -41,6 +46,11 @@ class PagedMapTest {
         plain.tailMap(key).clear();
       } else if (choice < 20) {
         long time = random.nextInt(1_000);
+        Bounds workspace = Bounds.ofWorkspace(key);
+        assertThat(map.hasDue(workspace, time / 20))
+            .isEqualTo(
+                plain.values().stream()
+                    .anyMatch(item -> item.due() <= time / 20 && workspace.contains(item.key())));
         List<Item> due = new ArrayList<>();
         map.scanDue(time, due::add);
         assertThat(due)

@@ -19,6 +19,7 @@ import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.escrow.Reader;
 import io.tallyhall.range.leader.Call;
 import io.tallyhall.range.leader.CallStep;
+import io.tallyhall.range.leader.MemoryGuard;
 import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.Term;
 import io.tallyhall.storage.KeyRecords;
@@ -85,7 +86,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     if (!lookedById && !byId.equals(recordAt)) {
       lookedById = true;
       term.node().records().find(byId, this);
-    } else if (term.node().records().hasRoom()) {
+    } else if (term.node().records().hasRoomFor(call.position())) {
       propose();
     } else {
       refuse("busy: no room for more key records");
@@ -126,6 +127,11 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
 
   private void propose() {
     Account account = account();
+    String obstacle = obstacle(account);
+    if (obstacle != null) {
+      refuse(obstacle);
+      return;
+    }
     Period period = null;
     if (request instanceof Request.PutLimit put) {
       period = term.periods().find(account, put);
@@ -138,6 +144,27 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
               : term.periods().openCurrent(account, live.id(), PeriodOpener.AHEAD_MS);
     }
     term.submit(new Command.Change(call.position(), request, period, false), this);
+  }
+
+  /** Why the change cannot be logged now, if it cannot. */
+  private @Nullable String obstacle(@Nullable Account account) {
+    MemoryGuard memory = term.node().memory();
+    if (request instanceof Request.PutLimit put) {
+      if (account == null) {
+        return memory.admitWorkspace(term, put.workspace());
+      }
+      Limit live = account.plan().live(put.name());
+      if (live != null && live.spec().equals(put.spec()) && live.size() == put.size()) {
+        return null;
+      }
+      // A cut would stop above what expired holds still take.
+      return term.mayMeetOverdueHolds(call.position())
+          ? Term.EXPIRING
+          : memory.admitLimit(term, account);
+    }
+    return account != null && request instanceof Request.Grant
+        ? memory.admitGrant(term, account)
+        : null;
   }
 
   private @Nullable Account account() {

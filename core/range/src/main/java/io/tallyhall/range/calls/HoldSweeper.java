@@ -10,7 +10,6 @@ import java.util.function.Predicate;
 
 /** Logs the end of each expired hold. A backlog is worked off as fast as the log takes it. */
 final class HoldSweeper {
-  private static final int MAX_EXPIRING = 2_000;
   private static final long SWEEP_EVERY_MS = 10;
 
   /** A sweep visits every page of holds, so a large table rests longer, within the holds' grace. */
@@ -50,13 +49,13 @@ final class HoldSweeper {
     if (!isCommitting.test(position) && expiring.add(position)) {
       term.submit(new Command.Review(position), _ -> expired(position));
     }
-    behind = expiring.size() >= MAX_EXPIRING;
+    behind = expiring.size() >= term.node().expiringAtOnce();
     return !behind;
   }
 
   private void expired(Position position) {
     expiring.remove(position);
-    if (behind && expiring.size() <= MAX_EXPIRING / 2) {
+    if (behind && expiring.size() <= term.node().expiringAtOnce() / 2) {
       behind = false;
       term.node().soon(this::sweep);
     }

@@ -98,7 +98,7 @@ public final class HomeCalls {
   private static Answer grantsUnder(String key, Account account) {
     List<Answer.Grant> grants = new ArrayList<>();
     for (Limit limit : account.plan().limits()) {
-      for (Allotment allotment : account.periods(limit.id()).all()) {
+      for (Allotment allotment : account.periods(limit.id()).unpacked()) {
         Long amount = allotment.pool().grants().get(key);
         if (amount != null) {
           grants.add(new Answer.Grant(limit.name(), key, amount, allotment.period().startMs()));

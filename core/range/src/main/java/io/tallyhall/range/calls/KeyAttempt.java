@@ -10,6 +10,7 @@ import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Hold;
+import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
 import io.tallyhall.ledger.Outcome;
@@ -122,7 +123,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     }
     switch ((Outcome.Plain) outcome) {
       case DONE, NO_LIMIT -> answerUnused();
-      case SHORT -> park((Command.Spending) requireNonNull(command));
+      case SHORT -> fellShort((Command.Spending) requireNonNull(command));
       case MOVED, HOLD_GONE, NO_PERIOD -> startOver();
     }
   }
@@ -161,9 +162,10 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     if (account == null || cost == null) {
       propose(null);
       return;
-    } else if (request.op() == Op.RESERVE
-        && term.ledger().holds().size() >= term.node().holdsPerRange()) {
-      refuse("busy: too many holds are open");
+    }
+    String noMemory = request.op() == Op.RESERVE ? admitHold(account, cost) : null;
+    if (noMemory != null) {
+      refuse(noMemory);
       return;
     }
     String unknownZone = account.isHome() ? term.periods().openCurrent(account, cost) : null;
@@ -222,6 +224,23 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     }
   }
 
+  private @Nullable String admitHold(Account account, Cost cost) {
+    int textLength = request.key().length() + request.owner().length();
+    int bytes = Holds.heapBytesFor(textLength, account.plan().limitsOn(cost).length);
+    return term.node().memory().admitHold(term, account, bytes);
+  }
+
+  /** A sole holder is short only because its proof was withheld. */
+  private void fellShort(Command.Spending spending) {
+    if (requireNonNull(account()).isShared()) {
+      park(spending);
+    } else if (term.mayMeetOverdueHolds(call.position())) {
+      refuse(Term.EXPIRING);
+    } else {
+      startOver();
+    }
+  }
+
   private void park(Command.Spending spending) {
     if (parked == null) {
       parked =
@@ -250,7 +269,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
 
   /** Settlements skip this check: they free budget and memory. */
   private void proposeNew(Command newCommand) {
-    if (term.node().records().hasRoom() || newCommand instanceof Command.Commit) {
+    if (term.node().records().hasRoomFor(call.position()) || newCommand instanceof Command.Commit) {
       propose(newCommand);
     } else {
       refuse("busy: no room for more key records");

@@ -25,6 +25,9 @@ public final class Batch {
   final List<Item> items = new ArrayList<>();
   private final long stampMs;
 
+  /** The heap that {@link MemoryGuard} set aside for these commands. */
+  long promisedBytes;
+
   /** When the first of the holds that this entry may open will expire. */
   long soonestExpiryMs = Long.MAX_VALUE;
 

@@ -94,6 +94,8 @@ public final class Intake {
   private void startGroup() {
     int count = grouped;
     grouped = 0;
+    // These calls may have come after the process was frozen in mid-turn.
+    term.node().forgetClocks();
     for (int i = 0; i < count; i++) {
       positions[i] = group[i].position();
       if (group[i].request() instanceof Request.Decide decide && !decide.amounts().isEmpty()) {

@@ -13,11 +13,16 @@ public interface Surroundings {
   /** Agreed time, read once a turn; 0 while there is none. */
   long millis();
 
+  /** Makes the next reading of either clock a fresh one. */
+  void forgetClocks();
+
   /** At least one, since the caller is one. */
   int ledRanges();
 
-  /** How many open holds a range may have before it refuses more. */
-  long holdsPerRange();
+  MemoryGuard memory();
+
+  /** How many of a range's expired holds may be on their way through its log. */
+  int expiringAtOnce();
 
   RandomGenerator random();
 

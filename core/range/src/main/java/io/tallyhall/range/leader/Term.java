@@ -46,6 +46,9 @@ public final class Term {
   private Runnable roomListener = () -> {};
   private long floorMs;
 
+  /** Heap set aside for commands that are in no entry yet. */
+  private long promisedBytes;
+
   /** Escrow waits for the next entry, and other ranges' requests wait for escrow. */
   private boolean hurried;
 
@@ -149,6 +152,10 @@ public final class Term {
         });
   }
 
+  void promise(long bytes) {
+    promisedBytes += bytes;
+  }
+
   /** Whether a call started now would go into the next entry. */
   boolean hasRoom() {
     return queued.size() < BATCH_STEPS;
@@ -200,6 +207,10 @@ public final class Term {
       }
     }
     flush();
+    if (queued.isEmpty()) {
+      // What is left was for commands that were shed or parked.
+      node.memory().release(takePromised());
+    }
     return !queued.isEmpty();
   }
 
@@ -207,6 +218,7 @@ public final class Term {
     if (!batch.equals(inFlight.poll())) {
       throw new AssertionError("range " + range() + " applied its proposals out of order");
     }
+    node.memory().release(batch.promisedBytes);
     batch.applyTo(ledger);
     if (!queued.isEmpty()) {
       wake();
@@ -215,12 +227,20 @@ public final class Term {
 
   public void end() {
     over = true;
+    node.memory().release(takePromised());
+    inFlight.forEach(batch -> node.memory().release(batch.promisedBytes));
     while (!inFlight.isEmpty()) {
       inFlight.remove().items.forEach(item -> item.step().abandoned(true));
     }
     while (!queued.isEmpty()) {
       queued.remove().step().abandoned(false);
     }
+  }
+
+  private long takePromised() {
+    long bytes = promisedBytes;
+    promisedBytes = 0;
+    return bytes;
   }
 
   private int mostInFlight() {
@@ -238,6 +258,7 @@ public final class Term {
       }
     }
     if (!batch.items.isEmpty()) {
+      batch.promisedBytes = takePromised();
       inFlight.add(batch);
       replica.propose(entry.toArray(), batch);
     }

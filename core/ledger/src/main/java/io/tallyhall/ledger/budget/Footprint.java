@@ -1,0 +1,61 @@
+package io.tallyhall.ledger.budget;
+
+/**
+ * What accounts hold, and an estimate from above of the heap that it takes. No command's outcome
+ * depends on it, so the estimate may change from release to release.
+ *
+ * @param limits deleted ones too
+ * @param changes remembered PUTs and DELETEs
+ */
+public record Footprint(
+    long bytes, long accounts, long limits, long periods, long grants, long changes) {
+  public static final Footprint NONE = new Footprint(0, 0, 0, 0, 0, 0);
+
+  /** With the longest key. */
+  public static final int GRANT_BYTES = 640;
+
+  public static final int CHANGE_BYTES = 400;
+
+  private static final int ACCOUNT_BYTES = 560;
+  private static final int LIMIT_BYTES = 640;
+  private static final int PERIOD_BYTES = 300;
+  private static final int LINK_BYTES = 260;
+
+  /** A charge or a read may open a period, and is never refused for it, so a limit pays ahead. */
+  private static final int HISTORY_BYTES = 2 * PERIOD_BYTES + (Periods.READABLE - 1) * 44;
+
+  /** The most that a PUT adds. */
+  public static final int PUT_BYTES = LIMIT_BYTES + HISTORY_BYTES + CHANGE_BYTES;
+
+  /** An account without its limits. */
+  public static Footprint ofAccount(String name, int changes) {
+    long bytes = ACCOUNT_BYTES + 2L * name.length() + (long) changes * CHANGE_BYTES;
+    return new Footprint(bytes, 1, 0, 0, 0, changes);
+  }
+
+  static Footprint ofLimit(
+      boolean endless, int unpacked, int packed, long packedBytes, long links, long grants) {
+    long periodBytes = (long) unpacked * PERIOD_BYTES + links * LINK_BYTES + packedBytes;
+    long bytes =
+        LIMIT_BYTES + Math.max(periodBytes, endless ? 0 : HISTORY_BYTES) + grants * GRANT_BYTES;
+    return new Footprint(bytes, 0, 1, (long) unpacked + packed, grants, 0);
+  }
+
+  public Footprint plus(Footprint other) {
+    return plus(other, 1);
+  }
+
+  public Footprint minus(Footprint other) {
+    return plus(other, -1);
+  }
+
+  private Footprint plus(Footprint other, int times) {
+    return new Footprint(
+        bytes + times * other.bytes,
+        accounts + times * other.accounts,
+        limits + times * other.limits,
+        periods + times * other.periods,
+        grants + times * other.grants,
+        changes + times * other.changes);
+  }
+}

@@ -1,0 +1,92 @@
+package io.tallyhall.range.leader;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Footprint;
+import io.tallyhall.replication.StateBudget;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides, before anything is logged, whether a call may make a range's state grow.
+ *
+ * <p>A workspace may take as much as is still free on the fullest of the range's nodes. So one that
+ * grows without end stops at half of what the others leave, and they can still grow.
+ */
+public final class MemoryGuard {
+  /** What a call would add. */
+  public enum Growth {
+    WORKSPACE("busy: a node's memory has no room for more workspaces"),
+    LIMIT("busy: the workspace has used its share of a node's memory, so it can put no limit"),
+    GRANT("busy: the workspace has used its share of a node's memory, so it can take no grant"),
+    HOLD("busy: the workspace has used its share of a node's memory, so it can open no hold");
+
+    private final String refusal;
+
+    Growth(String refusal) {
+      this.refusal = refusal;
+    }
+  }
+
+  /** New workspaces stop here, which leaves the rest to those that exist. */
+  private static final double SHARE_FOR_NEW_WORKSPACES = 0.875;
+
+  private final StateBudget budget;
+  private final Map<Growth, Long> refusals = new EnumMap<>(Growth.class);
+
+  /** Admitted by this node's leaders, and not yet applied. */
+  private long promisedBytes;
+
+  public MemoryGuard(StateBudget budget) {
+    this.budget = budget;
+    for (Growth growth : Growth.values()) {
+      refusals.put(growth, 0L);
+    }
+  }
+
+  /** Null if the workspace may be made, and otherwise the reason for a {@code busy}. */
+  public @Nullable String admitWorkspace(Term term, String name) {
+    long bytes = Footprint.ofAccount(name, 0).bytes() + Footprint.PUT_BYTES;
+    long free = budget.freeBytes(term.range(), SHARE_FOR_NEW_WORKSPACES) - promisedBytes;
+    return decide(term, Growth.WORKSPACE, bytes, bytes <= free);
+  }
+
+  /** The same for a PUT. Holds do not count here, so that a leaking workspace can be cut. */
+  public @Nullable String admitLimit(Term term, Account account) {
+    return admit(term, Growth.LIMIT, account.footprint().bytes(), Footprint.PUT_BYTES);
+  }
+
+  public @Nullable String admitGrant(Term term, Account account) {
+    return admit(term, Growth.GRANT, account.footprint().bytes(), Footprint.GRANT_BYTES);
+  }
+
+  public @Nullable String admitHold(Term term, Account account, long bytes) {
+    Position home = account.slot();
+    long inRange = account.footprint().bytes() + term.ledger().holds().heapBytesOf(home);
+    return admit(term, Growth.HOLD, Math.max(inRange, budget.bytesOfSlices(home)), bytes);
+  }
+
+  public Map<Growth, Long> refusals() {
+    return new EnumMap<>(refusals);
+  }
+
+  void release(long bytes) {
+    promisedBytes -= bytes;
+  }
+
+  private @Nullable String admit(Term term, Growth growth, long takenBytes, long bytes) {
+    long free = budget.freeBytes(term.range(), 1) - promisedBytes;
+    return decide(term, growth, bytes, takenBytes + bytes <= free);
+  }
+
+  private @Nullable String decide(Term term, Growth growth, long bytes, boolean fits) {
+    if (!fits) {
+      refusals.merge(growth, 1L, Long::sum);
+      return growth.refusal;
+    }
+    promisedBytes += bytes;
+    term.promise(bytes);
+    return null;
+  }
+}
