@@ -18,6 +18,8 @@ record Scenario(int nodes, int replicas, long latencyNanos, int rounds, List<Fau
   /** Whether its faults can take a minority's votes for good, so that no other node may go too. */
   boolean usesUpTheMinority() {
     return faults.contains(Fault.EMPTY_DISK)
+        || faults.contains(Fault.MIXED_FILES)
+        || faults.contains(Fault.VANISHING_FILES)
         || faults.contains(Fault.MACHINE_LOST)
         || (replicas > 3 && faults.stream().anyMatch(Fault::losesData));
   }

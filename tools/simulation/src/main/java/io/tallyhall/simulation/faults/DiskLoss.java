@@ -16,6 +16,7 @@ final class DiskLoss {
   private final World world;
   private final Cluster cluster;
   private final Dice dice;
+  private final FileFaults files;
   private final List<Machine> unlucky = new ArrayList<>();
   private final List<List<MemoryDisk>> backups = new ArrayList<>();
 
@@ -23,6 +24,7 @@ final class DiskLoss {
     this.world = world;
     this.cluster = cluster;
     this.dice = world.newDice();
+    this.files = new FileFaults(world, cluster);
     List<Machine> others = new ArrayList<>(cluster.machines());
     while (unlucky.size() < cluster.replicas() / 2 && !others.isEmpty()) {
       unlucky.add(dice.pick(others));
@@ -46,6 +48,14 @@ final class DiskLoss {
     if (!backupsOf(victim).isEmpty()) {
       replaceDisk(victim, dice.pick(backupsOf(victim)).copy());
     }
+  }
+
+  void mixFiles(Machine victim) {
+    files.mix(victim, backupsOf(victim));
+  }
+
+  void deleteFiles(Machine victim) {
+    files.delete(victim);
   }
 
   void wipe(Machine victim) {

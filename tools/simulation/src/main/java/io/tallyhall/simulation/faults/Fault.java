@@ -33,6 +33,10 @@ public enum Fault {
   OLD_DISK_AT_A_SPLIT,
   /** See {@link ForgottenHandover}. */
   OLD_DISK_AT_A_HANDOVER,
+  /** A node restarts with some files missing, older, newer or another node's. */
+  MIXED_FILES,
+  /** Files are deleted under a running node. */
+  VANISHING_FILES,
   EMPTY_DISK,
   MACHINE_LOST,
   CLOCK_JUMP,
@@ -51,6 +55,8 @@ public enum Fault {
         || this == OLD_DISK
         || this == OLD_DISK_AT_A_SPLIT
         || this == OLD_DISK_AT_A_HANDOVER
+        || this == MIXED_FILES
+        || this == VANISHING_FILES
         || this == EMPTY_DISK
         || this == MACHINE_LOST;
   }

@@ -208,6 +208,9 @@ public final class Nemesis {
       case OLD_DISK -> until(() -> diskLoss.takeBackup(victim), () -> restore(victim));
       case OLD_DISK_AT_A_SPLIT -> ambush(victim);
       case OLD_DISK_AT_A_HANDOVER -> forgetHandover(victim);
+      case MIXED_FILES -> until(() -> diskLoss.takeBackup(victim), () -> mixFiles(victim));
+      case VANISHING_FILES ->
+          until(() -> diskLoss.deleteFiles(victim), () -> restartSometimes(victim));
       case EMPTY_DISK -> until(() -> diskLoss.wipe(victim), victim::start);
       case MACHINE_LOST -> once(() -> diskLoss.lose(victim));
       case CLOCK_JUMP -> jumpClock();
@@ -319,6 +322,11 @@ public final class Nemesis {
       handover.end();
       handovers.remove(handover);
     };
+  }
+
+  private void mixFiles(Machine victim) {
+    diskLoss.mixFiles(victim);
+    world.after(dice.scaleBetween(MILLI, SECOND), victim::start);
   }
 
   private void restore(Machine victim) {

@@ -37,6 +37,7 @@ public final class Machine {
   private boolean powered = true;
   private boolean retired;
   private int rots;
+  private boolean hasStrayFiles;
   private long clockJumpMs;
   private long diskSlowdown = 1;
 
@@ -144,6 +145,12 @@ public final class Machine {
     disk = replacement;
   }
 
+  /** Makes these files as they are on the other disk, or absent as they are there. */
+  public void takeFiles(MemoryDisk source, List<String> names) {
+    hasStrayFiles = true;
+    names.forEach(name -> disk.takeFrom(source, name));
+  }
+
   /** Flips one bit in one file. */
   public void rotDisk() {
     rots++;
@@ -219,10 +226,11 @@ public final class Machine {
     world.reached("replica dropped");
   }
 
-  /** A node may refuse a full disk, or one with every copy of its identity damaged. */
+  /** A node may refuse a full disk, or one with every copy of its identity damaged or stray. */
   void refusedToStart(IOException cause) {
     long copies = disk.list().stream().filter(file -> file.matches("node-\\d")).count();
-    if (cause instanceof DamagedException && rots >= Math.max(1, copies)) {
+    boolean lostIdentity = hasStrayFiles && String.valueOf(cause.getMessage()).contains("node-1");
+    if (cause instanceof DamagedException && (lostIdentity || rots >= Math.max(1, copies))) {
       world.reached("emptied a disk that its node refused");
       disk = new MemoryDisk(dice.random().split());
       restartAfter(cause);

@@ -1,0 +1,72 @@
+package io.tallyhall.simulation.faults;
+
+import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.simulation.world.Cluster;
+import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+
+/** Deletes some files of a folder, or swaps them for those of another age or another node. */
+final class FileFaults {
+  /** Files that a careless command takes together. */
+  private static final List<String> GROUPS =
+      List.of(
+          "node-1",
+          "node-2",
+          "charter",
+          "control",
+          "log-.*",
+          "checkpoint",
+          "snapshot-.*",
+          "records",
+          "records-.*",
+          "records.*");
+
+  private final World world;
+  private final Cluster cluster;
+  private final Dice dice;
+  private final MemoryDisk empty;
+
+  FileFaults(World world, Cluster cluster) {
+    this.world = world;
+    this.cluster = cluster;
+    this.dice = world.newDice();
+    this.empty = new MemoryDisk(dice.random().split());
+  }
+
+  /** The node may be running. */
+  void delete(Machine victim) {
+    take(victim, empty);
+  }
+
+  /** Stops the node. Its files come from its backups, from now, from any node, or from nowhere. */
+  void mix(Machine victim, List<MemoryDisk> backups) {
+    victim.kill();
+    List<MemoryDisk> ages = new ArrayList<>(backups);
+    if (!backups.isEmpty() && dice.chance(0.3)) {
+      // On top of an old copy, today's files are the newer ones.
+      ages.add(victim.disk());
+      victim.replaceDisk(dice.pick(backups).copy());
+    }
+    do {
+      MemoryDisk stray = dice.chance(0.6) ? empty : dice.pick(cluster.machines()).disk();
+      take(victim, ages.isEmpty() || dice.chance(0.5) ? stray : dice.pick(ages));
+    } while (dice.chance(0.4));
+  }
+
+  private void take(Machine victim, MemoryDisk source) {
+    Set<String> names = new TreeSet<>(victim.disk().list());
+    names.addAll(source.list());
+    String group = dice.pick(GROUPS);
+    List<String> chosen =
+        dice.chance(0.3)
+            ? dice.some(names, 0.2)
+            : names.stream().filter(name -> name.matches(group)).toList();
+    world.trace(() -> victim.name() + (source.equals(empty) ? " loses " : " swaps ") + chosen);
+    victim.takeFiles(source, chosen);
+  }
+}
