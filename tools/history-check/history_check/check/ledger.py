@@ -33,9 +33,17 @@ class Size:
 
 class Ledger:
     def __init__(
-        self, limit: Limit, period: tuple[float, float], keys: list[Key], timeline: Timeline
+        self,
+        limit: Limit,
+        period: tuple[float, float],
+        keys: list[Key],
+        timeline: Timeline,
+        shares_meter: bool,
     ) -> None:
         self.limit = limit
+        self.shares_meter = shares_meter
+        """If so, a shortfall may be another limit's, and this one may have taken some of it."""
+        shortfalls: list[tuple[Span, int]] = []
         self.start, self.end = period
         charges: list[tuple[Span, int]] = []
         reservations: list[tuple[Span, Span, int, int]] = []
@@ -45,11 +53,16 @@ class Ledger:
                 committed = key.record.get("committed", {}).get(limit.meter, 0)
                 ended = holds.freed(key, timeline)
                 reservations.append((key.decided, ended, amount, committed))
+                shortfalls.append((ended, key.record.get("shortfall", {}).get(limit.meter, 0)))
             else:
                 charges.append((key.decided, amount))
         spent = charges + [(ended, committed) for _, ended, _, committed in reservations]
         self.least_used = Total((span.latest, amount) for span, amount in spent).by
-        self.most_used = Total((span.earliest, amount) for span, amount in spent).by
+        work = spent + shortfalls
+        self.least_work = Total((span.latest, amount) for span, amount in work).by
+        self.most_work = Total((span.earliest, amount) for span, amount in work).by
+        usable = work if shares_meter else spent
+        self.most_used = Total((span.earliest, amount) for span, amount in usable).by
         self._opened = Total((opened.earliest, held) for opened, _, held, _ in reservations).by
         self._closed = Total((ended.latest, held) for _, ended, held, _ in reservations).by
         self.quiet_from = max([self.end, *(ended.latest for _, ended, _, _ in reservations)])
@@ -138,5 +151,6 @@ class Ledgers:
         period = limit.period(time)
         name = (limit.name, period[0])
         if name not in self._ledgers:
-            self._ledgers[name] = Ledger(limit, period, self._keys[name], self._timeline)
+            shared = len(self.capping(limit.meter)) > 1
+            self._ledgers[name] = Ledger(limit, period, self._keys[name], self._timeline, shared)
         return self._ledgers[name]

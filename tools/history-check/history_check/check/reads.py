@@ -112,6 +112,9 @@ def _judge_figures(read: Read) -> None:
     read.within("P2" if closing else "P7", "used", used, ledger.least_used(span.earliest), FOREVER)
     read.within("P1" if closing else "P7", "used", used, 0, ledger.most_used(span.latest))
     read.within("P7", "used + held", used + held, ledger.least_taken(span), FOREVER)
+    work, known_at = used + row.get("overage", 0), FOREVER if row["final"] else span.earliest
+    least, most = ledger.least_work(known_at), ledger.most_work(span.latest)
+    read.within("shortfall", "used + overage", work, least, most)
     read.within("expiry", "held", held, 0, ledger.most_held(span))
     read.within("P5", "used + held", used + held, 0, row["limit"])
     remaining = row["limit"] - used - held
@@ -148,7 +151,7 @@ def _judge_final(read: Read) -> None:
         total = ledger.most_used(FOREVER)
         if total:
             report.count("final")
-        read.within("final", "used", row["used"], total, total)
+        read.within("final", "used", row["used"], ledger.least_used(FOREVER), total)
         report.expect("final", attempt.ended > ledger.end - CLOCK_SECONDS, "too soon", attempt)
     else:
         report.expect("final", attempt.sent < ledger.quiet_from + FINAL_SECONDS, "late", attempt)
