@@ -54,9 +54,10 @@ final class LimitChanges {
     }
     Outcome.Changed changed = outcomeOf(answer);
     Position recordAt = PastChange.positionOf(request);
-    if (recordAt != null) {
+    boolean isGrant = request instanceof Request.Grant;
+    if (recordAt != null && (!isGrant || isNewGrant(answer))) {
       PastChange past = new PastChange(changeId, changed.answer());
-      if (change.version1() || account.plan().version() != planVersion) {
+      if (!isGrant && (change.version1() || account.plan().version() != planVersion)) {
         account = accounts.edit(account);
         account.remember(past);
       }
@@ -172,9 +173,7 @@ final class LimitChanges {
       for (Allotment allotment : account.periods(namesake.id()).unpacked()) {
         Long granted = allotment.pool().grants().get(grant.key());
         if (granted != null) {
-          return granted == grant.amount()
-              ? new Answer.Granted(granted, allotment.period().startMs(), true)
-              : new Answer.Refused(Status.MISMATCH, "this key already granted " + granted);
+          return PastChange.repeatGrant(grant, granted, allotment.period().startMs());
         }
       }
     }
@@ -195,6 +194,10 @@ final class LimitChanges {
     allotment.grant(grant.key(), grant.amount());
     settleIfAlone();
     return new Answer.Granted(grant.amount(), allotment.period().startMs(), false);
+  }
+
+  private static boolean isNewGrant(Answer answer) {
+    return answer instanceof Answer.Granted granted && !granted.replayed();
   }
 
   private List<Limit> namesakes(String name) {

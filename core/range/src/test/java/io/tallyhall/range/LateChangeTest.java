@@ -3,6 +3,7 @@ package io.tallyhall.range;
 import static io.tallyhall.range.Rig.SHOP;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
@@ -29,6 +30,22 @@ class LateChangeTest {
     assertThat(rig.ask(put(7))).isEqualTo(first);
     assertThat(rig.usage().limit()).isEqualTo(LAST_SIZE);
     rig.assertSound();
+  }
+
+  @Test
+  void aGrantIsRememberedAfterItsPeriodHasBeenDropped() {
+    LimitSpec hourly = new LimitSpec("seats", PeriodKind.HOUR, "UTC", null);
+    rig.ask(new Request.PutLimit(SHOP, "seats", hourly, 100, null, 1));
+    Request.Grant grant = new Request.Grant(SHOP, "seats", "evt_1", 50);
+    Answer.Granted first = (Answer.Granted) rig.ask(grant);
+    for (int hour = 0; hour < 72; hour++) {
+      rig.skipTo(rig.millis() + 3_600_000);
+      rig.ask(Request.Decide.charge(SHOP, "k" + hour, Amounts.of("seats", 1)));
+    }
+
+    assertThat(rig.ask(grant)).isEqualTo(new Answer.Granted(50, first.periodStartMs(), true));
+    assertThat(rig.ask(new Request.Grant(SHOP, "seats", "evt_1", 51)).status())
+        .isEqualTo(Status.MISMATCH);
   }
 
   @Test

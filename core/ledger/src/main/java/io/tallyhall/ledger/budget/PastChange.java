@@ -11,14 +11,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A PUT or DELETE and its answer, kept so that a late copy cannot undo a later change. Refusals are
- * kept too, since what was refused then might succeed now.
+ * kept too, since what was refused then might succeed now. A grant is kept likewise, with id 0,
+ * because its period may be dropped within the retention.
  */
 public record PastChange(long id, Answer answer) {
   /**
    * Where the change's record lies: by its idempotency key if it has one, so that other content
-   * under that key finds it. Null for a grant or a change without an id.
+   * under that key finds it. Null for a change without an id.
    */
   public static @Nullable Position positionOf(Request.OnWorkspace request) {
+    if (request instanceof Request.Grant grant) {
+      // No limit's name begins with a plus.
+      return atHome(request, "+" + grant.name() + " " + grant.key());
+    }
     return request instanceof Request.LimitChange change && !change.key().isEmpty()
         ? atHome(request, change.name() + " " + change.key())
         : positionById(request);
@@ -28,6 +33,23 @@ public record PastChange(long id, Answer answer) {
   public static @Nullable Position positionById(Request.OnWorkspace request) {
     long id = idOf(request);
     return id == 0 ? null : atHome(request, Long.toString(id));
+  }
+
+  /** The answer to a request that has found this record under its key. */
+  public Answer answerTo(Request request) {
+    if (request instanceof Request.Grant grant && answer instanceof Answer.Granted granted) {
+      return repeatGrant(grant, granted.amount(), granted.periodStartMs());
+    }
+    return id == idOf(request)
+        ? answer
+        : new Answer.Refused(
+            Status.MISMATCH, "this idempotency key was used for another change of this limit");
+  }
+
+  public static Answer repeatGrant(Request.Grant copy, long granted, long periodStartMs) {
+    return granted == copy.amount()
+        ? new Answer.Granted(granted, periodStartMs, true)
+        : new Answer.Refused(Status.MISMATCH, "this key already granted " + granted);
   }
 
   /** 0 if it has none. */
@@ -46,6 +68,7 @@ public record PastChange(long id, Answer answer) {
     switch (answer) {
       case Answer.Limit limit ->
           limit.spec().write(out.string(limit.name()).varint(limit.size()).varint(limit.version()));
+      case Answer.Granted granted -> out.varint(granted.amount()).varint(granted.periodStartMs());
       case Answer.Conflict conflict -> out.string(conflict.message());
       case Answer.Refused refused -> out.string(refused.message());
       default -> throw new AssertionError(answer);
@@ -55,6 +78,9 @@ public record PastChange(long id, Answer answer) {
   public static PastChange read(ByteReader in) {
     long id = in.fixed64();
     Status status = in.oneOf(Status.values());
+    if (status == Status.GRANTED) {
+      return new PastChange(id, new Answer.Granted(in.varint(), in.varint(), true));
+    }
     String text = in.string();
     if (status != Status.OK) {
       return new PastChange(

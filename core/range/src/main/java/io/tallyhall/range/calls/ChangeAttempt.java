@@ -1,7 +1,5 @@
 package io.tallyhall.range.calls;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -29,11 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt at a PUT, DELETE or grant: repeat its recorded answer, or log it. */
 final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
-  private static final Outcome KEY_REUSED =
-      new Outcome.Changed(
-          new Answer.Refused(
-              Status.MISMATCH, "this idempotency key was used for another change of this limit"),
-          0);
 
   private final Escrow escrow;
   private final Set<Position> inFlight;
@@ -70,10 +63,10 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
       var record =
           (KeyRecord.LimitChange)
               KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload()));
+      Answer answer = record.change().answerTo(request);
       applied(
-          record.change().id() == PastChange.idOf(request)
-              ? new Outcome.Changed(record.change().answer(), record.planVersion())
-              : KEY_REUSED);
+          new Outcome.Changed(
+              answer, answer.status() == Status.MISMATCH ? 0 : record.planVersion()));
     }
   }
 
@@ -82,8 +75,8 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     if (!stillOwned()) {
       return;
     }
-    Position byId = requireNonNull(PastChange.positionById(request));
-    if (!lookedById && !byId.equals(recordAt)) {
+    Position byId = PastChange.positionById(request);
+    if (byId != null && !lookedById && !byId.equals(recordAt)) {
       lookedById = true;
       term.node().records().find(byId, this);
     } else if (term.node().records().hasRoomFor(call.position())) {
