@@ -138,19 +138,28 @@ public final class Sockets {
    */
   @SuppressWarnings("FutureReturnValueIgnored")
   public static void closeAfterWrites(Channel channel) {
-    SslHandler tls = channel.pipeline().get(SslHandler.class);
-    ChannelFuture sent =
-        tls == null ? channel.writeAndFlush(Unpooled.EMPTY_BUFFER) : tls.closeOutbound();
-    sent.addListener(
-        _ -> {
-          DuplexChannel socket = (DuplexChannel) channel;
-          if (socket.isInputShutdown()) {
-            socket.close();
-          } else {
-            socket.shutdownOutput();
-            whileOpen(socket, LINGER_SECONDS, socket::close);
-          }
-        });
+    channel
+        .writeAndFlush(Unpooled.EMPTY_BUFFER)
+        .addListener(
+            _ -> {
+              SslHandler tls = channel.pipeline().get(SslHandler.class);
+              if (tls == null) {
+                linger((DuplexChannel) channel);
+              } else {
+                // Only now, since this fails the writes that TLS still holds.
+                tls.closeOutbound().addListener(_ -> linger((DuplexChannel) channel));
+              }
+            });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static void linger(DuplexChannel socket) {
+    if (socket.isInputShutdown()) {
+      socket.close();
+    } else {
+      socket.shutdownOutput();
+      whileOpen(socket, LINGER_SECONDS, socket::close);
+    }
   }
 
   /** Closes without TLS's farewell, which would wait behind the unsent data. Any thread may. */

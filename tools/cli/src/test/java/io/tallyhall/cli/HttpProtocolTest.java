@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -131,6 +133,18 @@ class HttpProtocolTest {
   @ValueSource(strings = {"/", "*", "/health/ready", "/health/live"})
   void aLoadBalancersOptionsCheckPasses(String target) throws IOException {
     assertThat(http.raw("OPTIONS " + target + " HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void theOptionsCheckFailsOnANodeThatIsNotReady(@TempDir Path dir) throws Exception {
+    try (TestCluster own = TestCluster.start(dir, 3)) {
+      own.kill(1);
+      own.kill(2);
+      Http alone = own.http(0);
+      TestCluster.await("the last node is not ready", () -> !alone.isReady());
+      assertThat(alone.raw("OPTIONS / HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 503");
+      assertThat(alone.raw("OPTIONS /health/live HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 200");
+    }
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -155,6 +156,29 @@ class SecurityTest {
   @Test
   void plainHttpIsNotServed() {
     assertThat(new Http(cluster.url(0).replace("https", "http")).isReady()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TLSv1.3, keep-alive", "TLSv1.3, close", "TLSv1.2, close"})
+  void theLastAnswerArrivesBeforeTheConnectionEnds(String version, String connection)
+      throws IOException {
+    Address node = Address.parse(cluster.url(0).replace("https://", ""));
+    try (SSLSocket socket =
+        (SSLSocket)
+            ((JdkSslContext) trust)
+                .context()
+                .getSocketFactory()
+                .createSocket(node.host(), node.port())) {
+      socket.setEnabledProtocols(new String[] {version});
+      socket.setSoTimeout(30_000);
+      String request =
+          HttpProtocolTest.request("GET /health/live", "Connection: " + connection + "\r\n", "");
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+      if (!connection.equals("close")) {
+        socket.shutdownOutput();
+      }
+      assertThat(socket.getInputStream().readAllBytes()).asString().contains("200 OK", "\"ok\"");
+    }
   }
 
   private static int receiptFromPeerPort(SslContext tls) throws IOException {
