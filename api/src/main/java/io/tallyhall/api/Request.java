@@ -130,14 +130,21 @@ public sealed interface Request {
    * Answered by {@link Answer.Usage}, for the periods that hold {@code atMs}, or else now.
    *
    * @param includeDeleted adds the deleted limits that have usage or open holds in their period
+   * @param ended if given, selects the periods in place of {@code atMs}
    */
-  record ReadUsage(String workspace, @Nullable Long atMs, boolean includeDeleted)
+  record ReadUsage(
+      String workspace, @Nullable Long atMs, boolean includeDeleted, @Nullable UsageWindow ended)
       implements OnWorkspace {
     public ReadUsage(String workspace, @Nullable Long atMs) {
       this(workspace, atMs, false);
     }
 
+    public ReadUsage(String workspace, @Nullable Long atMs, boolean includeDeleted) {
+      this(workspace, atMs, includeDeleted, null);
+    }
+
     public ReadUsage {
+      Rules.check(atMs == null || ended == null, "at cannot be given with ended_from");
       Rules.checkWorkspace(workspace);
       Rules.checkInstant("at", atMs);
     }

@@ -6,6 +6,7 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.UsageWindow;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
@@ -49,6 +50,9 @@ public final class RequestCodec {
       out.u8(READ_USAGE).string(r.workspace());
       Fields.writeOptional(r.atMs(), out, Fields::writeNumber);
       out.bool(r.includeDeleted());
+      if (version >= 2) {
+        Fields.writeOptional(r.ended(), out, UsageWindow::write);
+      }
     } else if (request instanceof Request.PutLimit r) {
       r.spec().write(out.u8(PUT_LIMIT).string(r.workspace()).string(r.name()));
       Fields.writeOptional(r.ifVersion(), out.varint(r.size()), Fields::writeNumber);
@@ -103,7 +107,12 @@ public final class RequestCodec {
           version >= 2 && OPS[tag] == Op.RESERVE ? text(in) : "");
     }
     return switch (tag) {
-      case READ_USAGE -> new Request.ReadUsage(text(in), optionalNumber(in), in.bool());
+      case READ_USAGE ->
+          new Request.ReadUsage(
+              text(in),
+              optionalNumber(in),
+              in.bool(),
+              version >= 2 ? Fields.readOptional(in, UsageWindow::read) : null);
       case PUT_LIMIT ->
           new Request.PutLimit(
               text(in),
@@ -161,6 +170,7 @@ public final class RequestCodec {
             && (decide.op() == Op.RECORD || !decide.owner().isEmpty()))
         || (request instanceof Request.PutLimit put && put.replace())
         || (request instanceof Request.LimitChange change && !change.key().isEmpty())
+        || (request instanceof Request.ReadUsage read && read.ended() != null)
         || request instanceof Request.FindGrants;
   }
 

@@ -15,6 +15,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.UsageWindow;
 import io.tallyhall.api.bytes.MalformedException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -92,6 +93,7 @@ class FramesTest {
           new Request.PutLimit("w", "monthly", SPEC, 5, 0L, -8).replacing(),
           new Request.PutLimit("w", "monthly", SPEC, 5, 0L, -8).withKey("k"),
           new Request.DeleteLimit("w", "monthly", null, 8).withKey("k"),
+          new Request.ReadUsage("w", null, true, new UsageWindow(-1, 5, "monthly")),
           new Request.FindGrants("w", "k"));
 
   private static final Answer FOUND_IN_FULL =

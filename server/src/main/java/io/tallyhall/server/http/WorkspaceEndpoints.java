@@ -8,12 +8,14 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.UsageWindow;
 import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Limits, grants, usage, and the paged lists. */
 final class WorkspaceEndpoints {
@@ -32,7 +34,9 @@ final class WorkspaceEndpoints {
     routes.add("POST " + LIMIT + "/grants", Routes.Guard.TOKEN, WorkspaceEndpoints::grant);
     relay.accept("GET " + WORKSPACE + "/grants?key", WorkspaceEndpoints::findGrants);
     relay.accept("GET " + WORKSPACE + "/limits", call -> new Request.ListLimits(workspace(call)));
-    relay.accept("GET " + WORKSPACE + "/usage?at&include_deleted", WorkspaceEndpoints::usage);
+    relay.accept(
+        "GET " + WORKSPACE + "/usage?at&include_deleted&ended_from&ended_before&name",
+        WorkspaceEndpoints::usage);
     routes.add("GET " + LIMIT, Routes.Guard.TOKEN, WorkspaceEndpoints::getLimit);
     routes.add(
         "GET /v1/workspaces?cursor&page_size", Routes.Guard.TOKEN, WorkspaceEndpoints::workspaces);
@@ -119,12 +123,27 @@ final class WorkspaceEndpoints {
   }
 
   private static Request usage(Call call) {
-    String at = call.query("at");
-    // An offset's plus sign is often sent unescaped, and then arrives as a space.
     return new Request.ReadUsage(
-        workspace(call),
-        at == null ? null : TextForms.parseInstant("at", at.replace(' ', '+')),
-        call.flagQuery("include_deleted"));
+        workspace(call), instant(call, "at"), call.flagQuery("include_deleted"), window(call));
+  }
+
+  private static @Nullable UsageWindow window(Call call) {
+    Long from = instant(call, "ended_from");
+    Long before = instant(call, "ended_before");
+    String name = call.query("name");
+    if (from != null && before != null) {
+      return new UsageWindow(from, before, name == null ? "" : name);
+    } else if (from != null || before != null || name != null) {
+      throw new InvalidRequestException(
+          "ended_from and ended_before go together, and name needs both");
+    }
+    return null;
+  }
+
+  /** An offset's plus sign is often sent unescaped, and then arrives as a space. */
+  private static @Nullable Long instant(Call call, String parameter) {
+    String text = call.query(parameter);
+    return text == null ? null : TextForms.parseInstant(parameter, text.replace(' ', '+'));
   }
 
   private static void getLimit(Call call) {

@@ -6,6 +6,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.api.UsageWindow;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
@@ -15,44 +16,51 @@ import io.tallyhall.ledger.plan.Period;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.Reader;
 import io.tallyhall.range.leader.Call;
+import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.Term;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a usage read from a census. */
 final class UsageReader extends Reader {
   private final @Nullable Long atMs;
   private final boolean includeDeleted;
+  private final @Nullable UsageWindow window;
 
   UsageReader(Term term, Call call, Request.ReadUsage request) {
     super(term, call);
     this.atMs = request.atMs();
     this.includeDeleted = request.includeDeleted();
+    this.window = request.ended();
   }
 
-  /** Leaves out a limit for which the instant is not in a readable period. */
+  /**
+   * A deleted limit has no usage outside its stored periods, and storing more would push out those
+   * that have some.
+   */
   @Override
   protected List<Moment> moments(Account account, long timeMs) {
-    return limits(account).stream()
-        .filter(limit -> atMs == null || isReadable(account, limit.id(), atMs, timeMs))
-        .map(limit -> new Moment(limit.id(), atMs == null ? timeMs : atMs))
+    if (window != null) {
+      return ended(account, window, timeMs).moments();
+    }
+    long instantMs = atMs == null ? timeMs : atMs;
+    return readable(account, timeMs)
+        .filter(limit -> limit.live() || account.hasPeriod(limit.id(), instantMs))
+        .map(limit -> new Moment(limit.id(), instantMs))
         .toList();
   }
 
   @Override
   protected @Nullable Answer answer(Account account, Census census, long timeMs) {
-    List<Budget> budgets = budgets(account, timeMs);
-    if (budgets.isEmpty() && !limits(account).isEmpty()) {
-      return new Answer.Refused(
-          Status.INVALID,
-          "at must lie in the current period or one of the "
-              + (Periods.READABLE - 1)
-              + " before it");
+    Answer refusal = refusal(account, timeMs);
+    if (refusal != null) {
+      return refusal;
     }
     List<LimitUsage> usage = new ArrayList<>();
-    for (Budget budget : budgets) {
+    for (Budget budget : budgets(account, timeMs)) {
       Allotment pool = account.peek(budget);
       if (pool.pool().owed() > 0) {
         // Half-way through a cut, the cap is neither the old limit nor the new one.
@@ -85,6 +93,28 @@ final class UsageReader extends Reader {
     return new Answer.Usage(usage);
   }
 
+  private @Nullable Answer refusal(Account account, long timeMs) {
+    if (window != null) {
+      return ended(account, window, timeMs).refusal();
+    } else if (limits(account).isEmpty() || readable(account, timeMs).findAny().isPresent()) {
+      return null;
+    }
+    return new Answer.Refused(
+        Status.INVALID,
+        "at must lie in the current period or one of the " + (Periods.READABLE - 1) + " before it");
+  }
+
+  private EndedPeriods ended(Account account, UsageWindow ended, long timeMs) {
+    return new EndedPeriods(term.periods(), account, limits(account), ended, timeMs);
+  }
+
+  /** Leaves out a limit for which the instant is not in a readable period. */
+  private Stream<Limit> readable(Account account, long timeMs) {
+    return limits(account).stream()
+        .filter(
+            limit -> atMs == null || isReadable(term.periods(), account, limit.id(), atMs, timeMs));
+  }
+
   private List<Limit> limits(Account account) {
     return includeDeleted
         ? account.plan().limits().stream().sorted(Comparator.comparing(Limit::name)).toList()
@@ -101,15 +131,16 @@ final class UsageReader extends Reader {
   }
 
   /** Without the zone the periods cannot be counted, and any stored one in the past may be read. */
-  private boolean isReadable(Account account, int limit, long instantMs, long nowMs) {
-    Period period = term.periods().find(account, limit, nowMs);
+  static boolean isReadable(
+      PeriodOpener periods, Account account, int limit, long instantMs, long nowMs) {
+    Period period = periods.find(account, limit, nowMs);
     for (int back = 1;
         period != null
             && back < Periods.READABLE
             && !period.isEndless()
             && instantMs < period.startMs();
         back++) {
-      period = term.periods().find(account, limit, period.startMs() - 1);
+      period = periods.find(account, limit, period.startMs() - 1);
     }
     return period == null ? instantMs <= nowMs : period.contains(instantMs);
   }

@@ -87,7 +87,10 @@ final class LimitCsv {
     for (int i = 0; i < cells.size(); i++) {
       String column = column(i);
       String cell = Cells.trim(cells.get(i));
-      if (!column.isEmpty()) {
+      if (FREE_TEXT.contains(column) && cell.startsWith("'") && isPaddedOutsideQuotes(line, cell)) {
+        throw LimitRow.bad(
+            column, cell, "ends in a space; remove it, or quote the cell to keep it");
+      } else if (!column.isEmpty()) {
         fields.put(column, FREE_TEXT.contains(column) ? Cells.read(column, cells.get(i)) : cell);
       } else if (!cell.isEmpty()) {
         throw LimitRow.bad(
@@ -103,6 +106,13 @@ final class LimitCsv {
           "could be a name or a comment; put ' in front of a name, or a space after a comment's mark");
     }
     return fields;
+  }
+
+  /** The parser drops such spaces, though after an apostrophe they may be part of the name. */
+  private boolean isPaddedOutsideQuotes(String line, String cell) {
+    return Pattern.compile(Pattern.quote(cell) + " +(" + Pattern.quote(header.separator()) + "|$)")
+        .matcher(line)
+        .find();
   }
 
   /** An unquoted 5,000 is two cells, and a meter or a note would accept the second. */

@@ -1,14 +1,18 @@
 package io.tallyhall.cli.remote;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Makes one call per item, many at a time, with a line of progress every second. */
 final class Bulk {
@@ -18,7 +22,32 @@ final class Bulk {
     void run(T item) throws IOException;
   }
 
+  interface Read {
+    @Nullable JsonNode of(String workspace) throws IOException;
+  }
+
   private Bulk() {}
+
+  /** What was read of each workspace, sorted by name, leaving out those that gave null. */
+  static Map<String, JsonNode> readEach(List<String> workspaces, PrintWriter progress, Read read)
+      throws IOException {
+    Map<String, JsonNode> results = new ConcurrentSkipListMap<>();
+    forEach(
+        workspaces,
+        "workspaces",
+        progress,
+        workspace -> {
+          try {
+            JsonNode result = read.of(workspace);
+            if (result != null) {
+              results.put(workspace, result);
+            }
+          } catch (IOException e) {
+            throw new IOException(workspace + ": " + e.getMessage(), e);
+          }
+        });
+    return results;
+  }
 
   /** The first failure stops the rest, and is thrown once the calls under way have ended. */
   static <T> void forEach(List<T> items, String noun, PrintWriter progress, Step<T> step)

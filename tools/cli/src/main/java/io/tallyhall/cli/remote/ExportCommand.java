@@ -3,13 +3,15 @@ package io.tallyhall.cli.remote;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.api.UsageWindow;
 import io.tallyhall.cli.billing.CsvExport;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -17,10 +19,19 @@ import picocli.CommandLine.Option;
 /**
  * Prints nothing until every workspace has been read, so a failure cannot pass for a short bill.
  */
-@Command(name = "export", description = "Prints every workspace's usage in one period, as CSV.")
+@Command(name = "export", description = "Prints every workspace's usage, as CSV.")
 public final class ExportCommand extends RemoteCommand {
   @Option(names = "--at", paramLabel = "TIME", converter = Moment.class, description = Moment.HELP)
   @Nullable Instant at;
+
+  @Option(
+      names = "--ended-between",
+      arity = "2",
+      paramLabel = "TIME",
+      converter = Moment.Boundary.class,
+      description =
+          "Every period that ended from the first time until before the second. Fails unless all are final and kept.")
+  List<Instant> endedBetween = new ArrayList<>();
 
   @Option(names = "--name", paramLabel = "NAME", description = "Only the limits of this name.")
   @Nullable String name;
@@ -30,31 +41,80 @@ public final class ExportCommand extends RemoteCommand {
 
   @Override
   JsonNode ask(Api api) throws IOException {
-    List<String> workspaces = WorkspaceCommands.Workspaces.list(api);
-    Map<String, JsonNode> read = readAll(api, workspaces);
-    ObjectNode answer = Api.body();
-    ArrayNode rows = answer.putArray("usage");
-    int neverFinal = 0;
-    for (String workspace : workspaces) {
-      for (JsonNode usage : read.getOrDefault(workspace, Api.body())) {
-        if (name != null && !usage.path("name").asText().equals(name)) {
-          continue;
-        }
-        boolean deleted = usage.path("deleted").asBoolean();
-        if (requireFinal && deleted && usage.path("period_end").isNull()) {
-          // One ended trial would otherwise fail every export from then on.
-          neverFinal++;
-        } else {
-          ObjectNode row = rows.addObject().put("workspace", workspace);
-          row.setAll((ObjectNode) usage);
-          row.put("deleted", deleted);
-        }
-      }
+    return endedBetween.isEmpty() ? atOneTime(api) : inWindow(api);
+  }
+
+  private JsonNode inWindow(Api api) throws IOException {
+    if (at != null || endedBetween.size() != 2) {
+      throw new IllegalArgumentException("give --ended-between once, and without --at");
     }
-    if (name != null && rows.isEmpty() && neverFinal == 0) {
+    UsageWindow window =
+        new UsageWindow(
+            endedBetween.getFirst().toEpochMilli(),
+            endedBetween.getLast().toEpochMilli(),
+            Objects.requireNonNullElse(name, ""));
+    List<String> workspaces = WorkspaceCommands.Workspaces.list(api);
+    Map<String, JsonNode> read =
+        Bulk.readEach(workspaces, err(), workspace -> readWindow(api, workspace, window));
+    if (name != null && read.isEmpty()) {
+      throw new IOException("--name: no workspace has a limit named " + name);
+    }
+    ArrayNode rows = rows(read);
+    List<JsonNode> open = rows.valueStream().filter(ExportCommand::isOpen).toList();
+    if (!open.isEmpty()) {
+      JsonNode first = open.getFirst();
+      throw new IOException(
+          "periods not final yet: %s, such as %s of %s, which ends at %s. A period is final once it has ended and its holds have too"
+              .formatted(
+                  Table.grouped(open.size()),
+                  first.path("name").asText(),
+                  first.path("workspace").asText(),
+                  first.path("period_end").asText()));
+    }
+    err().println("rows: " + Table.grouped(rows.size()));
+    return Api.body().set("usage", rows);
+  }
+
+  /** Null if the workspace has never had the limit that is asked for. */
+  private static @Nullable JsonNode readWindow(Api api, String workspace, UsageWindow window)
+      throws IOException {
+    String query =
+        "/usage?include_deleted=true&ended_from=%s&ended_before=%s%s"
+            .formatted(
+                Instant.ofEpochMilli(window.fromMs()),
+                Instant.ofEpochMilli(window.beforeMs()),
+                window.name().isEmpty() ? "" : "&name=" + window.name());
+    try {
+      return api.get(Api.workspacePath(workspace) + query).path("usage");
+    } catch (Api.Refusal refusal) {
+      if (refusal.is("no_limit")) {
+        return null;
+      }
+      boolean namingHelps = refusal.is("invalid") && window.name().isEmpty();
+      throw new IOException(
+          refusal.getMessage() + (namingHelps ? "; --name picks the limits to bill" : ""), refusal);
+    }
+  }
+
+  private JsonNode atOneTime(Api api) throws IOException {
+    List<String> workspaces = WorkspaceCommands.Workspaces.list(api);
+    Map<String, JsonNode> read =
+        Bulk.readEach(workspaces, err(), workspace -> readAt(api, workspace));
+    if (read.isEmpty() && !workspaces.isEmpty()) {
+      throw new IllegalArgumentException(
+          "--at is in the future, or older than any limit's kept periods");
+    }
+    ArrayNode rows = rows(read);
+    int selected = rows.size();
+    if (requireFinal) {
+      // One ended trial would otherwise fail every export from then on.
+      rows.removeIf(row -> row.path("deleted").asBoolean() && row.path("period_end").isNull());
+    }
+    int neverFinal = selected - rows.size();
+    if (name != null && selected == 0) {
       throw new IOException("--name: no workspace has usage under a limit named " + name);
     }
-    long open = rows.valueStream().filter(row -> !row.path("final").asBoolean()).count();
+    long open = rows.valueStream().filter(ExportCommand::isOpen).count();
     String summary =
         "rows: " + Table.grouped(rows.size()) + "; not final yet: " + Table.grouped(open);
     if (read.size() < workspaces.size()) {
@@ -69,32 +129,38 @@ public final class ExportCommand extends RemoteCommand {
       throw new IOException(summary + ". Give --at a period that has ended, or --name one limit");
     }
     err().println(summary);
-    return answer;
+    return Api.body().set("usage", rows);
   }
 
-  private Map<String, JsonNode> readAll(Api api, List<String> workspaces) throws IOException {
-    Map<String, JsonNode> read = new ConcurrentHashMap<>();
-    Bulk.forEach(
-        workspaces,
-        "workspaces",
-        err(),
-        workspace -> {
-          try {
-            read.put(
-                workspace, WorkspaceCommands.readUsage(api, workspace, at, true).path("usage"));
-          } catch (Api.Refusal refusal) {
-            // Invalid here means that none of its limits reaches back that far, as with rate
-            // limits.
-            if (!refusal.is("invalid")) {
-              throw new IOException(workspace + ": " + refusal.getMessage(), refusal);
+  /** Null if none of its limits reaches back that far, as with rate limits. */
+  private @Nullable JsonNode readAt(Api api, String workspace) throws IOException {
+    try {
+      return WorkspaceCommands.readUsage(api, workspace, at, true).path("usage");
+    } catch (Api.Refusal refusal) {
+      if (refusal.is("invalid")) {
+        return null;
+      }
+      throw refusal;
+    }
+  }
+
+  private ArrayNode rows(Map<String, JsonNode> byWorkspace) {
+    ArrayNode rows = Api.JSON.createArrayNode();
+    byWorkspace.forEach(
+        (workspace, usages) -> {
+          for (JsonNode usage : usages) {
+            if (name == null || usage.path("name").asText().equals(name)) {
+              ObjectNode row = rows.addObject().put("workspace", workspace);
+              row.setAll((ObjectNode) usage);
+              row.put("deleted", usage.path("deleted").asBoolean());
             }
           }
         });
-    if (read.isEmpty() && !workspaces.isEmpty()) {
-      throw new IllegalArgumentException(
-          "--at is in the future, or older than any limit's kept periods");
-    }
-    return read;
+    return rows;
+  }
+
+  private static boolean isOpen(JsonNode row) {
+    return !row.path("final").asBoolean();
   }
 
   @Override

@@ -11,7 +11,6 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -243,21 +242,17 @@ public final class LimitsCommand {
   static final class Export extends RemoteCommand {
     @Override
     JsonNode ask(Api api) throws IOException {
-      List<String> workspaces = WorkspaceCommands.Workspaces.list(api);
-      Map<String, JsonNode> read = new ConcurrentHashMap<>();
-      Bulk.forEach(
-          workspaces,
-          "workspaces",
-          err(),
-          workspace ->
-              read.put(
-                  workspace, api.get(Api.workspacePath(workspace) + "/limits").path("limits")));
+      Map<String, JsonNode> read =
+          Bulk.readEach(
+              WorkspaceCommands.Workspaces.list(api),
+              err(),
+              workspace -> api.get(Api.workspacePath(workspace) + "/limits").path("limits"));
       ObjectNode answer = Api.body();
       ArrayNode rows = answer.putArray("limits");
-      for (String workspace : workspaces) {
-        for (JsonNode limit : read.getOrDefault(workspace, Api.body())) {
+      for (Map.Entry<String, JsonNode> workspace : read.entrySet()) {
+        for (JsonNode limit : workspace.getValue()) {
           rows.addObject()
-              .put("workspace", workspace)
+              .put("workspace", workspace.getKey())
               .setAll(((ObjectNode) limit).retain(LimitRow.DEFINITION));
         }
       }

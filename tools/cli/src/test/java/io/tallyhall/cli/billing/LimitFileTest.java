@@ -93,6 +93,7 @@ class LimitFileTest {
           name,period,limit,workspace,meter/t,month,5,500,acme,       | "5,500" was split
           workspace,name,limit,period,meter/w,t,5,month,None          | missing value
           workspace,name,limit,period,time_zone/w,t,5,month,Japn      | IANA zone
+          workspace,name,limit,period/'w ,t,5,month                   | ends in a space
           workspace,name,limit,period,replace/w,t,5,month,maybe       | true or false
           {"time_zone": "Japan", "limits": []}                        | would apply to none
           [{"workspace": 1e3, "name": "t", "limit": 5, "period": "day"}] | must be text

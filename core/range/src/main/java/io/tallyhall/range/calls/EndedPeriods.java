@@ -1,0 +1,115 @@
+package io.tallyhall.range.calls;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.UsageWindow;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Periods;
+import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.range.escrow.Reader.Moment;
+import io.tallyhall.range.leader.PeriodOpener;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The periods of a workspace that end in a window: all of them, or else a refusal. */
+final class EndedPeriods {
+  /** A holder never drops its newest so many: those readable, and one that is funded ahead. */
+  private static final int KEPT = Periods.READABLE + 1;
+
+  private final PeriodOpener periods;
+  private final Account account;
+  private final UsageWindow window;
+  private final long nowMs;
+  private final List<Moment> moments = new ArrayList<>();
+  private @Nullable Answer refusal;
+
+  EndedPeriods(
+      PeriodOpener periods, Account account, List<Limit> limits, UsageWindow window, long nowMs) {
+    this.periods = periods;
+    this.account = account;
+    this.window = window;
+    this.nowMs = nowMs;
+    List<Limit> named = limits.stream().filter(limit -> window.covers(limit.name())).toList();
+    if (named.isEmpty() && !window.name().isEmpty()) {
+      refusal =
+          new Answer.Refused(Status.NO_LIMIT, "the workspace has no limit named " + window.name());
+    }
+    for (Limit limit : named) {
+      if (limit.live()) {
+        addLive(limit);
+      } else {
+        addDeleted(limit);
+      }
+      if (moments.size() > Rules.MAX_PAGE) {
+        refuse("over " + Rules.MAX_PAGE + " periods end in the window; shorten it, or give a name");
+        break;
+      }
+    }
+  }
+
+  List<Moment> moments() {
+    return refusal == null ? moments : List.of();
+  }
+
+  @Nullable Answer refusal() {
+    return refusal;
+  }
+
+  private void addLive(Limit limit) {
+    long firstMs = window.fromMs() - 1;
+    for (long timeMs = firstMs; ; ) {
+      Period period = periods.find(account, limit.id(), timeMs);
+      if (period == null) {
+        // The zone is unknown here. Opening this period refuses the call as busy.
+        moments.add(new Moment(limit.id(), timeMs));
+        return;
+      } else if (period.isEndless() || period.endMs() >= window.beforeMs()) {
+        return;
+      } else if (period.startMs() > nowMs) {
+        refuse("a period of " + limit.name() + " that ends in the window has not begun");
+        return;
+      } else if (timeMs == firstMs
+          && !UsageReader.isReadable(periods, account, limit.id(), timeMs, nowMs)) {
+        refuseAsForgotten(limit);
+        return;
+      }
+      moments.add(new Moment(limit.id(), timeMs));
+      timeMs = period.endMs();
+    }
+  }
+
+  /**
+   * Only stored periods can have usage. Every holder keeps its newest ones, however old they are,
+   * so a limit that was deleted long ago does not get in the way of later windows.
+   */
+  private void addDeleted(Limit limit) {
+    List<Period> stored =
+        account.periods(limit.id()).all().stream().map(Allotment::period).toList();
+    if (stored.size() > KEPT
+        && stored.get(stored.size() - KEPT).startMs() >= window.fromMs()
+        && limit.createdAtMs() < window.beforeMs()) {
+      refuseAsForgotten(limit);
+      return;
+    }
+    for (Period period : stored) {
+      if (!period.isEndless() && window.holds(period.endMs())) {
+        moments.add(new Moment(limit.id(), period.startMs()));
+      }
+    }
+  }
+
+  private void refuseAsForgotten(Limit limit) {
+    refuse(
+        "the window reaches back beyond the %d periods that are kept of %s%s"
+            .formatted(
+                Periods.READABLE - 1, limit.live() ? "" : "the deleted limit ", limit.name()));
+  }
+
+  private void refuse(String message) {
+    refusal = new Answer.Refused(Status.INVALID, message);
+  }
+}

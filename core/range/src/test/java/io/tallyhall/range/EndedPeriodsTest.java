@@ -1,0 +1,126 @@
+package io.tallyhall.range;
+
+import static io.tallyhall.range.Rig.SHOP;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.UsageWindow;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Reads of every period that ended in a window. The rig starts on 15 January 2027. */
+class EndedPeriodsTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void monthlyWindowsGiveEachOfLondonsMonthsOnce(int ways) {
+    Rig rig = rigWith(PeriodKind.MONTH, "Europe/London", ways);
+    List<LimitUsage> billed = new ArrayList<>();
+    for (int month = 1; month <= 12; month++) {
+      LocalDate first = LocalDate.of(2027, month, 1);
+      rig.charge(rig.keyIn(month % ways), month);
+      rig.skipTo(ms(first.plusMonths(1).plusDays(14).toString()));
+      billed.addAll(rows(rig, first.toString(), first.plusMonths(1).toString()));
+    }
+    billed.addAll(rows(rig, "2028-01-01", "2028-01-02"));
+
+    assertThat(billed)
+        .allMatch(LimitUsage::closed)
+        .extracting(LimitUsage::used)
+        .containsExactly(0L, 1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L, 10L, 11L, 12L);
+    rig.assertSound();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aDeletedLimitsUsageIsFoundBetweenItsUnusedPeriods(int ways) {
+    Rig rig = rigWith(PeriodKind.HOUR, "UTC", ways);
+    rig.charge(rig.keyIn(ways - 1), 3);
+    rig.skipTo(ms("2027-01-20"));
+    rig.charge(rig.keyIn(0), 4);
+    changeToMonthly(rig);
+    rig.charge(rig.keyIn(0), 5);
+    for (int day = 1; day <= 50; day++) {
+      rig.skipTo(ms("2027-01-20") + Duration.ofDays(day).toMillis());
+      rig.ask(new Request.ReadUsage(SHOP, null, true));
+    }
+
+    assertThat(rows(rig, "2027-01-03", "2027-02-03"))
+        .extracting(LimitUsage::used, LimitUsage::deleted, LimitUsage::closed)
+        .containsExactly(tuple(3L, true, true), tuple(4L, true, true), tuple(5L, false, true));
+  }
+
+  @Test
+  void aDeletedLimitsForgottenPeriodsFailOnlyTheirOwnWindow() {
+    Rig rig = rigWith(PeriodKind.HOUR, "UTC", 1);
+    for (int hour = 1; hour <= 60; hour++) {
+      rig.charge("k" + hour, 1);
+      rig.skipTo(Rig.START_MS + Duration.ofHours(hour).toMillis());
+    }
+    changeToMonthly(rig);
+    rig.skipTo(ms("2027-03-05"));
+
+    assertThat(read(rig, "2027-01-03", "2027-02-03", "").toString()).contains("deleted limit");
+    assertThat(rows(rig, "2027-02-03", "2027-03-03")).hasSize(1);
+  }
+
+  @Test
+  void aWindowBeyondTheKeptOrBegunPeriodsIsRefusedForThatLimit() {
+    Rig rig = rigWith(PeriodKind.DAY, "UTC", 1);
+    rig.put("seats", 5);
+    assertThat(rows(rig, "2026-12-07", "2027-01-17", "tokens"))
+        .hasSize(41)
+        .last()
+        .matches(today -> !today.closed());
+    assertThat(read(rig, "2026-12-06", "2027-01-10", "").status()).isEqualTo(Status.INVALID);
+    assertThat(read(rig, "2027-01-10", "2027-01-18", "").status()).isEqualTo(Status.INVALID);
+    assertThat(rows(rig, "2026-12-06", "2027-01-18", "seats")).hasSize(1);
+    assertThat(read(rig, "2027-01-01", "2027-01-10", "seets").status()).isEqualTo(Status.NO_LIMIT);
+  }
+
+  private static Rig rigWith(PeriodKind period, String zone, int ways) {
+    Rig rig = new Rig();
+    rig.zones = ZoneId::of;
+    LimitSpec spec = new LimitSpec("tokens", period, zone, null);
+    rig.ask(new Request.PutLimit(SHOP, "tokens", spec, 100, null, 0));
+    if (ways > 1) {
+      rig.split(ways);
+      rig.settle();
+    }
+    return rig;
+  }
+
+  private static void changeToMonthly(Rig rig) {
+    rig.ask(new Request.DeleteLimit(SHOP, "tokens", null, 0));
+    rig.put("tokens", 100);
+  }
+
+  private static List<LimitUsage> rows(Rig rig, String from, String before) {
+    return rows(rig, from, before, "");
+  }
+
+  private static List<LimitUsage> rows(Rig rig, String from, String before, String name) {
+    return ((Answer.Usage) read(rig, from, before, name)).limits();
+  }
+
+  private static Answer read(Rig rig, String from, String before, String name) {
+    UsageWindow window = new UsageWindow(ms(from), ms(before), name);
+    return rig.ask(new Request.ReadUsage(SHOP, null, true, window));
+  }
+
+  private static long ms(String date) {
+    return Instant.parse(date + "T00:00:00Z").toEpochMilli();
+  }
+}

@@ -1,0 +1,124 @@
+package io.tallyhall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Recording work, changing plans and invoicing, from the command line. */
+class BillingCommandsTest {
+  @TempDir static Path dir;
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void start() throws Exception {
+    cluster = TestCluster.start(dir.resolve("cluster"), 1);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.close();
+  }
+
+  @Test
+  void workBeyondTheLimitIsExportedAsOverage() {
+    run("limits set over work 100 --period lifetime").ok();
+    assertThat(run("record over job work=130").ok())
+        .containsPattern("committed +work=100 +work=30");
+    assertThat(run("record over job work=130").ok()).contains("REPLAYED");
+    assertThat(run("record over job work=1 work=2").err()).contains("each meter once");
+
+    assertThat(run("usage over").ok()).containsPattern("100 +100 +0 +0 +30 ");
+    assertThat(run("export --name work").ok()).contains("\"overage\"").endsWith(",30\r\n");
+  }
+
+  @Test
+  void onlyTheOwnerOfAnOpenHoldMayGoOn() {
+    run("limits set shared gpu 100 --period lifetime").ok();
+    String reserve = "reserve shared job gpu=60 --ttl-ms 3600000 --owner ";
+    run(reserve + "a").ok();
+    run(reserve + "a").ok();
+    assertThat(run(reserve + "b").err()).contains("conflict");
+    assertThat(run("reserve shared next gpu=60").err()).contains("denied", "limit=gpu");
+    assertThat(run("commit shared job gpu=50").ok()).containsPattern("committed +gpu=50");
+    assertThat(run(reserve + "a").code()).isEqualTo(1);
+    assertThat(run("release shared unused").ok()).contains("released");
+  }
+
+  @Test
+  void aPeriodChangesOnlyWithReplace() throws IOException {
+    run("limits set mover seats 5 --period day").ok();
+    assertThat(run("limits set mover seats 5 --period week").err()).contains("conflict");
+    assertThat(run("limits set mover seats 5 --period week --replace").ok()).contains("week");
+    String header = "workspace,name,limit,period,replace\n";
+    run("limits import " + file(header + "mover,seats,5,month,yes")).ok();
+    Path yearly = file(header + "mover,seats,5,year,");
+    assertThat(run("limits import " + yearly).code()).isEqualTo(1);
+    run("limits import --replace " + yearly).ok();
+    assertThat(run("limits list mover").ok()).contains("year");
+  }
+
+  @Test
+  void exportedLimitsImportAsTheyWere() throws IOException {
+    run("limits set 00123 calls 9007199254740991 --period month --anchor 2026-03-01T00:00+01:00")
+        .ok();
+    run("limits set =Zoë 1.0 0 --period week --meter none --time-zone Asia/Tokyo").ok();
+    run("limits set emptied calls 1 --period day").ok();
+    run("limits delete emptied calls").ok();
+    Run json = run("limits export --json");
+    assertThat(json.ok()).contains("00123", "+01:00", "=Zoë").doesNotContain("emptied");
+
+    for (String text : List.of(run("limits export").ok(), json.out())) {
+      assertThat(run("limits import --dry-run --json " + file(text)).json()).isEqualTo(json.json());
+      run("limits import " + file(text)).ok();
+    }
+  }
+
+  @Test
+  void aWindowIsExportedOnlyIfItIsKeptAndFinal() throws IOException {
+    run("limits set london tokens 5 --period month --time-zone Europe/London").ok();
+    run("limits set london rpm 5 --period minute").ok();
+    LocalDate end = LocalDate.now(ZoneOffset.UTC).minusMonths(1).withDayOfMonth(15);
+    String year = "export --json --ended-between " + end.minusYears(1) + " " + end;
+
+    JsonNode rows = run(year + " --name tokens").json().path("usage");
+    assertThat(rows).hasSize(12);
+    for (int i = 1; i < rows.size(); i++) {
+      assertThat(rows.get(i).path("period_start")).isEqualTo(rows.get(i - 1).path("period_end"));
+    }
+    assertFails(year, "--name picks");
+    assertFails(year + " --name tokns", "no workspace has a limit named");
+    assertFails(
+        "export --name tokens --ended-between " + end + " " + end.plusYears(1), "not begun");
+    assertThat(run("export --ended-between " + end + " " + end).code()).isEqualTo(2);
+
+    LocalDate today = LocalDate.now(ZoneOffset.UTC);
+    run("limits set annual support 5 --period year --anchor " + today.plusDays(10)).ok();
+    assertFails(
+        "export --name support --ended-between " + today + " " + today.plusDays(20),
+        "not final yet: 1");
+  }
+
+  private static void assertFails(String line, String cause) {
+    Run run = run(line);
+    assertThat(run).extracting(Run::code, Run::out).containsExactly(1, "");
+    assertThat(run.err()).contains(cause);
+  }
+
+  private static Path file(String text) throws IOException {
+    return Files.writeString(Files.createTempFile(dir, "limits", ""), text);
+  }
+
+  private static Run run(String line) {
+    return Run.against(cluster.url(0), line);
+  }
+}
