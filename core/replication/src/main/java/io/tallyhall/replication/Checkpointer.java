@@ -30,6 +30,7 @@ final class Checkpointer {
   private final Host host;
   private final SharedLog log;
   private final Replicas replicas;
+  private final StateMemory memory;
   private final SnapshotFiles snapshotFiles;
   private long dueAtBytes;
   private long restedAtNanos;
@@ -39,10 +40,16 @@ final class Checkpointer {
   private boolean filesVanished;
 
   Checkpointer(
-      Host host, SharedLog log, Replicas replicas, SnapshotFiles snapshotFiles, boolean hasFile) {
+      Host host,
+      SharedLog log,
+      Replicas replicas,
+      StateMemory memory,
+      SnapshotFiles snapshotFiles,
+      boolean hasFile) {
     this.host = host;
     this.log = log;
     this.replicas = replicas;
+    this.memory = memory;
     this.snapshotFiles = snapshotFiles;
     this.restedAtNanos = host.environment().clock().nanos();
     this.logHasGap = log.isDamaged();
@@ -126,7 +133,9 @@ final class Checkpointer {
 
   /** Varies, so that the replicas of a range do not all write their checkpoints together. */
   private long interval(long lastSize) {
-    long longest = Math.max(host.settings().checkpointBytes(), 2 * lastSize);
+    // A restart holds this much log in memory, beside the state.
+    long forSize = Math.min(2 * lastSize, memory.use().budgetBytes() / 2);
+    long longest = Math.max(host.settings().checkpointBytes(), forSize);
     return longest - host.environment().random().nextLong(longest / 4 + 1);
   }
 }

@@ -52,11 +52,12 @@ public final class ReplicaHost {
     SnapshotRequests requests = new SnapshotRequests();
     views = new Views(recovery.damage());
     replicas = new Replicas(host, views, requests, recovery);
-    checkpointer = new Checkpointer(host, log, replicas, snapshotFiles, recovery.hasCheckpoint());
+    memory = new StateMemory(replicas);
+    checkpointer =
+        new Checkpointer(host, log, replicas, memory, snapshotFiles, recovery.hasCheckpoint());
     ticksToHearLeaders = recovery.lostState() ? HEAR_LEADERS_MILLIS / Raft.TICK_MILLIS : 0;
     repair = new RecordRepair(host, replicas);
     sender = new SnapshotSender(host, replicas, requests);
-    memory = new StateMemory(replicas);
     receiver = new SnapshotReceiver(host, replicas, snapshotFiles, repair, memory);
     upkeep = new Upkeep(host, replicas, repair);
     vouches = new Vouches(host, replicas);

@@ -9,6 +9,7 @@ package io.tallyhall.storage;
  * @param blockBytes what one look-up reads from disk; an exported chunk is 16 blocks
  * @param memoryBytes filters and indexes beyond which new decisions are refused
  * @param reserveBytes free disk below which new decisions are refused
+ * @param waitingLogBytes unwritten log beyond which a node takes no more entries
  */
 public record StorageSettings(
     int minSegmentBytes,
@@ -16,7 +17,9 @@ public record StorageSettings(
     int tableRecords,
     int blockBytes,
     long memoryBytes,
-    long reserveBytes) {
+    long reserveBytes,
+    long waitingLogBytes) {
+  private static final long WAITING_LOG_BYTES = 64 << 20;
   private static final int HEAP_BYTES_PER_TABLE_RECORD = 4_096;
 
   public static final StorageSettings DEFAULT =
@@ -24,16 +27,45 @@ public record StorageSettings(
   public static final StorageSettings TINY =
       new StorageSettings(2 << 10, 8 << 10, 32, 96, Long.MAX_VALUE, 64 << 10);
 
+  public StorageSettings(
+      int minSegmentBytes,
+      int maxSegmentBytes,
+      int tableRecords,
+      int blockBytes,
+      long memoryBytes,
+      long reserveBytes) {
+    this(
+        minSegmentBytes,
+        maxSegmentBytes,
+        tableRecords,
+        blockBytes,
+        memoryBytes,
+        reserveBytes,
+        WAITING_LOG_BYTES);
+  }
+
   /** Smaller where the heap is. A dozen tables of recent records can be in it at once. */
   public StorageSettings within(long heapBytes) {
     int records =
         (int) Math.min(tableRecords, Long.highestOneBit(heapBytes / HEAP_BYTES_PER_TABLE_RECORD));
     return new StorageSettings(
-        minSegmentBytes, maxSegmentBytes, records, blockBytes, memoryBytes, reserveBytes);
+        minSegmentBytes,
+        maxSegmentBytes,
+        records,
+        blockBytes,
+        memoryBytes,
+        reserveBytes,
+        Math.min(waitingLogBytes, heapBytes / 32));
   }
 
   public StorageSettings withMemoryBytes(long bytes) {
     return new StorageSettings(
-        minSegmentBytes, maxSegmentBytes, tableRecords, blockBytes, bytes, reserveBytes);
+        minSegmentBytes,
+        maxSegmentBytes,
+        tableRecords,
+        blockBytes,
+        bytes,
+        reserveBytes,
+        waitingLogBytes);
   }
 }

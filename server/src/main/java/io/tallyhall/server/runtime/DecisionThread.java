@@ -27,7 +27,8 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
 public final class DecisionThread implements Executor {
 
   /** Beyond this many waiting bytes, peers' frames are dropped as a full network would. */
-  private static final long MAX_WAITING_FRAME_BYTES = 64 << 20;
+  private static final long MAX_WAITING_FRAME_BYTES =
+      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   /** As many as the ranges start in a turn, so that a hiccup is made up for in plain order. */
   private static final int REQUESTS_PER_TURN = 512;

@@ -21,13 +21,13 @@ import org.slf4j.LoggerFactory;
 public final class SharedLog {
   private static final Logger LOG = LoggerFactory.getLogger(SharedLog.class);
   private static final byte[] HEADER_ROOM = new byte[Frame.HEADER_BYTES];
-  private static final int MAX_WAITING_BYTES = 64 << 20;
   private static final int MAX_REUSED_BYTES = 4 << 20;
   private static final long SHRINK_EVERY_MS = 60_000;
 
   private final Environment environment;
   private final Segments segments;
   private final ControlFile control;
+  private final long maxWaitingBytes;
   private final long run;
   private final boolean damaged;
   private final List<LongConsumer> listeners = new ArrayList<>();
@@ -43,6 +43,7 @@ public final class SharedLog {
   private SharedLog(Environment environment, StorageSettings settings, LogRecovery found)
       throws IOException {
     this.environment = environment;
+    maxWaitingBytes = settings.waitingLogBytes();
     run = newRun();
     damaged = found.damage().isPresent();
     // What is written after damage continues from nothing, so later starts find the damage too.
@@ -134,7 +135,7 @@ public final class SharedLog {
 
   /** False while the disk is full or far behind. Appended records wait, and are written later. */
   public boolean hasRoom() {
-    return !full && waiting.size() < MAX_WAITING_BYTES;
+    return !full && waiting.size() < maxWaitingBytes;
   }
 
   /** Closes the files, once the workers have stopped. */
