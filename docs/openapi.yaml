@@ -276,6 +276,9 @@ paths:
         - $ref: "#/components/parameters/workspace"
         - $ref: "#/components/parameters/at"
         - $ref: "#/components/parameters/include_deleted"
+        - $ref: "#/components/parameters/ended_from"
+        - $ref: "#/components/parameters/ended_before"
+        - $ref: "#/components/parameters/only_name"
       responses:
         "200":
           description: OK
@@ -528,6 +531,21 @@ components:
       in: query
       description: An instant in the period wanted.
       schema: { $ref: "#/components/schemas/Instant" }
+    ended_from:
+      name: ended_from
+      in: query
+      description: With ended_before, in place of at. Selects every period that ends at this instant or later.
+      schema: { type: string, format: date-time }
+    ended_before:
+      name: ended_before
+      in: query
+      description: The end of that window, which is not part of it.
+      schema: { type: string, format: date-time }
+    only_name:
+      name: name
+      in: query
+      description: With a window, only the limits of this name.
+      schema: { type: string }
     include_deleted:
       name: include_deleted
       in: query
