@@ -76,6 +76,10 @@ All were found by the simulation's demand for progress.
 | `bench` passed a run that left requests undecided | Each caller that cared checked the report for itself, so the gap in the command was never met |
 | Apply worked periods out from each JDK's zone table: a key's decision changed, a month's usage was overwritten, and a zone that followers lacked stopped them (P2, P3, P7) | Every node of every test ran on one JDK, and the simulation used only UTC. The architecture test listed clocks and randomness as inputs, but not the zone table; see [periods.md](periods.md) |
 | A raise after a cut lowered the period's limit, and so took away a grant | The plain model had the same formula as the ledger, and the judges checked only that a limit was at least its size plus its grants, never that it had not fallen |
+| A full per-minute limit kept a commit's excess off the monthly limit too | It was the rule as first specified, so the plain model and every judge agreed with it. They compared usage with the answers, and nothing compared it with the work reported; see [overage.md](overage.md) |
+| Moving a billing day took a DELETE and a PUT, and a rate limit on the same meter allowed charges between them | Each step was right alone. The simulation never changed a limit's period |
+| A PUT that reused an `Idempotency-Key` with other content was applied | The content was hashed into the change's id, so reuse looked like a new change, and a test asserted that as intended |
+| An anchor on the 1st at `+01:00`, with no zone, reset on the 28th | Parsing dropped the offset. Every test of an anchor with an offset also named a zone |
 
 ## What the pattern says
 
