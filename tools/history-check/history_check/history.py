@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 
 Json = dict[str, Any]
-VERSION = 1
+VERSION = 2
 
 
 @dataclass(slots=True)
@@ -28,6 +28,8 @@ class Attempt:
     node: str = ""
     closing: bool = False
     """Sent after the load had stopped and every node had been restarted."""
+    resent: int = 0
+    """The Tallyhall-Resent header: a bit for each call that may replay the node's own try."""
 
     @property
     def status(self) -> str:

@@ -98,7 +98,7 @@ class Script:
         committed = answer("committed", amounts=tokens(25), usage=usage(100, 55))
         self.add("commit", 8, "commit", committed, key="h", amounts=tokens(25), include_usage=True)
         self._reserve("x", 9, 10, ttl=1)
-        self.add("late commit", 13, "commit", answer("expired"), key="x")
+        self.add("late commit", 13, "commit", answer("expired", replayed=True), key="x")
         self.add("late release", 13.5, "release", answer("released"), key="x")
         self._charge("denial", 14, "d", 46, denied(14))
         self.add("check", 15, "check", answer("allowed", decided_at=at(15)), amounts=tokens(45))

@@ -106,12 +106,13 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
     ),
     ("statuses", "a refusal with 200", lambda s: setattr(s.calls["denial"], "code", 200)),
     ("statuses", "no Retry-After", lambda s: setattr(s.calls["refused"], "retry_after", None)),
+    ("statuses", "a bare 429", lambda s: setattr(s.calls["denial"], "retry_after", None)),
     ("batch", "answers swapped", lambda s: s.calls["batch"].answer["answers"].reverse()),
     ("batch", "an answer missing", lambda s: s.calls["batch"].answer["answers"].pop()),
     ("replays", "unmarked", both(amend("charge", replayed=True), amend("resend", replayed=False))),
     ("marks", "a lone attempt marked", amend("commit", replayed=True)),
     ("marks", "a lone grant marked", amend("grant", replayed=True)),
-    ("marks", "expired afresh twice", repeated("late commit", 14)),
+    ("marks", "expired afresh", amend("late commit", replayed=False)),
     ("marks", "a release of an expired hold marked", amend("late release", replayed=True)),
     ("marks", "an extension marked", amend("extend", replayed=True)),
     (
@@ -190,22 +191,6 @@ class CheckTest(unittest.TestCase):
         script = Script()
         both(amend("refused", status="lost"), charged("c", 5))(script)
         assert not check(script.history()).broken
-
-    def test_a_lone_attempt_may_be_marked_only_while_leaders_change(self) -> None:
-        for name, second in (("commit", 8), ("grant", 16)):
-            script = Script()
-            both(amend(name, replayed=True), fault("kill", second - 1))(script)
-            assert not check(script.history()).broken
-
-    def test_only_a_few_lone_attempts_may_be_marked(self) -> None:
-        for count, broken in ((3, False), (4, True)):
-            script = Script()
-            fault("kill", 15)(script)
-            grant = script.calls["grant"]
-            for n in range(count):
-                request = grant.request | {"key": f"lone {n}"}
-                script.add(f"lone {n}", 16, "grant", grant.answer | {"replayed": True}, **request)
-            assert ("marks" in check(script.history()).broken) == broken
 
     def test_a_read_during_a_cut_may_show_either_size(self) -> None:
         for size in (100, 20):

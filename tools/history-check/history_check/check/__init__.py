@@ -13,7 +13,7 @@ def check(history: History) -> Report:
     report = Report()
     timeline = Timeline(history.faults)
     timeline.judge(report)
-    causes = marks.Causes(timeline)
+    causes = marks.Causes(timeline, report)
     by_workspace: dict[str, list[Attempt]] = defaultdict(list)
     for attempt in sorted(answers.judge(history.attempts, report), key=lambda a: a.sent):
         by_workspace[attempt.request["workspace"]].append(attempt)
@@ -29,5 +29,4 @@ def check(history: History) -> Report:
         budgets.judge(ledgers, decided, attempts, report)
         reads.judge(ledgers, decided, attempts, report)
         listings.judge(decided, attempts, timeline, report)
-    causes.judge(report)
     return report

@@ -74,7 +74,7 @@ def _shaped(attempt: Attempt, report: Report) -> Attempt:
         attempt.code in (code, None)
         and all(field in attempt.answer for field in fields)
         and (not attempt.answered or attempt.status in _POSSIBLE[attempt.op])
-        and (attempt.code != 503 or (attempt.retry_after or "").isdigit())
+        and (attempt.code not in (429, 503) or (attempt.retry_after or "").isdigit())
     ):
         return attempt
     report.breach("statuses", "not an answer that this call can have", [attempt])
@@ -87,8 +87,9 @@ def _unpack(batch: Attempt, report: Report) -> Iterator[Attempt]:
     if len(answers) != len(calls):
         report.breach("batch", f"{len(answers)} answers to {len(calls)} calls", [batch])
         answers = [{"status": "lost"}] * len(calls)
-    for call, answer in zip(calls, answers, strict=True):
+    for index, (call, answer) in enumerate(zip(calls, answers, strict=True)):
         attempt = replace(batch, op=call["op"], request=call, answer=answer, code=None)
+        attempt.resent = batch.resent >> index & 1
         misspelt = bool(call.keys() - _FIELDS)
         if batch.answered and not batch.closing:
             report.count("batch", "invalid" if misspelt else None)

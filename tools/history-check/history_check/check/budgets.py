@@ -59,7 +59,7 @@ def _judge_denied(
     report.count("P8", "with bounds within the limit" if tight else None)
     fits = all(room >= 0 for room in spare)
     report.expect("P8", not fits, f"it fitted, with {spare} to spare", denial)
-    if named and full:
+    if denial.status == "denied" and full:
         report.count("periods")
         resets_at = denial.answer["resets_at"]
         right = (seconds(resets_at) if resets_at else FOREVER) == full[0].end

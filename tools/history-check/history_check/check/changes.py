@@ -99,7 +99,7 @@ def _judge_grant_marks(
     copies: list[Attempt], first: Attempt, found: Causes, report: Report
 ) -> None:
     granted = [a for a in copies if a.status == "granted"]
-    unexplained = found.unexplained(granted, copies)
+    unexplained = found.unexplained(granted, granted + [a for a in copies if a.in_doubt])
     for attempt in granted:
         report.count("marks")
         late = not attempt.answer.get("replayed") and attempt.sent > first.ended

@@ -79,6 +79,7 @@ class Caller:
             attempt.answer = _parse(response.read())
             attempt.code = response.status
             attempt.retry_after = response.getheader("Retry-After")
+            attempt.resent = int(response.getheader("Tallyhall-Resent", "0"), 16)
         except (OSError, http.client.HTTPException):
             connection.close()
         attempt.ended = time.time()

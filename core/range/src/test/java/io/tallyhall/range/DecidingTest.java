@@ -158,6 +158,15 @@ class DecidingTest {
   }
 
   @Test
+  void expiredIsMarkedEvenBeforeTheSweepHasCome() {
+    rig.reserve("a", 1, 1_000);
+    rig.skipTo(2_000);
+
+    assertThat(rig.ask(Decide.commit(SHOP, "a", Amounts.NONE)))
+        .isEqualTo(new Answer.Closed(Status.EXPIRED, true));
+  }
+
+  @Test
   void aRepeatedExpiredIsReplayed() {
     rig.reserve("a", 1, 1_000);
     rig.pass(2_000);

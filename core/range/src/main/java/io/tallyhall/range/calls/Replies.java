@@ -81,8 +81,8 @@ final class Replies {
               ? committed(request, committed, plan, replayed)
               : new Answer.Conflict("the hold was committed", HoldState.COMMITTED);
       case KeyRecord.Unused unused when unused.state() == HoldState.EXPIRED ->
-          // The record does not say who has heard of the expiry, and a repeat must be marked.
-          release ? NOTHING_TO_RELEASE : new Answer.Closed(Status.EXPIRED, replayed);
+          // Always marked: the hold ran out before this attempt, even if this one recorded that.
+          release ? NOTHING_TO_RELEASE : new Answer.Closed(Status.EXPIRED, true);
       case KeyRecord.Unused _ ->
           release
               ? new Answer.Closed(Status.RELEASED, replayed)
