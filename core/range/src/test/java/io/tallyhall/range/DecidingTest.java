@@ -160,7 +160,7 @@ class DecidingTest {
   @Test
   void expiredIsMarkedEvenBeforeTheSweepHasCome() {
     rig.reserve("a", 1, 1_000);
-    rig.skipTo(2_000);
+    rig.skipTo(Rig.START_MS + 2_000);
 
     assertThat(rig.ask(Decide.commit(SHOP, "a", Amounts.NONE)))
         .isEqualTo(new Answer.Closed(Status.EXPIRED, true));
