@@ -31,6 +31,9 @@ public final class Resender {
   /** An attempt with no answer after this long is made again. */
   private static final long ATTEMPT_BUDGET_MS = 2_000;
 
+  /** Overload never asks for such a wait, so it means that the cause will last. */
+  private static final long LONG_WAIT_MS = 10_000;
+
   private static final int MAX_BACKOFF_DOUBLINGS = 5;
 
   /** Hears how a forwarded call ends. */
@@ -270,7 +273,12 @@ public final class Resender {
       }
       call.turnedAway(retry);
       if (retry.status() == Status.BUSY) {
-        dispatchAfter(call, pauseNanos(retry, call.pauses++));
+        long waitMs = retry.retryAfterMs();
+        if (waitMs >= LONG_WAIT_MS && waitMs > remainingMs(call.deadlineNanos) && !call.inDoubt()) {
+          call.giveUp();
+        } else {
+          dispatchAfter(call, pauseNanos(retry, call.pauses++));
+        }
         return;
       }
       long range = rangeOf(call);

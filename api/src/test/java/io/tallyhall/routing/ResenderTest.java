@@ -64,6 +64,13 @@ class ResenderTest {
   }
 
   @Test
+  void aCallThatIsToldToWaitFarBeyondItsTimeoutEndsAtOnce() {
+    stage.call("k", 2_000);
+    stage.answerNext(busy(15_000));
+    assertThat(stage.statuses()).containsExactly(Status.BUSY);
+  }
+
+  @Test
   void afterABrokenConnectionARefusalIsNotReported() {
     stage.call("k", 100);
     stage.sent.remove();

@@ -120,9 +120,17 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
 
   private void propose() {
     Account account = account();
-    String obstacle = obstacle(account);
-    if (obstacle != null) {
-      refuse(obstacle);
+    // A cut would stop above what expired holds still take.
+    if (request instanceof Request.PutLimit
+        && account != null
+        && term.mayMeetOverdueHolds(call.position())) {
+      refuse(Term.EXPIRING);
+      return;
+    }
+    Answer noMemory = admit(account);
+    if (noMemory != null) {
+      release();
+      call.reply(noMemory);
       return;
     }
     Period period = null;
@@ -139,21 +147,16 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     term.submit(new Command.Change(call.position(), request, period, false), this);
   }
 
-  /** Why the change cannot be logged now, if it cannot. */
-  private @Nullable String obstacle(@Nullable Account account) {
+  /** Null if there is memory for what the change may add, and otherwise the refusal. */
+  private @Nullable Answer admit(@Nullable Account account) {
     MemoryGuard memory = term.node().memory();
     if (request instanceof Request.PutLimit put) {
       if (account == null) {
         return memory.admitWorkspace(term, put.workspace());
       }
       Limit live = account.plan().live(put.name());
-      if (live != null && live.spec().equals(put.spec()) && live.size() == put.size()) {
-        return null;
-      }
-      // A cut would stop above what expired holds still take.
-      return term.mayMeetOverdueHolds(call.position())
-          ? Term.EXPIRING
-          : memory.admitLimit(term, account);
+      boolean same = live != null && live.spec().equals(put.spec()) && live.size() == put.size();
+      return same ? null : memory.admitLimit(term, account);
     }
     return account != null && request instanceof Request.Grant
         ? memory.admitGrant(term, account)

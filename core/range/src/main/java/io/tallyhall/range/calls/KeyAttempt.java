@@ -163,9 +163,9 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
       propose(null);
       return;
     }
-    String noMemory = request.op() == Op.RESERVE ? admitHold(account, cost) : null;
+    Answer noMemory = request.op() == Op.RESERVE ? admitHold(account, cost) : null;
     if (noMemory != null) {
-      refuse(noMemory);
+      reply(noMemory);
       return;
     }
     String unknownZone = account.isHome() ? term.periods().openCurrent(account, cost) : null;
@@ -224,7 +224,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     }
   }
 
-  private @Nullable String admitHold(Account account, Cost cost) {
+  private @Nullable Answer admitHold(Account account, Cost cost) {
     int textLength = request.key().length() + request.owner().length();
     int bytes = Holds.heapBytesFor(textLength, account.plan().limitsOn(cost).length);
     return term.node().memory().admitHold(term, account, bytes);

@@ -1,6 +1,8 @@
 package io.tallyhall.range.leader;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Footprint;
 import io.tallyhall.replication.StateBudget;
@@ -17,17 +19,30 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryGuard {
   /** What a call would add. */
   public enum Growth {
-    WORKSPACE("busy: a node's memory has no room for more workspaces"),
-    LIMIT("busy: the workspace has used its share of a node's memory, so it can put no limit"),
-    GRANT("busy: the workspace has used its share of a node's memory, so it can take no grant"),
-    HOLD("busy: the workspace has used its share of a node's memory, so it can open no hold");
+    WORKSPACE("busy: a node's memory has no room for more workspaces", LASTING_MS),
+    LIMIT(
+        "busy: the workspace has used its share of a node's memory, so it can put no limit",
+        LASTING_MS),
+    GRANT(
+        "busy: the workspace has used its share of a node's memory, so it can take no grant",
+        LASTING_MS),
+    HOLD(
+        "busy: the workspace has used its share of a node's memory, so it can open no hold",
+        UNTIL_HOLDS_END_MS);
 
-    private final String refusal;
+    private final String message;
+    private final long retryAfterMs;
 
-    Growth(String refusal) {
-      this.refusal = refusal;
+    Growth(String reason, long retryAfterMs) {
+      this.message = Answer.Retry.nothingCharged(reason);
+      this.retryAfterMs = retryAfterMs;
     }
   }
+
+  /** Room for accounts seldom returns without an operator. */
+  private static final long LASTING_MS = 15_000;
+
+  private static final long UNTIL_HOLDS_END_MS = 100;
 
   /** New workspaces stop here, which leaves the rest to those that exist. */
   private static final double SHARE_FOR_NEW_WORKSPACES = 0.875;
@@ -45,23 +60,23 @@ public final class MemoryGuard {
     }
   }
 
-  /** Null if the workspace may be made, and otherwise the reason for a {@code busy}. */
-  public @Nullable String admitWorkspace(Term term, String name) {
+  /** Null if the workspace may be made, and otherwise the refusal. */
+  public @Nullable Answer admitWorkspace(Term term, String name) {
     long bytes = Footprint.ofAccount(name, 0).bytes() + Footprint.PUT_BYTES;
     long free = budget.freeBytes(term.range(), SHARE_FOR_NEW_WORKSPACES) - promisedBytes;
     return decide(term, Growth.WORKSPACE, bytes, bytes <= free);
   }
 
   /** The same for a PUT. Holds do not count here, so that a leaking workspace can be cut. */
-  public @Nullable String admitLimit(Term term, Account account) {
+  public @Nullable Answer admitLimit(Term term, Account account) {
     return admit(term, Growth.LIMIT, account.footprint().bytes(), Footprint.PUT_BYTES);
   }
 
-  public @Nullable String admitGrant(Term term, Account account) {
+  public @Nullable Answer admitGrant(Term term, Account account) {
     return admit(term, Growth.GRANT, account.footprint().bytes(), Footprint.GRANT_BYTES);
   }
 
-  public @Nullable String admitHold(Term term, Account account, long bytes) {
+  public @Nullable Answer admitHold(Term term, Account account, long bytes) {
     Position home = account.slot();
     long inRange = account.footprint().bytes() + term.ledger().holds().heapBytesOf(home);
     return admit(term, Growth.HOLD, Math.max(inRange, budget.bytesOfSlices(home)), bytes);
@@ -75,15 +90,17 @@ public final class MemoryGuard {
     promisedBytes -= bytes;
   }
 
-  private @Nullable String admit(Term term, Growth growth, long takenBytes, long bytes) {
+  private @Nullable Answer admit(Term term, Growth growth, long takenBytes, long bytes) {
     long free = budget.freeBytes(term.range(), 1) - promisedBytes;
     return decide(term, growth, bytes, takenBytes + bytes <= free);
   }
 
-  private @Nullable String decide(Term term, Growth growth, long bytes, boolean fits) {
+  private @Nullable Answer decide(Term term, Growth growth, long bytes, boolean fits) {
     if (!fits) {
       refusals.merge(growth, 1L, Long::sum);
-      return growth.refusal;
+      // Not from the range's return times, which would put its neighbours' further off.
+      long waitMs = term.node().random().nextLong(growth.retryAfterMs, 2 * growth.retryAfterMs);
+      return new Answer.Retry(Status.BUSY, growth.message, waitMs, null);
     }
     promisedBytes += bytes;
     term.promise(bytes);
