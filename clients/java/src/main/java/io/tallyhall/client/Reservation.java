@@ -1,84 +1,83 @@
 package io.tallyhall.client;
 
-import io.tallyhall.api.Amounts;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.HoldState;
-import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.HexFormat;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An open hold, inside {@link TallyhallClient#withReservation}. When the work ends, whatever was
- * recorded with {@link #use} is committed. If nothing was, work that succeeded commits the whole
- * hold, and work that failed releases it. Any thread may use it.
+ * An open hold, inside {@link TallyhallClient#withReservation}. It extends itself. When the work
+ * ends, what {@link #use} added up is committed. Without {@code use}, work that succeeded commits
+ * the whole hold, and work that failed releases it. Any thread may use it.
  */
 public final class Reservation {
   private final TallyhallClient client;
-  private final Request.Decide reserve;
-  private final Map<String, Long> used = new HashMap<>();
-  private volatile long expiresAtMs;
-  private @Nullable CompletableFuture<Decision> settlement;
+  private final HoldKeeper keeper;
 
-  private Reservation(TallyhallClient client, Request.Decide reserve, long expiresAtMs) {
+  private Reservation(TallyhallClient client, HoldKeeper keeper) {
     this.client = client;
-    this.reserve = reserve;
-    this.expiresAtMs = expiresAtMs;
+    this.keeper = keeper;
   }
 
-  /** A replayed reservation is {@code allowed} even when its hold is long gone. */
-  static Reservation start(TallyhallClient client, Request.Decide reserve, Decision decision) {
-    if (!(decision.answer() instanceof Answer.Allowed allowed) || allowed.hold() == null) {
-      throw new RefusedException("nothing was reserved", decision);
+  /** The key under which work is recorded once the hold of {@code key} has ended. */
+  public static String recordKey(String key) {
+    try {
+      byte[] hash = MessageDigest.getInstance("SHA-256").digest(key.getBytes(UTF_8));
+      return "record:" + HexFormat.of().formatHex(hash);
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JVM has SHA-256", e);
     }
-    if (allowed.hold().state() != HoldState.OPEN) {
-      throw new RefusedException("the hold has already ended", decision);
-    }
-    return new Reservation(client, reserve, allowed.hold().expiresAtMs());
   }
 
   public String key() {
-    return reserve.key();
+    return keeper.reserve.key();
   }
 
   public Instant expiresAt() {
-    return Instant.ofEpochMilli(expiresAtMs);
+    return Instant.ofEpochMilli(keeper.expiresAtMs.get());
+  }
+
+  /** After the work: the commit or record, with any shortfall, or the release. */
+  public @Nullable Decision settlement() {
+    return keeper.settlement;
+  }
+
+  /** If it was asked for: as read after the reserve, and then after the settlement. */
+  public Answer.@Nullable Usage usage() {
+    return keeper.usage;
   }
 
   /** Adds to what will be committed. Nothing is sent yet. */
-  public synchronized void use(String meter, long amount) {
-    if (settlement != null) {
-      throw new IllegalStateException("the reservation is already settled");
-    }
-    if (!reserve.amounts().toMap().containsKey(meter)) {
-      throw new InvalidRequestException(meter + " was not reserved");
-    }
-    Rules.checkAmount("amount", amount);
-    long total = used.getOrDefault(meter, 0L) + amount;
-    Rules.checkAmount("the total used", total);
-    used.put(meter, total);
+  public void use(String meter, long amount) {
+    keeper.use(meter, amount);
   }
 
-  /** Keeps the hold for {@code ttl} from now. Throws {@link RefusedException} if it could not. */
+  /** Keeps the hold for at least {@code ttl} from now, or throws {@link RefusedException}. */
   public void extend(Duration ttl) {
     client.await(() -> extendAsync(ttl));
   }
 
   public CompletableFuture<Void> extendAsync(Duration ttl) {
     return client
-        .decideAsync(Request.Decide.extend(reserve.workspace(), key(), ttl.toMillis()))
+        .decideAsync(Request.Decide.extend(keeper.reserve.workspace(), key(), ttl.toMillis()))
         .thenAccept(
             decision -> {
-              if (!(decision.answer() instanceof Answer.Extended extended)) {
+              if (decision.status() != Status.EXTENDED) {
                 throw new RefusedException("the hold was not extended", decision);
               }
-              expiresAtMs = extended.expiresAtMs();
+              keeper.extended(decision);
             });
   }
 
@@ -91,30 +90,78 @@ public final class Reservation {
     return settle(true);
   }
 
-  /** Settles once; later calls get the same outcome. */
-  synchronized CompletableFuture<Decision> settle(boolean succeeded) {
-    if (settlement == null) {
-      boolean commits = succeeded || !used.isEmpty();
-      Map<String, Long> amounts = reserve.amounts().toMap();
-      if (!used.isEmpty()) {
-        amounts.replaceAll((meter, held) -> used.getOrDefault(meter, 0L));
+  static <T, E extends Exception> T run(
+      TallyhallClient client, HoldKeeper keeper, TallyhallClient.Work<T, E> work) throws E {
+    Reservation reservation = client.await(() -> open(client, keeper));
+    T result;
+    try {
+      result = work.run(reservation);
+    } catch (Throwable failure) {
+      try {
+        client.await(() -> reservation.settle(false));
+      } catch (RuntimeException unsettled) {
+        failure.addSuppressed(unsettled);
       }
-      Request.Decide request =
-          commits
-              ? Request.Decide.commit(reserve.workspace(), key(), Amounts.of(amounts))
-              : Request.Decide.release(reserve.workspace(), key());
-      Status wanted = commits ? Status.COMMITTED : Status.RELEASED;
-      settlement =
-          client
-              .decideAsync(request)
-              .thenApply(
-                  decision -> {
-                    if (decision.status() != wanted) {
-                      throw new RefusedException("the hold was not settled", decision);
-                    }
-                    return decision;
-                  });
+      throw failure;
     }
-    return settlement;
+    reservation.commit();
+    return result;
+  }
+
+  /** The caller may cancel the result or time it out, so nothing that must run depends on it. */
+  static <T> CompletableFuture<T> runAsync(
+      TallyhallClient client, HoldKeeper keeper, Function<Reservation, CompletionStage<T>> work) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    var unused = result.whenComplete((value, failure) -> keeper.settleNow());
+    var unusedToo =
+        open(client, keeper)
+            .thenCompose(
+                reservation ->
+                    reservation.settleAfter(
+                        result.isDone()
+                            ? CompletableFuture.<T>failedFuture(new CancellationException())
+                            : CompletableFuture.completedFuture(reservation).thenCompose(work)))
+            .whenComplete(
+                (value, failure) -> {
+                  if (failure == null) {
+                    result.complete(value);
+                  } else {
+                    result.completeExceptionally(failure);
+                  }
+                });
+    return result;
+  }
+
+  private static CompletableFuture<Reservation> open(TallyhallClient client, HoldKeeper keeper) {
+    return keeper.reserved.thenApply(
+        decision -> {
+          if (!HoldKeeper.isOpen(decision)) {
+            var unused = keeper.end(false);
+            throw new RefusedException(
+                decision.allowed() ? "the hold has already ended" : "nothing was reserved",
+                decision);
+          }
+          return new Reservation(client, keeper);
+        });
+  }
+
+  private <T> CompletableFuture<T> settleAfter(CompletableFuture<T> work) {
+    return work.handle((value, failure) -> failure == null)
+        .thenCompose(
+            succeeded -> succeeded ? settle(true) : settle(false).exceptionally(unsettled -> null))
+        .thenCompose(settled -> work);
+  }
+
+  private CompletableFuture<Decision> settle(boolean succeeded) {
+    return keeper
+        .end(succeeded)
+        .thenApply(
+            nothing -> {
+              Decision settlement = requireNonNull(keeper.settlement);
+              if (!HoldKeeper.isBilled(settlement)) {
+                throw new RefusedException("the hold was not settled", settlement);
+              }
+              return settlement;
+            });
   }
 }

@@ -1,5 +1,7 @@
 package io.tallyhall.client;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -38,6 +40,9 @@ public final class TallyhallClient implements AutoCloseable {
   /** How long a charge or reservation in doubt is resent finish-only, after its timeout. */
   private static final long MAX_FINISH_MS = 2_000;
 
+  /** With this many holds in its care, a client leaves a reserve that ended unknown to expire. */
+  private static final int MAX_HOLDS_TO_PURSUE = 1_000;
+
   /** Work done while budget is held. */
   public interface Work<T, E extends Exception> {
     T run(Reservation reservation) throws E;
@@ -47,7 +52,9 @@ public final class TallyhallClient implements AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("tallyhall-client", true), NioIoHandler.newFactory());
   private final EventLoop loop = threads.next();
+  private final ClientSettings settings;
   private final LoopClient client;
+  private final KeptHolds holds;
   private final long timeoutMs;
   private final int maxCalls;
   private final Semaphore room;
@@ -55,8 +62,13 @@ public final class TallyhallClient implements AutoCloseable {
 
   /** Connects only when the first call is made. */
   public TallyhallClient(ClientSettings settings) {
-    this.client = new LoopClient(loop, NioSocketChannel.class, settings);
+    this.settings = settings;
+    // The second half is for extensions and settlements, which new calls must not crowd out.
+    int allCalls = (int) Math.min(Integer.MAX_VALUE, 2L * settings.maxCalls());
+    this.client = new LoopClient(loop, NioSocketChannel.class, settings.withMaxCalls(allCalls));
     this.timeoutMs = settings.timeout().toMillis();
+    // Enough for a commit that finds its hold expired, and the record after it.
+    this.holds = new KeptHolds(HoldKeeper.GRACE_MS + MAX_FINISH_MS + 2 * timeoutMs);
     this.maxCalls = settings.maxCalls();
     this.room = new Semaphore(maxCalls);
   }
@@ -85,6 +97,11 @@ public final class TallyhallClient implements AutoCloseable {
     return decideAsync(Request.Decide.charge(workspace, newKey(), amounts));
   }
 
+  /** Bills work that is already done, once for this key. What does not fit is overage. */
+  public Decision record(String workspace, String key, Amounts amounts) {
+    return decide(Request.Decide.record(workspace, key, amounts));
+  }
+
   /**
    * Any decision call. A charge or reservation still in doubt at the timeout is resent finish-only,
    * so it ends as its true decision or as {@code voided}, unless the cluster stays out of reach.
@@ -94,11 +111,7 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   public CompletableFuture<Decision> decideAsync(Request.Decide request) {
-    Request.Decide stamped =
-        request.firstSentAtMs() == 0 ? request.firstSentAt(System.currentTimeMillis()) : request;
-    Position position = stamped.position();
-    return submit(done -> decideOnLoop(stamped, position, done))
-        .thenApply(answer -> new Decision(request.key(), answer, null));
+    return decideAsync(request, this::submit);
   }
 
   /** {@link #decide}, then a read of the workspace's usage. */
@@ -107,18 +120,7 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   public CompletableFuture<Decision> decideWithUsageAsync(Request.Decide request) {
-    return decideAsync(request)
-        .thenCompose(
-            decision ->
-                decision.answer() instanceof Answer.Retry || closed
-                    ? CompletableFuture.completedFuture(decision)
-                    : sendAsync(new Request.ReadUsage(request.workspace(), null))
-                        .thenApply(
-                            read ->
-                                new Decision(
-                                    decision.key(),
-                                    decision.answer(),
-                                    read instanceof Answer.Usage usage ? usage : null)));
+    return decideAsync(request).thenCompose(decision -> addUsage(request.workspace(), decision));
   }
 
   /** {@link #withReservation(Request.Decide, Work)} under a new key. */
@@ -129,56 +131,47 @@ public final class TallyhallClient implements AutoCloseable {
   }
 
   /**
-   * Reserves, runs the work, and settles as {@link Reservation} describes.
+   * Reserves, runs the work, and settles as {@link Reservation} describes. Of several calls with
+   * one key, only one runs its work. To resume a hold, give the request that hold's owner.
    *
    * @throws RefusedException without running the work, unless the hold is open; or after it, if the
-   *     hold could not be committed
+   *     work could not be billed
    */
   public <T, E extends Exception> T withReservation(Request.Decide reserve, Work<T, E> work)
       throws E {
-    Reservation reservation = await(() -> reserveAsync(reserve));
-    T result;
-    try {
-      result = work.run(reservation);
-    } catch (Throwable failure) {
-      try {
-        await(() -> reservation.settle(false));
-      } catch (RuntimeException unsettled) {
-        if (!unsettled.equals(failure)) {
-          failure.addSuppressed(unsettled);
-        }
-      }
-      throw failure;
-    }
-    await(() -> reservation.settle(true));
-    return result;
+    checkMayBlock();
+    return Reservation.run(this, keep(reserve, false), work);
   }
 
-  /** The same for work that ends later. It is started on the client's thread. */
+  /**
+   * The same for work that ends later. It is started on the client's thread. Cancelling the result
+   * settles the hold at once; work that has started is not stopped, and is billed when it ends.
+   */
   public <T> CompletableFuture<T> withReservationAsync(
       Request.Decide reserve, Function<Reservation, CompletionStage<T>> work) {
-    return reserveAsync(reserve)
-        .thenCompose(
-            reservation -> {
-              CompletableFuture<T> result =
-                  CompletableFuture.completedFuture(reservation).thenCompose(work);
-              return result
-                  .handle((value, failure) -> failure == null)
-                  .thenCompose(
-                      succeeded ->
-                          succeeded
-                              ? reservation.settle(true).thenCompose(settled -> result)
-                              : reservation
-                                  .settle(false)
-                                  .handle((settled, unsettled) -> false)
-                                  .thenCompose(ended -> result));
-            });
+    return Reservation.runAsync(this, keep(reserve, false), work);
+  }
+
+  /** {@link #withReservation}, with reads for {@link Reservation#usage}. */
+  public <T, E extends Exception> T withReservationAndUsage(Request.Decide reserve, Work<T, E> work)
+      throws E {
+    checkMayBlock();
+    return Reservation.run(this, keep(reserve, true), work);
+  }
+
+  public <T> CompletableFuture<T> withReservationAndUsageAsync(
+      Request.Decide reserve, Function<Reservation, CompletionStage<T>> work) {
+    return Reservation.runAsync(this, keep(reserve, true), work);
   }
 
   /** Creates a limit or changes its size; answered by {@link Answer.Limit}. */
   public Answer putLimit(String workspace, String name, LimitSpec spec, long size) {
-    long changeId = ThreadLocalRandom.current().nextLong();
-    return send(new Request.PutLimit(workspace, name, spec, size, null, changeId));
+    return send(newPut(workspace, name, spec, size));
+  }
+
+  /** {@link #putLimit}, but the meter, period, zone and anchor may change too. */
+  public Answer replaceLimit(String workspace, String name, LimitSpec spec, long size) {
+    return send(newPut(workspace, name, spec, size).replacing());
   }
 
   /** Any request at all, resent until it is answered or the timeout has passed. */
@@ -191,12 +184,16 @@ public final class TallyhallClient implements AutoCloseable {
     return submit(done -> client.resender().send(request, position, timeoutMs, done));
   }
 
-  /** Takes no more calls, waits for those under way, and disconnects. */
+  /**
+   * Takes no more calls, settles the open reservations, waits for the calls under way, and
+   * disconnects.
+   */
   @Override
   public synchronized void close() {
     checkMayBlock();
     if (!closed) {
       closed = true;
+      holds.close();
       room.acquireUninterruptibly(maxCalls);
       loop.execute(client::close);
       threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
@@ -213,17 +210,86 @@ public final class TallyhallClient implements AutoCloseable {
     }
   }
 
+  /** A reserve that {@link #keep} has let in. It needs room, as any new call does. */
+  CompletableFuture<Decision> reserveForHold(Request.Decide reserve, boolean withUsage) {
+    return decideAsync(reserve, this::submitIfRoom)
+        .thenCompose(
+            decision ->
+                withUsage ? addUsage(reserve.workspace(), decision) : completedFuture(decision));
+  }
+
+  /** A call that follows a reserve, which is made even while the client is full or closing. */
+  CompletableFuture<Decision> decideForHold(Request.Decide request, boolean withUsage) {
+    return decideAsync(request, call -> onLoop(call, () -> {}))
+        .thenCompose(
+            decision ->
+                withUsage ? addUsage(request.workspace(), decision) : completedFuture(decision));
+  }
+
+  /** Work that outlives its client is billed through a new one. */
+  CompletableFuture<Void> keepEvenIfClosed(
+      HoldKeeper keeper, Function<TallyhallClient, CompletableFuture<Void>> steps) {
+    CompletableFuture<Void> kept = holds.run(keeper, () -> steps.apply(this));
+    if (kept != null) {
+      return kept;
+    }
+    keeper.close();
+    TallyhallClient once = new TallyhallClient(settings);
+    return once.keepEvenIfClosed(keeper, steps)
+        .whenCompleteAsync((nothing, failure) -> once.close());
+  }
+
   private void checkMayBlock() {
     if (loop.inEventLoop()) {
       throw new IllegalStateException("a callback must not block the client: use an Async method");
     }
   }
 
-  private CompletableFuture<Reservation> reserveAsync(Request.Decide reserve) {
+  private HoldKeeper keep(Request.Decide reserve, boolean withUsage) {
     if (reserve.op() != Op.RESERVE) {
       throw new InvalidRequestException("a reservation must start with a reserve request");
     }
-    return decideAsync(reserve).thenApply(decision -> Reservation.start(this, reserve, decision));
+    boolean ownerGiven = !reserve.owner().isEmpty();
+    // Whoever gave an owner may try again as that owner, and must find the hold still there.
+    boolean pursues = !ownerGiven && holds.size() < MAX_HOLDS_TO_PURSUE;
+    Request.Decide owned = stamped(ownerGiven ? reserve : reserve.ownedBy(newKey()));
+    HoldKeeper keeper = new HoldKeeper(this, owned, withUsage);
+    if (holds.run(keeper, () -> keeper.keep(pursues)) == null) {
+      throw new IllegalStateException("the client is closed");
+    }
+    return keeper;
+  }
+
+  private static Request.PutLimit newPut(String workspace, String name, LimitSpec spec, long size) {
+    long changeId = ThreadLocalRandom.current().nextLong();
+    return new Request.PutLimit(workspace, name, spec, size, null, changeId);
+  }
+
+  private static Request.Decide stamped(Request.Decide request) {
+    return request.firstSentAtMs() == 0 ? request.firstSentAt(System.currentTimeMillis()) : request;
+  }
+
+  private CompletableFuture<Decision> decideAsync(
+      Request.Decide request, Function<Call, CompletableFuture<Answer>> submit) {
+    Request.Decide stamped = stamped(request);
+    Position position = stamped.position();
+    return submit
+        .apply(done -> decideOnLoop(stamped, position, done))
+        .thenApply(answer -> new Decision(request.key(), answer, null));
+  }
+
+  private CompletableFuture<Decision> addUsage(String workspace, Decision decision) {
+    if (decision.answer() instanceof Answer.Retry || closed) {
+      return completedFuture(decision);
+    }
+    Request read = new Request.ReadUsage(workspace, null);
+    return submitIfRoom(done -> client.resender().send(read, timeoutMs, done))
+        .thenApply(
+            answer ->
+                new Decision(
+                    decision.key(),
+                    decision.answer(),
+                    answer instanceof Answer.Usage usage ? usage : null));
   }
 
   private void decideOnLoop(Request.Decide request, Position position, Consumer<Answer> done) {
@@ -243,22 +309,33 @@ public final class TallyhallClient implements AutoCloseable {
             });
   }
 
-  /** Hands a call to the loop. The permit bounds the loop's queue as well as the calls. */
-  private CompletableFuture<Answer> submit(Consumer<Consumer<Answer>> call) {
+  private CompletableFuture<Answer> submit(Call call) {
     if (closed) {
       throw new IllegalStateException("the client is closed");
     }
-    if (!room.tryAcquire()) {
-      return CompletableFuture.completedFuture(Resender.tooManyCalls(maxCalls));
-    }
+    return submitIfRoom(call);
+  }
+
+  /** The permit bounds the loop's queue as well as the calls. */
+  private CompletableFuture<Answer> submitIfRoom(Call call) {
+    return room.tryAcquire()
+        ? onLoop(call, room::release)
+        : completedFuture(Resender.tooManyCalls(maxCalls));
+  }
+
+  private CompletableFuture<Answer> onLoop(Call call, Runnable answered) {
     CompletableFuture<Answer> future = new CompletableFuture<>();
     loop.execute(
         () ->
-            call.accept(
+            call.start(
                 answer -> {
-                  room.release();
+                  answered.run();
                   future.complete(answer);
                 }));
     return future;
+  }
+
+  private interface Call {
+    void start(Consumer<Answer> done);
   }
 }

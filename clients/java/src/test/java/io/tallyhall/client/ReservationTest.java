@@ -1,0 +1,155 @@
+package io.tallyhall.client;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ways out of a scoped reservation that a real cluster cannot be made to produce on demand. */
+class ReservationTest {
+  private static final Request.Decide RESERVE = Request.Decide.reserve("w", "k", tokens(9), 60_000);
+  private static final Duration SHORT = Duration.ofSeconds(2);
+
+  @Test
+  void cancellingDuringTheWorkSettlesAtOnceAndTheRestIsRecorded() throws Exception {
+    CompletableFuture<Void> committed = new CompletableFuture<>();
+    try (var node =
+        new ScriptedNode(
+            r -> {
+              if (op(r) == Op.COMMIT) {
+                committed.complete(null);
+              }
+              return agree(r);
+            })) {
+      try (var client = new TallyhallClient(node.settings())) {
+        CompletableFuture<Reservation> started = new CompletableFuture<>();
+        CompletableFuture<Void> work = new CompletableFuture<>();
+        CompletableFuture<Void> scope =
+            client.withReservationAsync(
+                RESERVE,
+                hold -> {
+                  hold.use("tokens", 4);
+                  started.complete(hold);
+                  return work;
+                });
+        Reservation hold = started.get(30, SECONDS);
+        scope.cancel(true);
+        committed.get(30, SECONDS);
+        hold.use("tokens", 2);
+        assertThat(hold.commit().key()).isEqualTo(Reservation.recordKey("k"));
+      }
+      assertThat(sent(node))
+          .containsExactly("RESERVE {tokens=9}", "COMMIT {tokens=4}", "RECORD {tokens=2}");
+    }
+  }
+
+  @Test
+  void closingWaitsForWorkThatEndsSoon() throws Exception {
+    try (var node = new ScriptedNode(ReservationTest::agree)) {
+      var client = new TallyhallClient(node.settings());
+      CompletableFuture<Integer> scope =
+          client.withReservationAsync(RESERVE, hold -> CompletableFuture.completedFuture(7));
+      client.close();
+      assertThat(scope.get(30, SECONDS)).isEqualTo(7);
+      assertThat(sent(node)).containsExactly("RESERVE {tokens=9}", "COMMIT {tokens=9}");
+    }
+  }
+
+  @Test
+  void aSettlementThatTimesOutIsResentUntilItIsBilled() throws Exception {
+    AtomicBoolean healed = new AtomicBoolean();
+    CompletableFuture<Request> recorded = new CompletableFuture<>();
+    Answer busy = new Answer.Retry(Status.BUSY, "busy", 50, null);
+    try (var node =
+            new ScriptedNode(
+                r -> {
+                  if (op(r) == Op.RECORD) {
+                    recorded.complete(r);
+                  }
+                  Answer late = healed.get() ? new Answer.Closed(Status.EXPIRED, true) : busy;
+                  return op(r) == Op.COMMIT ? late : agree(r);
+                });
+        var client = new TallyhallClient(node.settings().withTimeout(SHORT))) {
+      assertThatThrownBy(() -> client.withReservation(RESERVE, hold -> 7))
+          .hasMessageContainingAll("not settled", "UNKNOWN");
+      healed.set(true);
+      Request.Decide record = (Request.Decide) recorded.get(30, SECONDS);
+      assertThat(record.key()).isEqualTo(Reservation.recordKey("k"));
+      assertThat(record.amounts()).isEqualTo(tokens(9));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReserveLeftInDoubtIsReleasedOnlyIfTheHoldIsOurs(boolean isOurs) throws Exception {
+    AtomicBoolean healed = new AtomicBoolean();
+    CompletableFuture<Void> asked = new CompletableFuture<>();
+    Answer unknown = new Answer.Retry(Status.UNKNOWN, "unknown", 50, null);
+    try (var node =
+        new ScriptedNode(
+            r -> {
+              if (!healed.get()) {
+                return unknown;
+              }
+              asked.complete(null);
+              return isOurs ? agree(r) : new Answer.Conflict("no", HoldState.OPEN);
+            })) {
+      try (var client = new TallyhallClient(node.settings().withTimeout(SHORT))) {
+        assertThatThrownBy(() -> client.withReservation(RESERVE, hold -> 7))
+            .hasMessageContainingAll("nothing was reserved", "UNKNOWN");
+        healed.set(true);
+        asked.get(30, SECONDS);
+      }
+      assertThat(sent(node).contains("RELEASE {}")).isEqualTo(isOurs);
+    }
+  }
+
+  @Test
+  void aFullClientStillSettles() throws Exception {
+    Answer busy = new Answer.Retry(Status.BUSY, "busy", 50, null);
+    AtomicBoolean healed = new AtomicBoolean();
+    try (var node = new ScriptedNode(r -> op(r) == Op.CHARGE && !healed.get() ? busy : agree(r));
+        var client = new TallyhallClient(node.settings().withMaxCalls(1))) {
+      CompletableFuture<Decision> filler =
+          client.withReservation(RESERVE, hold -> client.chargeAsync("w", tokens(1)));
+      assertThat(sent(node)).contains("COMMIT {tokens=9}");
+      healed.set(true);
+      assertThat(filler.join().allowed()).isTrue();
+    }
+  }
+
+  private static Answer agree(Request request) {
+    return switch (op(request)) {
+      case COMMIT, RECORD ->
+          new Answer.Committed(((Request.Decide) request).amounts(), Amounts.NONE, false);
+      case RELEASE -> new Answer.Closed(Status.RELEASED, false);
+      case EXTEND -> new Answer.Extended(3);
+      default -> new Answer.Allowed(1, new Answer.HoldView(HoldState.OPEN, 2), false);
+    };
+  }
+
+  private static List<String> sent(ScriptedNode node) {
+    return node.received.stream().map(r -> op(r) + " " + ((Request.Decide) r).amounts()).toList();
+  }
+
+  private static Op op(Request request) {
+    return ((Request.Decide) request).op();
+  }
+
+  private static Amounts tokens(long amount) {
+    return Amounts.of("tokens", amount);
+  }
+}
