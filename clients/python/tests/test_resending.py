@@ -1,39 +1,21 @@
 """Histories that a real cluster cannot be made to produce on demand."""
 
-import asyncio
-import json
 from typing import Any
 
 import httpx
 import pytest
-from tallyhall import AsyncClient, Client
+from script import ALLOWED, BUSY, LOST, ONE, UNKNOWN, Script, refusal
 
-ONE = {"tokens": 1}
-ALLOWED = {"status": "allowed", "hold": "open"}
-BUSY = {"status": "busy", "retry_after_ms": 1}
-LOST = httpx.ReadError("reset")
-
-
-class Script(httpx.MockTransport):
-    """Gives these outcomes in order, and the last one from then on."""
-
-    def __init__(self, *outcomes: object) -> None:
-        super().__init__(self._answer)
-        self.outcomes = outcomes
-        self.requests: list[httpx.Request] = []
-
-    def _answer(self, request: httpx.Request) -> httpx.Response:
-        outcome = self.outcomes[min(len(self.requests), len(self.outcomes) - 1)]
-        self.requests.append(request)
-        if isinstance(outcome, Exception):
-            raise outcome
-        return httpx.Response(200, json=outcome)
-
-    def client(self, timeout: float = 60) -> Client:
-        return Client(["http://a.invalid", "http://b.invalid"], timeout=timeout, transport=self)
-
-    def bodies(self) -> list[Any]:
-        return [json.loads(request.content) for request in self.requests]
+LIMIT = {
+    "status": "ok",
+    "name": "tokens",
+    "limit": 5,
+    "period": "day",
+    "meter": "tokens",
+    "time_zone": "UTC",
+    "version": 2,
+}
+REFUSALS = ["no_limit", "too_old", "mismatch", "invalid", "unauthorized", "forbidden"]
 
 
 def test_a_lost_answer_is_asked_for_again_unchanged_at_another_node() -> None:
@@ -47,8 +29,8 @@ def test_a_lost_answer_is_asked_for_again_unchanged_at_another_node() -> None:
     assert script.requests[0].url != script.requests[1].url
 
 
-@pytest.mark.parametrize("doubt", [LOST, {"status": "unknown"}, "Bad Gateway", {"status": 502}])
-@pytest.mark.parametrize("later", [BUSY, {"status": "unauthorized"}, httpx.ConnectError("no")])
+@pytest.mark.parametrize("doubt", [LOST, UNKNOWN, "Bad Gateway", {"status": 502}])
+@pytest.mark.parametrize("later", [BUSY, *map(refusal, REFUSALS), httpx.ConnectError("no")])
 def test_no_refusal_speaks_for_an_attempt_in_doubt(doubt: object, later: object) -> None:
     script = Script(doubt, later)
     answer = script.client(timeout=0.1).charge("w", ONE)
@@ -66,29 +48,93 @@ def test_a_call_that_never_arrived_is_busy_and_its_key_stays_open() -> None:
 def test_a_hint_is_obeyed(monkeypatch: pytest.MonkeyPatch) -> None:
     sleeps: list[float] = []
     monkeypatch.setattr("time.sleep", sleeps.append)
-    assert Script({"status": "moving", "retry_after_ms": 700}, ALLOWED).client().charge("w", ONE)
+    assert (
+        Script(BUSY | {"status": "moving", "retry_after_ms": 700}, ALLOWED)
+        .client()
+        .charge("w", ONE)
+    )
     assert sleeps == [0.7]
 
 
 def test_a_change_of_limit_in_doubt_is_resent_under_a_key_of_its_own() -> None:
-    script = Script(LOST, {"status": "ok"}, LOST, {"status": "ok"})
+    script = Script(LOST, LIMIT, LOST, LIMIT)
     assert script.client().put_limit("w", "tokens", 5, "day", if_version=1).status == "ok"
     assert script.client().delete_limit("w", "tokens").status == "ok"
     put, put_again, delete, delete_again = (r.headers["Idempotency-Key"] for r in script.requests)
     assert put == put_again != delete == delete_again
 
 
-def test_a_cancelled_task_still_commits_what_it_used() -> None:
-    script = Script(ALLOWED, {"status": "committed"})
+def test_a_refusal_after_doubt_is_followed_at_once_by_finish_only() -> None:
+    script = Script(LOST, refusal("no_limit"), {"status": "voided"})
+    assert script.client().charge("w", ONE).status == "voided"
+    assert [body["finish_only"] for body in script.bodies()] == [False, False, True]
 
-    async def stream() -> None:
-        client = AsyncClient("http://a.invalid", transport=script)
-        async with asyncio.timeout(None) as limit, client.reservation("w", {"tokens": 9}) as hold:
-            hold.use("tokens", 4)
-            limit.reschedule(0)
-            await asyncio.Event().wait()
 
-    with pytest.raises(TimeoutError):
-        asyncio.run(stream())
-    assert script.requests[1].url.path == "/v1/commit"
-    assert script.bodies()[1]["amounts"] == {"tokens": 4}
+@pytest.mark.parametrize(
+    ("call", "arguments", "later", "ending"),
+    [
+        ("commit", ["k"], "not_found", "unknown"),
+        ("extend", ["k", 1], "not_found", "unknown"),
+        ("record", [ONE], "no_limit", "unknown"),
+        ("grant", ["tokens", 1], "not_found", "unknown"),
+        ("put_limit", ["tokens", 1, "day"], "conflict", "unknown"),
+        ("delete_limit", ["tokens"], "not_found", "unknown"),
+        ("commit", ["k"], "conflict", "conflict"),
+        ("commit", ["k"], "expired", "expired"),
+        ("lookup", ["k"], "not_found", "not_found"),
+        ("usage", [], "unauthorized", "unauthorized"),
+    ],
+)
+def test_after_doubt_only_a_read_or_the_record_of_the_key_is_passed_on(
+    call: str, arguments: list[Any], later: str, ending: str
+) -> None:
+    assert getattr(Script(refusal(later)).client(), call)("w", *arguments).status == later
+    answer = getattr(Script(LOST, refusal(later)).client(), call)("w", *arguments)
+    assert answer.status == ending
+    assert ending == later or f"({later}: no)" in answer.message
+
+
+@pytest.mark.parametrize(
+    "reply",
+    [
+        (504, {"status": "error", "message": "upstream timed out"}),
+        (502, refusal("invalid")),
+        (504, BUSY),
+        (503, refusal("busy")),
+        (404, refusal("not_found")),
+        (429, refusal("denied")),
+        (500, ALLOWED),
+        (302, ALLOWED),
+        {"status": "ok"},
+        {"status": "allowed"},
+        {"status": ["allowed"]},
+        BUSY | {"retry_after_ms": "soon"},
+        ALLOWED | {"workspace": "w", "key": "other"},
+        ALLOWED | {"workspace": "other", "key": "k"},
+        ALLOWED | {"workspace": "w"},
+        [ALLOWED],
+        None,
+    ],
+)
+def test_what_is_not_the_answer_to_this_call_leaves_it_in_doubt(reply: object) -> None:
+    assert Script(reply, BUSY).client(timeout=0.1).charge("w", ONE, key="k").status == "unknown"
+    answer = Script(reply, ALLOWED | {"workspace": "w", "key": "k", "replayed": True})
+    assert answer.client().charge("w", ONE, key="k").replayed
+
+
+def test_a_health_page_is_not_a_change_of_limit() -> None:
+    client = Script({"status": "ok"}).client(timeout=0.1)
+    assert client.put_limit("w", "tokens", 1, "day").status == "unknown"
+
+
+def test_arguments_are_not_converted() -> None:
+    script = Script(ALLOWED)
+    client: Any = script.client()
+    for amounts in ({None: 1}, {1: 1}, [("tokens", 1), ("tokens", 0)]):
+        with pytest.raises(TypeError, match="amounts must"):
+            client.charge("w", amounts)
+    with pytest.raises(TypeError, match="ttl must"):
+        client.reserve("w", ONE, ttl=True)
+    for name in (None, b"w", 7, "", ".", ".."):
+        assert client.usage(name).status == client.delete_limit("w", name).status == "invalid"
+    assert script.requests == []

@@ -1,7 +1,9 @@
 """The client for Tallyhall. It resends safely by itself, and fails closed."""
 
 from tallyhall._answers import Amounts, Answer, Limit, Period, Refused, Status, Usage
-from tallyhall._clients import AsyncClient, Client
+from tallyhall._async import AsyncClient
+from tallyhall._blocking import Client
+from tallyhall._keeper import record_key
 from tallyhall._reservations import AsyncReservation, Reservation
 
 __all__ = [
@@ -16,4 +18,5 @@ __all__ = [
     "Reservation",
     "Status",
     "Usage",
+    "record_key",
 ]

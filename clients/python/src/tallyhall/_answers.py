@@ -13,13 +13,17 @@ Status = Literal[
     "invalid", "unauthorized", "forbidden", "found", "granted",
 ]  # fmt: skip
 
+UNDECIDED = {"moving", "busy", "unknown"}
 _SUCCESSES = {"ok", "allowed", "committed", "released", "extended", "found", "granted"}
 _INSTANTS = {"decided_at", "expires_at", "resets_at", "period_start", "period_end", "anchor"}
 
 
 @dataclass(frozen=True)
 class Usage:
-    """One limit's figures for one period. A lifetime limit has no `period_end`."""
+    """One limit's figures for one period. A lifetime limit has no `period_end`.
+
+    `overage` is work that was reported and did not fit, so `used + overage` is all the work.
+    """
 
     name: str
     meter: str
@@ -31,6 +35,8 @@ class Usage:
     period_end: datetime | None
     final: bool
     next_limit: int | None = None
+    overage: int = 0
+    deleted: bool = False
 
 
 @dataclass(frozen=True)

@@ -2,12 +2,12 @@
 
 import uuid
 from abc import ABC, abstractmethod
+from collections.abc import Mapping
 from datetime import UTC, datetime
 from typing import Any, Generic, TypeVar
-from urllib.parse import quote, urlencode
 
 from tallyhall._answers import Amounts, Period
-from tallyhall._resending import Call
+from tallyhall._call import Call
 
 Result = TypeVar("Result")
 
@@ -29,7 +29,7 @@ class Calls(ABC, Generic[Result]):
         first_sent_at: datetime | None = None,
     ) -> Result:
         """Checks and charges, at most once for the key. Without a key, one is made."""
-        fields = {"key": _or_new(key), "amounts": dict(amounts), "finish_only": finish_only}
+        fields = {"key": _or_new(key), "amounts": _copy(amounts), "finish_only": finish_only}
         return self._decide("charge", workspace, fields, include_usage, first_sent_at)
 
     def reserve(
@@ -39,13 +39,17 @@ class Calls(ABC, Generic[Result]):
         *,
         ttl: float = 60,
         key: str | None = None,
+        owner: str | None = None,
         finish_only: bool = False,
         include_usage: bool = False,
         first_sent_at: datetime | None = None,
     ) -> Result:
-        """Checks and holds. `reservation` does this and the settling for you."""
-        fields = {"key": _or_new(key), "amounts": dict(amounts), "finish_only": finish_only}
-        fields["ttl_ms"] = round(ttl * 1000)
+        """Checks and holds. `reservation` does this and the settling for you.
+
+        While the hold is open, a reserve of its key by another `owner` is a `conflict`.
+        """
+        fields = {"key": _or_new(key), "amounts": _copy(amounts), "finish_only": finish_only}
+        fields |= {"ttl_ms": _milliseconds(ttl), "owner": owner}
         return self._decide("reserve", workspace, fields, include_usage, first_sent_at)
 
     def commit(
@@ -57,8 +61,21 @@ class Calls(ABC, Generic[Result]):
         include_usage: bool = False,
     ) -> Result:
         """Turns a hold into usage: these amounts of every reserved meter, or else all of it."""
-        fields = {"key": key, "amounts": None if amounts is None else dict(amounts)}
+        fields = {"key": key, "amounts": None if amounts is None else _copy(amounts)}
         return self._decide("commit", workspace, fields, include_usage)
+
+    def record(
+        self,
+        workspace: str,
+        amounts: Amounts,
+        *,
+        key: str | None = None,
+        include_usage: bool = False,
+        first_sent_at: datetime | None = None,
+    ) -> Result:
+        """Bills work that is already done, once for the key. What does not fit is `overage`."""
+        fields = {"key": _or_new(key), "amounts": _copy(amounts)}
+        return self._decide("record", workspace, fields, include_usage, first_sent_at)
 
     def release(self, workspace: str, key: str, *, include_usage: bool = False) -> Result:
         """Gives a hold back."""
@@ -68,23 +85,26 @@ class Calls(ABC, Generic[Result]):
         self, workspace: str, key: str, ttl: float, *, include_usage: bool = False
     ) -> Result:
         """Keeps a hold for at least `ttl` from now."""
-        fields = {"key": key, "ttl_ms": round(ttl * 1000)}
+        fields = {"key": key, "ttl_ms": _milliseconds(ttl)}
         return self._decide("extend", workspace, fields, include_usage)
 
     def check(self, workspace: str, amounts: Amounts, *, include_usage: bool = False) -> Result:
         """Whether the amounts would fit now. Changes nothing."""
-        return self._decide("check", workspace, {"amounts": dict(amounts)}, include_usage)
+        return self._decide("check", workspace, {"amounts": _copy(amounts)}, include_usage)
 
     def lookup(self, workspace: str, key: str, *, include_usage: bool = False) -> Result:
         """What was decided for a key. Changes nothing."""
         return self._decide("lookup", workspace, {"key": key}, include_usage)
 
-    def usage(self, workspace: str, *, at: datetime | None = None) -> Result:
+    def usage(
+        self, workspace: str, *, at: datetime | None = None, include_deleted: bool = False
+    ) -> Result:
         """The figures of the current periods, or of those that hold `at`."""
-        return self._run(Call("GET", _path(workspace, "usage", at=_instant(at))))
+        query = _given(at=_instant(at), include_deleted=include_deleted or None)
+        return self._run(Call("usage", "GET", (workspace, "usage"), query=query))
 
     def limits(self, workspace: str) -> Result:
-        return self._run(Call("GET", _path(workspace, "limits")))
+        return self._run(Call("limits", "GET", (workspace, "limits")))
 
     def put_limit(
         self,
@@ -97,8 +117,9 @@ class Calls(ABC, Generic[Result]):
         time_zone: str | None = None,
         anchor: datetime | None = None,
         if_version: int | None = None,
+        replace: bool = False,
     ) -> Result:
-        """Creates a limit or changes its size."""
+        """Creates a limit or changes its size. With `replace`, anything else may change too."""
         body = _given(
             limit=limit,
             period=period,
@@ -106,16 +127,18 @@ class Calls(ABC, Generic[Result]):
             time_zone=time_zone,
             anchor=_instant(anchor),
             if_version=if_version,
+            replace=replace or None,
         )
-        return self._run(Call("PUT", _path(workspace, "limits", name), body))
+        return self._run(Call("put_limit", "PUT", (workspace, "limits", name), body))
 
     def delete_limit(self, workspace: str, name: str, *, if_version: int | None = None) -> Result:
-        return self._run(Call("DELETE", _path(workspace, "limits", name, if_version=if_version)))
+        query = _given(if_version=if_version)
+        return self._run(Call("delete_limit", "DELETE", (workspace, "limits", name), query=query))
 
     def grant(self, workspace: str, name: str, amount: int, *, key: str | None = None) -> Result:
         """Adds to this period's limit, once for the key."""
         body = {"key": _or_new(key), "amount": amount}
-        return self._run(Call("POST", _path(workspace, "limits", name, "grants"), body))
+        return self._run(Call("grant", "POST", (workspace, "limits", name, "grants"), body))
 
     def _decide(
         self,
@@ -129,7 +152,14 @@ class Calls(ABC, Generic[Result]):
         body = _given(
             workspace=workspace, include_usage=include_usage, first_sent_at=sent, **fields
         )
-        return self._run(Call("POST", f"/v1/{op}", body))
+        return self._run(Call(op, "POST", (), body))
+
+
+class Unsent(Calls[Call]):
+    """Gives each call back instead of sending it."""
+
+    def _run(self, call: Call) -> Call:
+        return call
 
 
 def _or_new(key: str | None) -> str:
@@ -147,6 +177,14 @@ def _instant(when: datetime | None) -> str | None:
     return None if when is None else when.isoformat()
 
 
-def _path(*segments: str, **query: Any) -> str:
-    path = "/v1/workspaces/" + "/".join(quote(segment, safe="") for segment in segments)
-    return f"{path}?{urlencode(given)}" if (given := _given(**query)) else path
+def _copy(amounts: Amounts) -> dict[str, int]:
+    """JSON would turn a meter of `None` or `1` into text, and `dict` keep the last of two pairs."""
+    if not isinstance(amounts, Mapping) or not all(isinstance(meter, str) for meter in amounts):
+        raise TypeError(f"amounts must map the names of meters to whole numbers, not {amounts!r}")
+    return dict(amounts)
+
+
+def _milliseconds(ttl: float) -> int:
+    if isinstance(ttl, bool) or not isinstance(ttl, int | float):
+        raise TypeError(f"ttl must be a number of seconds, not {ttl!r}")
+    return round(ttl * 1000)

@@ -5,31 +5,16 @@ import random
 import time
 import uuid
 from collections.abc import Generator, Sequence
-from dataclasses import dataclass, replace
-from typing import Any
+from dataclasses import dataclass
 
-import httpx
-
-from tallyhall._answers import Answer, parse_answer
+from tallyhall._answers import UNDECIDED, Answer
+from tallyhall._call import Call
+from tallyhall._replies import Outcome, read_reply
 
 _ATTEMPT_SECONDS = 2.0
 _FINISH_SECONDS = 2.0
 _FIRST_PAUSE_SECONDS = 0.01
 _MAX_PAUSE_SECONDS = 0.5
-_NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
-
-
-@dataclass(frozen=True)
-class Call:
-    """One request to the API."""
-
-    method: str
-    path: str
-    body: dict[str, Any] | None = None
-
-    @property
-    def key(self) -> str | None:
-        return self.body.get("key") if self.body else None
 
 
 @dataclass(frozen=True)
@@ -40,8 +25,6 @@ class Send:
     content: str | None
     timeout: float
 
-
-Outcome = httpx.Response | httpx.RequestError | None
 
 # Yields what to send or how many seconds to sleep; is sent the outcome; returns the answer.
 Steps = Generator[Send | float, Outcome, Answer]
@@ -60,11 +43,12 @@ class Resender:
         self._node = random.randrange(len(self._urls))
 
     def steps(self, call: Call) -> Steps:
+        if problem := call.problem():
+            return Answer("invalid", call.key, problem)
         answer = yield from self._resend(call, self._timeout, in_doubt=False)
-        if answer.status == "unknown" and call.body and call.path in ("/v1/charge", "/v1/reserve"):
-            finish = replace(call, body=call.body | {"finish_only": True})
+        if answer.status == "unknown" and call.op in ("charge", "reserve"):
             seconds = min(self._timeout, _FINISH_SECONDS)
-            answer = yield from self._resend(finish, seconds, in_doubt=True)
+            answer = yield from self._resend(call.finish_only(), seconds, in_doubt=True)
         return answer
 
     def _resend(self, call: Call, seconds: float, *, in_doubt: bool) -> Steps:
@@ -79,11 +63,11 @@ class Resender:
             url = self._urls[node]
             timeout = min(seconds, _ATTEMPT_SECONDS)
             outcome = yield Send(call.method, url + call.path, headers, content, timeout)
-            answer = _read(outcome, url, call)
-            if in_doubt and answer.status in ("unauthorized", "forbidden"):
+            answer = read_reply(outcome, url, call)
+            if answer.status not in UNDECIDED:
+                if not in_doubt or _binds_earlier_attempts(answer, call):
+                    return answer
                 break
-            if answer.status not in ("moving", "busy", "unknown"):
-                return answer
             in_doubt = in_doubt or answer.status == "unknown"
             self._node = (node + 1) % len(self._urls)
             pause = max(answer.retry_after_ms / 1000, random.uniform(backoff / 2, backoff))
@@ -94,21 +78,16 @@ class Resender:
                 break
             yield pause
         if in_doubt and answer.status != "unknown":
-            message = "an earlier attempt may have been decided; resend the same key"
+            message = (
+                "the outcome is unknown: an earlier attempt may still take effect, though a later "
+                f"one was refused ({answer.status}: {answer.message}); resend the same key"
+            )
             return Answer("unknown", call.key, message)
         return answer
 
 
-def _read(outcome: Outcome, url: str, call: Call) -> Answer:
-    if isinstance(outcome, _NEVER_SENT):
-        return Answer("busy", call.key, f"{url} could not be reached: {outcome!r}")
-    if not isinstance(outcome, httpx.Response):
-        return Answer("unknown", call.key, f"no answer came from {url}: {outcome!r}")
-    try:
-        body = outcome.json()
-        if isinstance(body["status"], str):
-            return parse_answer(body, call.key)
-    except (ValueError, TypeError, KeyError):
-        pass
-    # A proxy's error page says nothing of what the node behind it did.
-    return Answer("unknown", call.key, f"{url} gave HTTP {outcome.status_code}, not an answer")
+def _binds_earlier_attempts(answer: Answer, call: Call) -> bool:
+    """An attempt in doubt may yet arrive, and only the key's record says what it will then do."""
+    if answer.status == "conflict":
+        return not call.segments
+    return call.is_read or bool(answer) or answer.status in ("denied", "voided", "expired")

@@ -1,96 +1,108 @@
-"""Holds that settle themselves."""
+"""What the work inside a scoped reservation sees of its hold."""
 
-import asyncio
+import os
+import threading
 from collections.abc import Coroutine
-from contextlib import suppress
 from datetime import datetime
 from typing import Any, Generic
 
-from tallyhall._answers import Amounts, Answer, Refused
+from tallyhall._answers import Answer, Refused, Usage
 from tallyhall._calls import Calls, Result
+from tallyhall._keeper import Keeper, is_open
 
 Awaited = Coroutine[Any, Any, Answer]
 
+_MAX_AMOUNT = 2**53 - 1
+
 
 class _Hold(Generic[Result]):
-    key: str
-    expires_at: datetime | None
-    settlement: Answer | None
-    """After the block: the commit, with any `shortfall`, or the release."""
-
-    def __init__(
-        self, calls: Calls[Result], workspace: str, amounts: Amounts, answer: Answer
-    ) -> None:
-        if not answer.allowed or answer.key is None:
-            raise Refused("nothing was reserved", answer)
-        # A replayed reservation is allowed even when its hold is long gone.
-        if answer.hold != "open":
-            raise Refused("the hold has already ended", answer)
-        self.key = answer.key
-        self.expires_at = answer.expires_at
-        self.settlement = None
+    def __init__(self, calls: Calls[Result], keeper: Keeper[Any]) -> None:
         self._calls = calls
-        self._workspace = workspace
-        self._meters = list(amounts)
-        self._used: dict[str, int] = {}
-        self._ended = False
+        self._keeper = keeper
+        self._lock = threading.Lock()
+
+    @property
+    def key(self) -> str:
+        return self._keeper.key
+
+    @property
+    def expires_at(self) -> datetime | None:
+        return self._keeper.expires_at
+
+    @property
+    def settlement(self) -> Answer | None:
+        """After the block: the commit or record, with any `shortfall`, or the release."""
+        return self._keeper.settlement
+
+    @property
+    def usage(self) -> list[Usage] | None:
+        """With `include_usage`: as read after the reserve, and then after the settlement."""
+        return self._keeper.usage
 
     def use(self, meter: str, amount: int) -> None:
         """Adds to what will be committed. Nothing is sent yet."""
-        if self._ended:
-            raise RuntimeError("the reservation is already settled")
-        if meter not in self._meters:
+        keeper = self._keeper
+        if keeper.pid != os.getpid():
+            raise RuntimeError("the reservation belongs to the process that made it")
+        if meter not in keeper.amounts:
             raise ValueError(f"{meter} was not reserved")
         if type(amount) is not int or amount < 0:
             raise ValueError(f"amount must be a whole number from 0, not {amount!r}")
-        self._used[meter] = self._used.get(meter, 0) + amount
+        with self._lock:
+            if keeper.succeeded is not None:
+                raise RuntimeError("the reservation is already settled")
+            total = keeper.used.get(meter, 0) + amount
+            if total > _MAX_AMOUNT:
+                raise ValueError(f"the total used must be at most {_MAX_AMOUNT}, not {total}")
+            keeper.used = {**keeper.used, meter: total}
+
+    def _check_open(self) -> None:
+        reserved = self._keeper.reserved
+        if self._keeper.error:
+            raise self._keeper.error
+        if not is_open(reserved):
+            problem = "the hold has already ended" if reserved.allowed else "nothing was reserved"
+            raise Refused(problem, reserved)
 
     def _extended(self, answer: Answer) -> None:
         if answer.status != "extended":
             raise Refused("the hold was not extended", answer)
-        self.expires_at = answer.expires_at
+        self._keeper.extended(answer)
 
-    def _settle(self, *, succeeded: bool) -> Result:
-        self._ended = True
-        if self._used:
-            used = {meter: self._used.get(meter, 0) for meter in self._meters}
-            return self._calls.commit(self._workspace, self.key, used)
-        return (self._calls.commit if succeeded else self._calls.release)(self._workspace, self.key)
+    def _end(self, *, succeeded: bool) -> bool:
+        with self._lock:
+            return self._keeper.end(succeeded=succeeded)
 
-    def _settled(self, answer: Answer, failure: BaseException | None) -> None:
-        self.settlement = answer
-        if not answer and failure is None:
-            raise Refused("the hold was not settled", answer)
-        if not answer and failure is not None:
-            failure.add_note(f"the hold was not settled: {answer}")
+    def _check_settled(self, failure: BaseException | None) -> None:
+        answer, error = self.settlement, self._keeper.error
+        if answer and not error:
+            return
+        if failure is not None:
+            failure.add_note(f"the hold was not settled: {error or answer!r}")
+        elif error:
+            raise error
+        else:
+            raise Refused("the hold was not settled", _or_unknown(answer, self.key))
+
+
+def _or_unknown(answer: Answer | None, key: str) -> Answer:
+    return Answer("unknown", key, "the settlement was interrupted") if answer is None else answer
 
 
 class Reservation(_Hold[Answer]):
-    """An open hold. When its block ends, whatever was recorded with `use` is committed.
+    """An open hold, which extends itself. When its block ends, what `use` added up is committed.
 
-    If nothing was, a block that succeeded commits the whole hold, and one that raised releases it.
+    Without `use`, a block that succeeded commits the whole hold, and one that raised releases it.
     """
 
     def extend(self, ttl: float) -> None:
-        """Keeps the hold for `ttl` seconds from now, or raises `Refused`."""
-        self._extended(self._calls.extend(self._workspace, self.key, ttl))
-
-    def _end(self, failure: BaseException | None) -> None:
-        self._settled(self._settle(succeeded=failure is None), failure)
+        """Keeps the hold for at least `ttl` seconds from now, or raises `Refused`."""
+        self._extended(self._calls.extend(self._keeper.workspace, self.key, ttl))
 
 
 class AsyncReservation(_Hold[Awaited]):
     """As `Reservation`. A task that is cancelled still settles."""
 
     async def extend(self, ttl: float) -> None:
-        """Keeps the hold for `ttl` seconds from now, or raises `Refused`."""
-        self._extended(await self._calls.extend(self._workspace, self.key, ttl))
-
-    async def _end(self, failure: BaseException | None) -> None:
-        settling = asyncio.create_task(self._settle(succeeded=failure is None))
-        try:
-            self._settled(await asyncio.shield(settling), failure)
-        except asyncio.CancelledError:
-            with suppress(asyncio.CancelledError):
-                await asyncio.shield(settling)
-            raise
+        """Keeps the hold for at least `ttl` seconds from now, or raises `Refused`."""
+        self._extended(await self._calls.extend(self._keeper.workspace, self.key, ttl))

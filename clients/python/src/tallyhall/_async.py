@@ -1,0 +1,207 @@
+"""The client for asyncio."""
+
+import asyncio
+import os
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager, suppress
+from dataclasses import dataclass, field
+from typing import Self
+
+import httpx
+
+from tallyhall._answers import Amounts, Answer
+from tallyhall._base import NETWORK_ERRORS, BaseClient
+from tallyhall._call import Call
+from tallyhall._keeper import Keeper, KeeperSteps, Result, Wait
+from tallyhall._replies import Outcome
+from tallyhall._resending import Send
+from tallyhall._reservations import AsyncReservation, Awaited
+
+# httpx inspects every open connection at each request, so a few serve one thread best.
+_CONNECTIONS = 8
+
+
+@dataclass
+class _OnLoop:
+    """What works only on the event loop, and in the process, where it was made."""
+
+    pool: httpx.AsyncClient
+    turns: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_CONNECTIONS))
+    kept: dict[asyncio.Task[None], Keeper[asyncio.Event]] = field(default_factory=dict)
+
+
+class AsyncClient(BaseClient[Awaited]):
+    """`Client` for asyncio: the same arguments and calls, awaited.
+
+    Each event loop gets connections of its own. Those of a `transport` cannot be told apart, so a
+    client with one must stay in the process that first uses it.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        token: str | None = None,
+        ca: str | os.PathLike[str] | None = None,
+        timeout: float = 10,
+        transport: httpx.AsyncBaseTransport | None = None,
+    ) -> None:
+        super().__init__(urls, token, ca, timeout)
+        self._transport = transport
+        self._loops: dict[tuple[int, asyncio.AbstractEventLoop], _OnLoop] = {}
+
+    @asynccontextmanager
+    async def reservation(
+        self,
+        workspace: str,
+        amounts: Amounts,
+        *,
+        ttl: float = 60,
+        key: str | None = None,
+        owner: str | None = None,
+        include_usage: bool = False,
+    ) -> AsyncIterator[AsyncReservation]:
+        """Holds budget for a block. Raises `Refused` unless the hold is open, or is not settled.
+
+        Of several blocks with one `key`, only one runs. To resume a hold, give its `owner`.
+        """
+        options = {"ttl": ttl, "key": key, "include_usage": include_usage}
+        keepers = len(self._here().kept)
+        keeper = self._new_keeper(
+            workspace, amounts, asyncio.Event, owner=owner, keepers=keepers, **options
+        )
+        hold = AsyncReservation(self, keeper)
+        try:
+            self._start(keeper, keeper.steps())
+            await keeper.started.wait()
+            hold._check_open()
+        except BaseException:
+            hold._end(succeeded=False)
+            raise
+        try:
+            yield hold
+        except BaseException as failure:
+            await self._end(hold, keeper, failure)
+            raise
+        await self._end(hold, keeper, None)
+
+    async def aclose(self) -> None:
+        """Takes no more calls, settles this loop's open reservations, and disconnects."""
+        self._closed = True
+        here = self._here()
+        for keeper in here.kept.values():
+            keeper.close()
+        if here.kept:
+            await asyncio.wait(here.kept)
+        await here.pool.aclose()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.aclose()
+
+    def _start(self, keeper: Keeper[asyncio.Event], steps: KeeperSteps[None]) -> asyncio.Task[None]:
+        async def keep() -> None:
+            try:
+                await self._drive(steps, keeper)
+            except Exception as error:
+                keeper.error = error
+
+        kept = self._here().kept
+        task = asyncio.create_task(keep(), name="tallyhall-hold")
+        kept[task] = keeper
+        task.add_done_callback(lambda done: kept.pop(done).stopped())
+        return task
+
+    async def _end(
+        self, hold: AsyncReservation, keeper: Keeper[asyncio.Event], failure: BaseException | None
+    ) -> None:
+        if keeper.pid != os.getpid():
+            return
+        outlived = hold._end(succeeded=failure is None)
+        rest = self._start(keeper, keeper.record_rest()) if outlived else None
+
+        async def settled() -> None:
+            await (asyncio.wait([rest]) if rest else keeper.reported.wait())
+
+        try:
+            await settled()
+        except asyncio.CancelledError:
+            # A second cancellation leaves the settlement to the keeper's task.
+            await settled()
+            raise
+        hold._check_settled(failure)
+
+    async def _run(self, call: Call) -> Answer:
+        self._check_not_closed()
+        return await self._drive(self._resender.steps(call))
+
+    async def _drive(
+        self, steps: KeeperSteps[Result], keeper: Keeper[asyncio.Event] | None = None
+    ) -> Result:
+        outcome: Outcome = None
+        while True:
+            try:
+                step = steps.send(outcome)
+            except StopIteration as end:
+                result: Result = end.value
+                return result
+            try:
+                outcome = await self._take(step, keeper)
+            except NETWORK_ERRORS as error:
+                outcome = error
+            except asyncio.CancelledError:
+                if keeper is None or (task := asyncio.current_task()) is None:
+                    raise
+                # `asyncio.run` cancels every task as it ends, and waits for them.
+                task.uncancel()
+                keeper.close()
+                outcome = InterruptedError("the task was cancelled")
+
+    async def _take(
+        self, step: Send | Wait | float, keeper: Keeper[asyncio.Event] | None
+    ) -> Outcome:
+        if isinstance(step, Send):
+            return await self._send(step)
+        if isinstance(step, Wait):
+            assert keeper
+            with suppress(TimeoutError):
+                async with asyncio.timeout(step.seconds):
+                    await keeper.woken.wait()
+            keeper.woken.clear()
+        else:
+            await asyncio.sleep(step)
+        return None
+
+    async def _send(self, step: Send) -> httpx.Response:
+        """Calls queue here, since httpx's own queue costs more per call the longer it is."""
+        here = self._here()
+        try:
+            async with asyncio.timeout(step.timeout):
+                await here.turns.acquire()
+        except TimeoutError:
+            raise httpx.PoolTimeout("every connection is in use") from None
+        try:
+            if not here.pool.is_closed:
+                return await here.pool.request(**vars(step))
+            # A call or a block that began before `aclose` is seen through.
+            async with self._new_pool() as once:
+                return await once.request(**vars(step))
+        finally:
+            here.turns.release()
+
+    def _here(self) -> _OnLoop:
+        pid = os.getpid()
+        place = (pid, asyncio.get_running_loop())
+        if place not in self._loops:
+            for other_pid, loop in list(self._loops):
+                if self._transport and other_pid != pid:
+                    raise RuntimeError("a transport cannot be shared with a forked process")
+                if loop.is_closed():
+                    self._loops.pop((other_pid, loop), None)
+            self._loops[place] = _OnLoop(self._new_pool())
+        return self._loops[place]
+
+    def _new_pool(self) -> httpx.AsyncClient:
+        return httpx.AsyncClient(transport=self._transport, **self._http_settings)

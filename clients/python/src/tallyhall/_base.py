@@ -1,0 +1,54 @@
+"""What the two clients share, which is all but how they wait."""
+
+import ssl
+import uuid
+from collections.abc import Callable, Sequence
+from os import PathLike
+from typing import Any
+
+import httpx
+
+from tallyhall._answers import Amounts
+from tallyhall._calls import Calls, Result, Unsent
+from tallyhall._keeper import MAX_KEEPERS_TO_PURSUE, Event, Keeper
+from tallyhall._resending import Resender
+
+NETWORK_ERRORS = (httpx.RequestError, OSError)
+
+
+class BaseClient(Calls[Result]):
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        token: str | None,
+        ca: str | PathLike[str] | None,
+        timeout: float,
+    ) -> None:
+        self._resender = Resender(urls, timeout)
+        headers = {"Content-Type": "application/json"}
+        if token is not None:
+            headers["Authorization"] = f"Bearer {token.strip()}"
+        verify = ssl.create_default_context(cafile=ca) if ca else httpx.create_ssl_context()
+        self._http_settings: dict[str, Any] = {"headers": headers, "verify": verify}
+        self._closed = False
+
+    def _check_not_closed(self) -> None:
+        if self._closed:
+            raise RuntimeError("the client is closed")
+
+    def _new_keeper(
+        self,
+        workspace: str,
+        amounts: Amounts,
+        new_event: Callable[[], Event],
+        *,
+        owner: str | None,
+        keepers: int,
+        **options: Any,
+    ) -> Keeper[Event]:
+        self._check_not_closed()
+        # Whoever gave an owner may try again as that owner, and must find the hold still there.
+        pursues = owner is None and keepers < MAX_KEEPERS_TO_PURSUE
+        owner = str(uuid.uuid4()) if owner is None else owner
+        reserve = Unsent().reserve(workspace, amounts, owner=owner, **options)
+        return Keeper(self._resender, reserve, new_event, pursues=pursues)

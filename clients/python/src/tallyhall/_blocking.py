@@ -1,0 +1,182 @@
+"""The blocking client."""
+
+import atexit
+import contextvars
+import os
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import Self
+
+import httpx
+
+from tallyhall._answers import Amounts, Answer
+from tallyhall._base import NETWORK_ERRORS, BaseClient
+from tallyhall._call import Call
+from tallyhall._keeper import Keeper, KeeperSteps, Result, Wait
+from tallyhall._replies import Outcome
+from tallyhall._resending import Send
+from tallyhall._reservations import Reservation
+
+# The holds that are being kept, by the threads that keep them.
+_kept: dict[threading.Thread, tuple["Client", Keeper[threading.Event]]] = {}
+
+
+class Client(BaseClient[Answer]):
+    """A blocking client, for any number of threads. A forked process gets connections of its own.
+
+    `urls` are one or more nodes. `ca` is the cluster's `ca.pem`. A call is resent for `timeout`
+    seconds; a charge or reservation still in doubt is then resent finish-only for up to 2 more.
+    """
+
+    def __init__(
+        self,
+        urls: str | Sequence[str],
+        *,
+        token: str | None = None,
+        ca: str | os.PathLike[str] | None = None,
+        timeout: float = 10,
+        transport: httpx.BaseTransport | None = None,
+    ) -> None:
+        super().__init__(urls, token, ca, timeout)
+        self._transport = transport
+        self._pools = {os.getpid(): self._new_pool()}
+
+    @contextmanager
+    def reservation(
+        self,
+        workspace: str,
+        amounts: Amounts,
+        *,
+        ttl: float = 60,
+        key: str | None = None,
+        owner: str | None = None,
+        include_usage: bool = False,
+    ) -> Iterator[Reservation]:
+        """Holds budget for a block. Raises `Refused` unless the hold is open, or is not settled.
+
+        Of several blocks with one `key`, only one runs. To resume a hold, give its `owner`.
+        """
+        options = {"ttl": ttl, "key": key, "include_usage": include_usage}
+        keeper = self._new_keeper(
+            workspace, amounts, threading.Event, owner=owner, keepers=len(_kept), **options
+        )
+        hold = Reservation(self, keeper)
+        try:
+            self._start(keeper)
+            keeper.started.wait()
+            hold._check_open()
+        except BaseException:
+            hold._end(succeeded=False)
+            raise
+        try:
+            yield hold
+        except BaseException as failure:
+            self._end(hold, keeper, failure)
+            raise
+        self._end(hold, keeper, None)
+
+    def close(self) -> None:
+        """Takes no more calls, settles the open reservations, and disconnects."""
+        self._closed = True
+        _settle_holds(self)
+        self._pool().close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def _start(self, keeper: Keeper[threading.Event]) -> None:
+        def keep() -> None:
+            try:
+                self._keep(keeper, keeper.steps())
+            finally:
+                del _kept[thread]
+
+        # A daemon, or the process could not begin to exit while a hold is open.
+        thread = threading.Thread(
+            target=contextvars.copy_context().run, args=[keep], name="tallyhall-hold", daemon=True
+        )
+        _kept[thread] = (self, keeper)
+        thread.start()
+
+    def _end(
+        self, hold: Reservation, keeper: Keeper[threading.Event], failure: BaseException | None
+    ) -> None:
+        # A process that was forked inside the block leaves the hold to its parent.
+        if keeper.pid == os.getpid():
+            if hold._end(succeeded=failure is None):
+                self._keep(keeper, keeper.record_rest())
+            keeper.reported.wait()
+            hold._check_settled(failure)
+
+    def _keep(self, keeper: Keeper[threading.Event], steps: KeeperSteps[None]) -> None:
+        try:
+            self._drive(steps, keeper.woken)
+        except Exception as error:
+            keeper.error = error
+        finally:
+            keeper.stopped()
+
+    def _run(self, call: Call) -> Answer:
+        self._check_not_closed()
+        return self._drive(self._resender.steps(call))
+
+    def _drive(self, steps: KeeperSteps[Result], woken: threading.Event | None = None) -> Result:
+        outcome: Outcome = None
+        while True:
+            try:
+                step = steps.send(outcome)
+            except StopIteration as end:
+                result: Result = end.value
+                return result
+            if isinstance(step, Send):
+                try:
+                    outcome = self._send(step)
+                except NETWORK_ERRORS as error:
+                    outcome = error
+            elif isinstance(step, Wait):
+                assert woken
+                woken.wait(step.seconds)
+                woken.clear()
+            else:
+                time.sleep(step)
+
+    def _send(self, step: Send) -> httpx.Response:
+        pool = self._pool()
+        try:
+            return pool.request(**vars(step))
+        except RuntimeError:
+            if not pool.is_closed:
+                raise
+        # A call or a block that began before `close` is seen through.
+        with self._new_pool() as once:
+            return once.request(**vars(step))
+
+    def _pool(self) -> httpx.Client:
+        """On a connection that two processes share, either may read the other's answer."""
+        pid = os.getpid()
+        pools = self._pools
+        if pid not in pools:
+            if self._transport:
+                self._transport.close()
+            self._pools = pools = {pid: self._new_pool()}
+        return pools[pid]
+
+    def _new_pool(self) -> httpx.Client:
+        return httpx.Client(transport=self._transport, **self._http_settings)
+
+
+@atexit.register
+def _settle_holds(only: Client | None = None) -> None:
+    threads = []
+    for thread, (client, keeper) in _kept.copy().items():
+        if only in (None, client) and keeper.pid == os.getpid():
+            keeper.close()
+            threads.append(thread)
+    for thread in threads:
+        if thread.is_alive():
+            thread.join()

@@ -1,0 +1,99 @@
+"""Tells a node's answer to this call from a proxy's error, or from an answer to another call."""
+
+from typing import Any
+
+import httpx
+
+from tallyhall._answers import Answer, parse_answer
+from tallyhall._call import Call
+
+Outcome = httpx.Response | Exception | None
+
+_NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
+
+# The HTTP codes of each status, and the fields that a node always sends with it.
+_FORMS: dict[str, tuple[set[int], set[str]]] = {
+    "ok": ({200}, set()),
+    "allowed": ({200}, {"decided_at"}),
+    "committed": ({200}, {"amounts"}),
+    "released": ({200}, set()),
+    "extended": ({200}, {"expires_at"}),
+    "found": ({200}, {"decision"}),
+    "granted": ({200}, {"amount"}),
+    "denied": ({429}, {"decided_at", "limit"}),
+    "voided": ({410}, set()),
+    "expired": ({410}, set()),
+    "conflict": ({409}, {"message"}),
+    "mismatch": ({422}, {"message"}),
+    "moving": ({503}, {"message", "retry_after_ms"}),
+    "busy": ({503}, {"message", "retry_after_ms"}),
+    "unknown": ({504}, {"message", "retry_after_ms"}),
+    "no_limit": ({404}, {"message"}),
+    "not_found": ({404}, {"message"}),
+    "too_old": ({410}, {"message"}),
+    "invalid": ({400, 405, 408, 413}, {"message"}),
+    "unauthorized": ({401}, {"message"}),
+    "forbidden": ({403}, {"message"}),
+}
+_OF_ANY_CALL = {
+    "moving", "busy", "unknown", "mismatch", "no_limit", "too_old", "invalid", "unauthorized",
+    "forbidden",
+}  # fmt: skip
+_OF_CALL = {
+    "charge": {"allowed", "denied", "voided"},
+    "reserve": {"allowed", "denied", "voided", "conflict"},
+    "check": {"allowed", "denied"},
+    "commit": {"committed", "expired", "conflict", "not_found"},
+    "record": {"committed", "voided"},
+    "release": {"released", "conflict"},
+    "extend": {"extended", "expired", "conflict", "not_found"},
+    "lookup": {"found", "not_found"},
+    "grant": {"granted", "conflict", "not_found"},
+    "usage": {"ok", "not_found"},
+    "limits": {"ok", "not_found"},
+    "put_limit": {"ok", "conflict"},
+    "delete_limit": {"ok", "conflict", "not_found"},
+}
+_FIELD_OF_OK = {"put_limit": "version", "delete_limit": "version"}
+
+
+def read_reply(outcome: Outcome, url: str, call: Call) -> Answer:
+    """What is not this call's answer says nothing of what a node did, so it is `unknown`."""
+    if isinstance(outcome, _NEVER_SENT):
+        return Answer("busy", call.key, f"{url} could not be reached: {outcome!r}")
+    if not isinstance(outcome, httpx.Response):
+        return Answer("unknown", call.key, f"no answer came from {url}: {outcome!r}")
+    try:
+        body = outcome.json()
+        if not _echoes(body, call):
+            return Answer("unknown", call.key, f"{url} gave the answer to another request")
+        if _is_answer(body, outcome.status_code, call):
+            return parse_answer(body, call.key)
+    except (ValueError, TypeError, KeyError):
+        pass
+    problem = f"{url} gave HTTP {outcome.status_code}, not an answer: {outcome.text[:200]!r}"
+    return Answer("unknown", call.key, problem)
+
+
+def _echoes(body: Any, call: Call) -> bool:
+    """Nodes of 0.1.0 echo nothing, and `invalid` echoes only what it could read."""
+    if "workspace" not in body and "key" not in body:
+        return True
+    if body["status"] == "invalid":
+        return all(body[name] == getattr(call, name) for name in body.keys() & {"workspace", "key"})
+    return (body["workspace"], body.get("key")) == (call.workspace, call.key)
+
+
+def _is_answer(body: Any, code: int, call: Call) -> bool:
+    status = body["status"]
+    if status not in _OF_ANY_CALL and status not in _OF_CALL[call.op]:
+        return False
+    codes, fields = _FORMS[status]
+    if status == "ok":
+        fields = {_FIELD_OF_OK.get(call.op, call.op)}
+    return (
+        # Some gateways pass every body on under 200.
+        (code in codes or code == 200)
+        and fields <= body.keys()
+        and type(body.get("retry_after_ms", 0)) is int
+    )

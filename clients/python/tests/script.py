@@ -1,0 +1,55 @@
+"""A transport that answers as a test says."""
+
+import json
+from typing import Any
+
+import httpx
+from tallyhall import AsyncClient, Client
+
+AT = "2027-01-01T00:00:00Z"
+ONE = {"tokens": 1}
+ALLOWED = {"status": "allowed", "decided_at": AT, "hold": "open", "expires_at": AT}
+COMMITTED = {"status": "committed", "amounts": ONE}
+RELEASED = {"status": "released"}
+BUSY = {"status": "busy", "message": "busy", "retry_after_ms": 1}
+UNKNOWN = BUSY | {"status": "unknown"}
+LOST = httpx.ReadError("reset")
+URLS = ["http://a.invalid", "http://b.invalid"]
+
+
+def refusal(status: str) -> dict[str, str]:
+    return {"status": status, "message": "no"}
+
+
+class Script(httpx.MockTransport):
+    """Gives these outcomes in order, and the last one from then on.
+
+    An outcome is an error, a body, an HTTP code with a body, or a function of the request's body.
+    """
+
+    def __init__(self, *outcomes: object) -> None:
+        super().__init__(self._answer)
+        self.outcomes = outcomes
+        self.requests: list[httpx.Request] = []
+
+    def _answer(self, request: httpx.Request) -> httpx.Response:
+        outcome = self.outcomes[min(len(self.requests), len(self.outcomes) - 1)]
+        self.requests.append(request)
+        if callable(outcome):
+            outcome = outcome(json.loads(request.content))
+        if isinstance(outcome, Exception):
+            raise outcome
+        code, body = outcome if isinstance(outcome, tuple) else (200, outcome)
+        return httpx.Response(code, json=body)
+
+    def client(self, timeout: float = 60) -> Client:
+        return Client(URLS, timeout=timeout, transport=self)
+
+    def async_client(self, timeout: float = 60) -> AsyncClient:
+        return AsyncClient(URLS, timeout=timeout, transport=self)
+
+    def bodies(self) -> list[Any]:
+        return [json.loads(request.content) for request in self.requests]
+
+    def calls(self) -> list[str]:
+        return [request.url.path.removeprefix("/v1/") for request in self.requests]

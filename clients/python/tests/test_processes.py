@@ -1,0 +1,107 @@
+"""A client that outlives its process or its event loop, over real connections."""
+
+import asyncio
+import json
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+from script import ALLOWED, COMMITTED, ONE
+from tallyhall import AsyncClient
+
+
+class Node(ThreadingHTTPServer):
+    """Agrees to everything, and notes each call with the port that it came from."""
+
+    request_queue_size = 16
+
+    def __init__(self) -> None:
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.calls: list[tuple[str, str, int]] = []
+
+    def run(self, program: str) -> None:
+        start = f"import asyncio, httpx, os, sys, threading, tallyhall; url = {self.url!r}\n"
+        subprocess.run([sys.executable, "-c", start + program], check=True, timeout=60)
+
+
+class Handler(BaseHTTPRequestHandler):
+    protocol_version = "HTTP/1.1"
+    server: Node
+
+    def do_POST(self) -> None:
+        request = json.loads(self.rfile.read(int(self.headers["content-length"])))
+        self.server.calls.append((self.path, request["workspace"], self.client_address[1]))
+        body = json.dumps(COMMITTED if self.path == "/v1/commit" else ALLOWED).encode()
+        self.send_response(200)
+        self.send_header("Content-Length", str(len(body)))
+        self.end_headers()
+        self.wfile.write(body)
+
+
+@pytest.fixture
+def node() -> Iterator[Node]:
+    with Node() as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        yield server
+        server.shutdown()
+
+
+@pytest.mark.parametrize(
+    ("client", "finish"),
+    [
+        ("Client(url)", "lambda answer: answer"),
+        ("Client(url, transport=httpx.HTTPTransport())", "lambda answer: answer"),
+        ("AsyncClient(url)", "lambda answer: loop.run_until_complete(answer)"),
+    ],
+)
+def test_a_forked_process_has_connections_of_its_own(node: Node, client: str, finish: str) -> None:
+    node.run(f"""
+client, finish, loop = tallyhall.{client}, {finish}, asyncio.new_event_loop()
+assert finish(client.charge("parent", {ONE}))
+if os.fork() == 0:
+    inherited, loop = loop, asyncio.new_event_loop()
+    os._exit(not finish(client.charge("child", {ONE})))
+assert os.wait()[1] == 0
+assert finish(client.charge("parent", {ONE}))
+""")
+    before, child, after = (port for _, _, port in node.calls)
+    assert before == after != child
+
+
+def test_a_forked_process_leaves_a_hold_to_its_parent(node: Node) -> None:
+    node.run(f"""
+with tallyhall.Client(url).reservation("w", {ONE}):
+    if os.fork() == 0:
+        sys.exit()
+    assert os.wait()[1] == 0
+""")
+    assert [path for path, _, _ in node.calls] == ["/v1/reserve", "/v1/commit"]
+
+
+def test_a_process_that_exits_settles_the_holds_of_its_daemon_threads(node: Node) -> None:
+    node.run(f"""
+started = threading.Event()
+def work():
+    with tallyhall.Client(url).reservation("w", {ONE}) as hold:
+        hold.use("tokens", 1)
+        started.set()
+        threading.Event().wait()
+threading.Thread(target=work, daemon=True).start()
+started.wait()
+""")
+    assert [path for path, _, _ in node.calls] == ["/v1/reserve", "/v1/commit"]
+
+
+def test_an_async_client_serves_one_loop_after_another(node: Node) -> None:
+    client = AsyncClient(node.url)
+
+    async def burst() -> bool:
+        return all(await asyncio.gather(*(client.charge("w", ONE) for _ in range(12))))
+
+    assert asyncio.run(burst())
+    assert asyncio.run(burst())
+    asyncio.run(client.aclose())

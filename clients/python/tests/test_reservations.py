@@ -1,0 +1,115 @@
+"""Ways out of a scoped reservation that a real cluster cannot be made to produce on demand."""
+
+import asyncio
+import threading
+from collections.abc import AsyncIterator
+from typing import Any
+
+import pytest
+from script import ALLOWED, BUSY, COMMITTED, LOST, RELEASED, Script
+from tallyhall import Refused, record_key
+
+NINE = {"tokens": 9}
+
+
+def test_a_cancelled_task_still_commits_what_it_used() -> None:
+    script = Script(ALLOWED, COMMITTED)
+
+    async def stream() -> None:
+        client = script.async_client()
+        async with asyncio.timeout(None) as limit, client.reservation("w", NINE) as hold:
+            hold.use("tokens", 4)
+            limit.reschedule(0)
+            await asyncio.Event().wait()
+
+    with pytest.raises(TimeoutError):
+        asyncio.run(stream())
+    assert script.calls() == ["reserve", "commit"]
+    assert script.bodies()[1]["amounts"] == {"tokens": 4}
+
+
+@pytest.mark.parametrize("turns", range(12))
+def test_a_loop_that_ends_at_any_moment_leaves_no_hold(turns: int) -> None:
+    script = Script(LOST, ALLOWED, RELEASED) if turns % 2 else Script(ALLOWED, RELEASED)
+
+    async def stream() -> None:
+        async with script.async_client().reservation("w", NINE):
+            await asyncio.Event().wait()
+
+    async def leave() -> object:
+        task = asyncio.create_task(stream())
+        for _ in range(turns // 2):
+            await asyncio.sleep(0)
+        return task
+
+    asyncio.run(leave())
+    assert script.calls()[-1:] == (["release"] if script.requests else [])
+
+
+def test_a_stream_that_is_left_unfinished_is_settled_when_its_loop_ends() -> None:
+    script = Script(ALLOWED, COMMITTED)
+
+    async def stream() -> AsyncIterator[None]:
+        async with script.async_client().reservation("w", NINE) as hold:
+            hold.use("tokens", 4)
+            yield
+
+    async def leave() -> object:
+        await anext(tokens := stream())
+        return tokens
+
+    asyncio.run(leave())
+    assert script.calls() == ["reserve", "commit"]
+
+
+def test_a_settlement_that_times_out_is_resent_until_it_is_billed() -> None:
+    healed, billed = threading.Event(), threading.Event()
+
+    def node(body: Any) -> object:
+        if not healed.is_set():
+            return BUSY
+        if body["key"] == "k":
+            return {"status": "expired"}
+        billed.set()
+        return COMMITTED
+
+    script = Script(ALLOWED, node)
+    with script.client(timeout=0.1) as client:
+        with pytest.raises(Refused) as raised, client.reservation("w", NINE, key="k") as hold:
+            hold.use("tokens", 4)
+        assert raised.value.answer.status == "unknown"
+        healed.set()
+        assert billed.wait(30)
+    assert hold.settlement
+    assert script.calls()[-1] == "record"
+    assert script.bodies()[-1].items() >= {"key": record_key("k"), "amounts": {"tokens": 4}}.items()
+
+
+@pytest.mark.parametrize("is_ours", [True, False])
+def test_a_reserve_left_in_doubt_is_released_only_if_the_hold_is_ours(is_ours: bool) -> None:
+    healed, asked = threading.Event(), threading.Event()
+
+    def node(body: Any) -> object:
+        if not healed.is_set():
+            return LOST
+        asked.set()
+        if "owner" not in body:
+            return RELEASED
+        return ALLOWED if is_ours else {"status": "conflict", "message": "no", "hold": "open"}
+
+    script = Script(node)
+    with script.client(timeout=0.1) as client:
+        with pytest.raises(Refused), client.reservation("w", NINE, key="k"):
+            pytest.fail("the work ran")
+        healed.set()
+        assert asked.wait(30)
+    assert script.calls()[-1] == ("release" if is_ours else "reserve")
+
+
+def test_a_total_that_could_not_be_committed_is_refused_as_it_is_used() -> None:
+    script = Script(ALLOWED, COMMITTED)
+    with script.client().reservation("w", NINE) as hold:
+        hold.use("tokens", 2**53 - 1)
+        with pytest.raises(ValueError, match="total"):
+            hold.use("tokens", 1)
+    assert script.bodies()[1]["amounts"] == {"tokens": 2**53 - 1}
