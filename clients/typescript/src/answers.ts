@@ -12,10 +12,13 @@ export interface Usage {
   used: number;
   held: number;
   remaining: number;
+  /** Work that was reported and did not fit, so `used + overage` is all the work. */
+  overage: number;
   next_limit?: number;
   period_start: string;
   period_end: string | null;
   final: boolean;
+  deleted?: true;
 }
 
 export interface Limit {
@@ -78,6 +81,9 @@ export interface Found {
   hold?: HoldState;
   expires_at?: string;
   committed?: Amounts;
+  shortfall?: Amounts;
+  /** The limit that denied it. */
+  limit?: string;
 }
 
 /** Any call can end undecided or rejected. */
@@ -89,6 +95,7 @@ export type Keyed<Outcome> = Answer<Outcome> & { key: string; replayed?: true; u
 /** Go ahead only if `allowed` is true. */
 export type Decision = Keyed<Allowed | Denied | { status: "voided" }> & { allowed: boolean };
 export type Settlement = Keyed<Committed | { status: "released" | "expired" }>;
+export type Recording = Keyed<Committed | { status: "voided" }>;
 export type Extension = Keyed<{ status: "extended"; expires_at: string } | { status: "expired" }>;
 export type Grant = Keyed<{ status: "granted"; amount: number; period_start: string }>;
 export type Check = Answer<Allowed | Denied> & { allowed: boolean; usage?: Usage[] };

@@ -1,4 +1,5 @@
-import type { Amounts, Decision, Extension, Settlement } from "./answers.js";
+import type { Decision, Extension, Usage } from "./answers.js";
+import { type Bill, isBilled, isOpen, type Keeper } from "./keeper.js";
 
 /** A scoped reservation could not start, be extended or be settled. */
 export class RefusedError extends Error {
@@ -6,99 +7,102 @@ export class RefusedError extends Error {
 
   constructor(
     problem: string,
-    readonly answer: Decision | Extension | Settlement,
+    readonly answer: Decision | Extension | Bill,
   ) {
     super(`${problem}: ${JSON.stringify(answer)}`);
   }
 }
 
-/** The calls that a hold makes about itself. */
-export interface HoldCalls {
-  extend(ttlMs: number): Promise<Extension>;
-  commit(amounts?: Amounts): Promise<Settlement>;
-  release(): Promise<Settlement>;
-}
-
 /**
- * An open hold. When the work ends, whatever was recorded with `use` is committed. If nothing was,
- * work that succeeded commits the whole hold, and work that threw releases it.
+ * An open hold, which extends itself. When the work ends, what `use` added up is committed.
+ * Without `use`, work that succeeded commits the whole hold, and work that threw releases it.
  */
 export class Reservation {
-  readonly key: string;
-  expiresAt: Date;
-  /** After the work: the commit, with any `shortfall`, or the release. */
-  settlement?: Settlement;
-  readonly #calls: HoldCalls;
-  readonly #meters: string[];
-  readonly #used = new Map<string, number>();
-  #ended = false;
+  readonly #keeper: Keeper;
 
-  private constructor(reserved: Decision, amounts: Amounts, calls: HoldCalls) {
-    if (reserved.status !== "allowed") {
-      throw new RefusedError("nothing was reserved", reserved);
-    }
-    // A replayed reservation is allowed even when its hold is long gone.
-    if (reserved.hold !== "open") {
-      throw new RefusedError("the hold has already ended", reserved);
-    }
-    this.key = reserved.key;
-    this.expiresAt = new Date(`${reserved.expires_at}`);
-    this.#meters = Object.keys(amounts);
-    this.#calls = calls;
+  private constructor(keeper: Keeper) {
+    this.#keeper = keeper;
   }
 
   static async run<T>(
-    reserved: Decision,
-    amounts: Amounts,
-    calls: HoldCalls,
+    keeper: Keeper,
+    signal: AbortSignal | undefined,
     work: (hold: Reservation) => T | Promise<T>,
   ): Promise<T> {
-    const hold = new Reservation(reserved, amounts, calls);
-    let result: T;
     try {
-      result = await work(hold);
+      const reserved = await unlessAborted(keeper.reserved, signal);
+      if (!isOpen(reserved)) {
+        const problem = reserved.allowed ? "the hold has already ended" : "nothing was reserved";
+        throw new RefusedError(problem, reserved);
+      }
     } catch (failure) {
-      await hold.#settle(false);
+      void keeper.end(false);
       throw failure;
     }
-    const settlement = await hold.#settle(true);
-    if (settlement.status !== "committed") {
-      throw new RefusedError("the hold was not settled", settlement);
+    let result: T;
+    try {
+      result = await work(new Reservation(keeper));
+    } catch (failure) {
+      await keeper.end(false);
+      throw failure;
+    }
+    await keeper.end(true);
+    if (!isBilled(keeper.settlement)) {
+      throw new RefusedError("the hold was not settled", keeper.settlement as Bill);
     }
     return result;
   }
 
+  get key(): string {
+    return this.#keeper.key;
+  }
+
+  get expiresAt(): Date {
+    return this.#keeper.expiresAt;
+  }
+
+  /** After the work: the commit or record, with any `shortfall`, or the release. */
+  get settlement(): Bill | undefined {
+    return this.#keeper.settlement;
+  }
+
+  /** With `includeUsage`: as read after the reserve, and then after the settlement. */
+  get usage(): Usage[] | undefined {
+    return this.#keeper.usage;
+  }
+
   /** Adds to what will be committed. Nothing is sent yet. */
   use(meter: string, amount: number): void {
-    if (this.#ended) {
+    const { amounts, used, succeeded } = this.#keeper;
+    if (succeeded !== undefined) {
       throw new Error("the reservation is already settled");
     }
-    if (!this.#meters.includes(meter)) {
+    if (!Object.keys(amounts).includes(meter)) {
       throw new RangeError(`${meter} was not reserved`);
     }
     if (!Number.isSafeInteger(amount) || amount < 0) {
       throw new RangeError(`amount must be a whole number from 0, not ${amount}`);
     }
-    this.#used.set(meter, (this.#used.get(meter) ?? 0) + amount);
+    const total = (used.get(meter) ?? 0) + amount;
+    if (!Number.isSafeInteger(total)) {
+      throw new RangeError(`the total used must be at most ${Number.MAX_SAFE_INTEGER}`);
+    }
+    used.set(meter, total);
   }
 
-  /** Keeps the hold for `ttlMs` from now, or throws `RefusedError`. */
+  /** Keeps the hold for at least `ttlMs` from now, or throws `RefusedError`. */
   async extend(ttlMs: number): Promise<void> {
-    const answer = await this.#calls.extend(ttlMs);
+    const answer = await this.#keeper.extend(ttlMs);
     if (answer.status !== "extended") {
       throw new RefusedError("the hold was not extended", answer);
     }
-    this.expiresAt = new Date(answer.expires_at);
   }
+}
 
-  async #settle(succeeded: boolean): Promise<Settlement> {
-    this.#ended = true;
-    if (this.#used.size > 0) {
-      const used = this.#meters.map((meter) => [meter, this.#used.get(meter) ?? 0]);
-      this.settlement = await this.#calls.commit(Object.fromEntries(used));
-    } else {
-      this.settlement = await (succeeded ? this.#calls.commit() : this.#calls.release());
-    }
-    return this.settlement;
-  }
+function unlessAborted<T>(promise: Promise<T>, signal: AbortSignal | undefined): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal?.reason);
+    signal?.addEventListener("abort", abort);
+    promise.then(resolve, reject).finally(() => signal?.removeEventListener("abort", abort));
+  });
 }

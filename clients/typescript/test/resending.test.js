@@ -2,28 +2,11 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client } from "tallyhall";
+import { ALLOWED, BUSY, LOST, ONE, refusal, scripted, withCode } from "./script.js";
 
-const ONE = { tokens: 1 };
-const ALLOWED = { status: "allowed" };
-const LOST = new TypeError("fetch failed", { cause: { code: "ECONNRESET" } });
 const REFUSED = new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } });
-
-/** A client that meets these outcomes in order, and the last one from then on. */
-function scripted(timeoutMs, ...outcomes) {
-  const sent = [];
-  const fetch = async (url, { body, headers }) => {
-    const outcome = outcomes[Math.min(sent.length, outcomes.length - 1)];
-    sent.push({ url, body: JSON.parse(body ?? "null"), key: headers.get("idempotency-key") });
-    if (outcome instanceof Error) {
-      throw outcome;
-    }
-    return Response.json(outcome);
-  };
-  return {
-    sent,
-    client: new Client(["http://a.invalid", "http://b.invalid"], { timeoutMs, fetch }),
-  };
-}
+const REFUSALS = ["no_limit", "too_old", "mismatch", "invalid", "unauthorized", "forbidden"];
+const LIMIT = { status: "ok", version: 2 };
 
 test("a lost answer is asked for again, unchanged, at another node", async () => {
   const { sent, client } = scripted(60_000, LOST, ALLOWED);
@@ -36,8 +19,8 @@ test("a lost answer is asked for again, unchanged, at another node", async () =>
 });
 
 test("no refusal speaks for an attempt in doubt", async () => {
-  for (const doubt of [LOST, { status: "unknown" }, "Bad Gateway", { status: 502 }]) {
-    for (const later of [{ status: "busy" }, { status: "unauthorized" }, REFUSED]) {
+  for (const doubt of [LOST, { ...BUSY, status: "unknown" }, "Bad Gateway", { status: 502 }]) {
+    for (const later of [BUSY, ...REFUSALS.map(refusal), REFUSED]) {
       const { sent, client } = scripted(100, doubt, later);
       const answer = await client.charge("w", ONE);
       assert.deepEqual([answer.status, answer.allowed], ["unknown", false]);
@@ -54,7 +37,7 @@ test("a call that never arrived is busy, and its key stays open", async () => {
 
 test("a hint is obeyed", async (t) => {
   const sleep = t.mock.method(globalThis, "setTimeout", (wake) => wake());
-  const { client } = scripted(60_000, { status: "moving", retry_after_ms: 700 }, ALLOWED);
+  const { client } = scripted(60_000, { ...BUSY, status: "moving", retry_after_ms: 700 }, ALLOWED);
   await client.charge("w", ONE);
   assert.deepEqual(
     sleep.mock.calls.map((call) => call.arguments[1]),
@@ -63,7 +46,7 @@ test("a hint is obeyed", async (t) => {
 });
 
 test("a change of limit in doubt is resent under a key of its own", async () => {
-  const { sent, client } = scripted(60_000, LOST, { status: "ok" }, LOST, { status: "ok" });
+  const { sent, client } = scripted(60_000, LOST, LIMIT, LOST, LIMIT);
   const answer = await client.putLimit("w", "tokens", { limit: 5, period: "day", ifVersion: 1 });
   assert.equal(answer.status, "ok");
   assert.equal((await client.deleteLimit("w", "tokens")).status, "ok");
@@ -72,10 +55,70 @@ test("a change of limit in doubt is resent under a key of its own", async () => 
   assert.notEqual(put, remove);
 });
 
-test("a misspelt option reaches the server, which will refuse it", async () => {
-  const { sent, client } = scripted(60_000, { status: "invalid" });
-  await client.charge("w", ONE, { finishonly: true });
-  assert.equal(sent[0].body.finishonly, true);
+test("a refusal after doubt is followed at once by finish-only", async () => {
+  const { sent, client } = scripted(60_000, LOST, refusal("no_limit"), { status: "voided" });
+  assert.equal((await client.charge("w", ONE)).status, "voided");
+  assert.deepEqual(
+    sent.map(({ body }) => body.finish_only),
+    [undefined, undefined, true],
+  );
+});
+
+test("after doubt only a read or the record of the key is passed on", async () => {
+  for (const [call, rest, later, ending] of [
+    ["commit", ["k"], "not_found", "unknown"],
+    ["extend", ["k", 1], "not_found", "unknown"],
+    ["record", [ONE], "no_limit", "unknown"],
+    ["grant", ["tokens", 1], "not_found", "unknown"],
+    ["putLimit", ["tokens", { limit: 1, period: "day" }], "conflict", "unknown"],
+    ["deleteLimit", ["tokens"], "not_found", "unknown"],
+    ["commit", ["k"], "conflict", "conflict"],
+    ["commit", ["k"], "expired", "expired"],
+    ["lookup", ["k"], "not_found", "not_found"],
+    ["usage", [], "unauthorized", "unauthorized"],
+  ]) {
+    const ask = (...outcomes) => scripted(60_000, ...outcomes).client[call]("w", ...rest);
+    assert.equal((await ask(refusal(later))).status, later);
+    assert.equal((await ask(LOST, refusal(later))).status, ending, `${call} ${later}`);
+  }
+});
+
+test("what is not the answer to this call leaves it in doubt", async () => {
+  const own = { ...ALLOWED, workspace: "w", key: "k", replayed: true };
+  for (const reply of [
+    withCode(504, { status: "error", message: "upstream timed out" }),
+    withCode(502, refusal("invalid")),
+    withCode(504, BUSY),
+    withCode(503, refusal("busy")),
+    withCode(404, refusal("not_found")),
+    withCode(429, refusal("denied")),
+    withCode(500, ALLOWED),
+    withCode(302, ALLOWED),
+    { status: "ok" },
+    { status: "allowed" },
+    { status: ["allowed"] },
+    { ...BUSY, retry_after_ms: "soon" },
+    { ...ALLOWED, workspace: "w", key: "other" },
+    { ...ALLOWED, workspace: "other", key: "k" },
+    { ...ALLOWED, workspace: "w" },
+    [ALLOWED],
+    null,
+  ]) {
+    const charge = (ms, later) => scripted(ms, reply, later).client.charge("w", ONE, { key: "k" });
+    assert.equal((await charge(100, BUSY)).status, "unknown");
+    assert.equal((await charge(60_000, own)).replayed, true);
+  }
+});
+
+test("a health page is not a change of limit", async () => {
+  const { client } = scripted(100, { status: "ok" });
+  assert.equal((await client.putLimit("w", "t", { limit: 1, period: "day" })).status, "unknown");
+});
+
+test("redirects are refused in the way that edge runtimes support", async () => {
+  const { sent, client } = scripted(60_000, ALLOWED);
+  await client.charge("w", ONE);
+  assert.equal(sent[0].redirect, "manual");
 });
 
 test("a burst of calls shares a bounded number of connections", async () => {

@@ -1,0 +1,197 @@
+import type {
+  Amounts,
+  Answer,
+  Check,
+  Decision,
+  Extension,
+  Found,
+  Grant,
+  Keyed,
+  Limit,
+  Recording,
+  Settlement,
+  Usage,
+} from "./answers.js";
+import type {
+  ChargeOptions,
+  DecisionOptions,
+  LimitOptions,
+  RecordOptions,
+  ReserveOptions,
+  UsageOptions,
+} from "./options.js";
+import type { AnyAnswer } from "./replies.js";
+import {
+  type Argument,
+  type Call,
+  type Decide,
+  type Fields,
+  fieldsOf,
+  InvalidArgument,
+  segmentsOf,
+} from "./request.js";
+
+type Ok<Result> = Answer<{ status: "ok" } & Result>;
+
+const OPTIONS: Record<Decide, Argument[]> = {
+  charge: ["key", "finishOnly"],
+  reserve: ["key", "finishOnly", "ttlMs", "owner"],
+  record: ["key"],
+  commit: [],
+  release: [],
+  extend: [],
+  check: [],
+  lookup: [],
+};
+
+/** The API's calls. Every one resolves to an answer, whatever the network does. */
+export class Calls {
+  readonly #send: (call: Call) => Promise<AnyAnswer>;
+
+  constructor(send: (call: Call) => Promise<AnyAnswer>) {
+    this.#send = send;
+  }
+
+  /** Checks and charges, at most once for the key. */
+  charge(workspace: string, amounts: Amounts, options?: ChargeOptions): Promise<Decision> {
+    return this.#decide("charge", { workspace, amounts }, options);
+  }
+
+  /** Checks and holds. `withReservation` does this and the settling for you. */
+  reserve(workspace: string, amounts: Amounts, options?: ReserveOptions): Promise<Decision> {
+    return this.#decide("reserve", { workspace, amounts }, options);
+  }
+
+  /** Turns a hold into usage: these amounts of every reserved meter, or else all of it. */
+  commit(
+    workspace: string,
+    key: string,
+    amounts?: Amounts,
+    options?: DecisionOptions,
+  ): Promise<Settlement> {
+    return this.#decide("commit", { workspace, key, amounts }, options);
+  }
+
+  /** Bills work that is already done, once for the key. What does not fit is `overage`. */
+  record(workspace: string, amounts: Amounts, options?: RecordOptions): Promise<Recording> {
+    return this.#decide("record", { workspace, amounts }, options);
+  }
+
+  /** Gives a hold back. */
+  release(workspace: string, key: string, options?: DecisionOptions): Promise<Settlement> {
+    return this.#decide("release", { workspace, key }, options);
+  }
+
+  /** Keeps a hold for at least `ttlMs` from now. */
+  extend(
+    workspace: string,
+    key: string,
+    ttlMs: number,
+    options?: DecisionOptions,
+  ): Promise<Extension> {
+    return this.#decide("extend", { workspace, key, ttlMs }, options);
+  }
+
+  /** Whether the amounts would fit now. Changes nothing. */
+  check(workspace: string, amounts: Amounts, options?: DecisionOptions): Promise<Check> {
+    return this.#decide("check", { workspace, amounts }, options);
+  }
+
+  /** What was decided for a key. Changes nothing. */
+  lookup(workspace: string, key: string, options?: DecisionOptions): Promise<Keyed<Found>> {
+    return this.#decide("lookup", { workspace, key }, options);
+  }
+
+  /** The figures of the current periods, or of those that hold `at`. A `Date` stands for `{ at }`. */
+  usage(workspace: string, options: Date | UsageOptions = {}): Promise<Ok<{ usage: Usage[] }>> {
+    const given = options instanceof Date ? { at: options } : options;
+    return this.#ask(() => ({
+      op: "usage",
+      method: "GET",
+      segments: segmentsOf(workspace, "usage"),
+      query: fieldsOf(given, ["at", "includeDeleted"]),
+    }));
+  }
+
+  limits(workspace: string): Promise<Ok<{ limits: Limit[] }>> {
+    return this.#ask(() => ({
+      op: "limits",
+      method: "GET",
+      segments: segmentsOf(workspace, "limits"),
+    }));
+  }
+
+  /** Creates a limit or changes its size. With `replace`, anything else may change too. */
+  putLimit(workspace: string, name: string, options: LimitOptions): Promise<Ok<Limit>> {
+    return this.#ask(() => ({
+      op: "putLimit",
+      method: "PUT",
+      segments: segmentsOf(workspace, "limits", name),
+      body: fieldsOf(options, [
+        "limit",
+        "period",
+        "meter",
+        "timeZone",
+        "anchor",
+        "ifVersion",
+        "replace",
+      ]),
+    }));
+  }
+
+  deleteLimit(workspace: string, name: string, ifVersion?: number): Promise<Ok<Limit>> {
+    return this.#ask(() => ({
+      op: "deleteLimit",
+      method: "DELETE",
+      segments: segmentsOf(workspace, "limits", name),
+      query: fieldsOf({ ifVersion }, ["ifVersion"]),
+    }));
+  }
+
+  /** Adds to this period's limit, once for the key. */
+  async grant(
+    workspace: string,
+    name: string,
+    amount: number,
+    key: string = crypto.randomUUID(),
+  ): Promise<Grant> {
+    const answer = await this.#ask<Grant>(() => ({
+      op: "grant",
+      method: "POST",
+      segments: segmentsOf(workspace, "limits", name, "grants"),
+      body: fieldsOf({ key, amount }, ["key", "amount"]),
+    }));
+    return { ...answer, key };
+  }
+
+  async #decide<Result>(
+    op: Decide,
+    required: Fields,
+    options: RecordOptions = {},
+  ): Promise<Result> {
+    const key = OPTIONS[op].includes("key") ? (options?.key ?? crypto.randomUUID()) : required.key;
+    const answer = await this.#ask<AnyAnswer>(() => ({
+      op,
+      method: "POST",
+      body: {
+        key,
+        first_sent_at: new Date().toISOString(),
+        ...fieldsOf(required, Object.keys(required) as Argument[]),
+        ...fieldsOf(options, [...OPTIONS[op], "includeUsage", "firstSentAt"]),
+      },
+    }));
+    const admits = op === "charge" || op === "reserve" || op === "check";
+    return { ...answer, key, ...(admits && { allowed: answer.status === "allowed" }) } as Result;
+  }
+
+  async #ask<Result>(build: () => Call): Promise<Result> {
+    try {
+      return (await this.#send(build())) as Result;
+    } catch (error) {
+      if (error instanceof InvalidArgument) {
+        return { status: "invalid", message: error.message } as Result;
+      }
+      throw error;
+    }
+  }
+}

@@ -1,0 +1,60 @@
+import type { Period } from "./answers.js";
+
+export interface ClientOptions {
+  /** A bearer token. */
+  token?: string;
+  /**
+   * How long a call is resent; 10,000 unless given. A charge or reservation still in doubt is
+   * then resent finish-only for up to 2,000 more.
+   */
+  timeoutMs?: number;
+  /** Replaces the global `fetch`, for example to trust a private authority. */
+  fetch?: typeof fetch;
+}
+
+export interface DecisionOptions {
+  /** Adds `usage`, read after the decision. */
+  includeUsage?: boolean;
+}
+
+export interface RecordOptions extends DecisionOptions {
+  /** Made for you unless given. */
+  key?: string;
+  /** When the key was first sent, if not now. */
+  firstSentAt?: Date;
+}
+
+export interface ChargeOptions extends RecordOptions {
+  /** Learns what became of the key, and closes it if nothing did. */
+  finishOnly?: boolean;
+}
+
+export interface ReserveOptions extends ChargeOptions {
+  /** 60,000 unless given. */
+  ttlMs?: number;
+  /** While the hold is open, a reserve of its key by another owner is a `conflict`. */
+  owner?: string;
+}
+
+export interface ScopeOptions extends Omit<ReserveOptions, "finishOnly"> {
+  /** If it aborts before the work starts, the hold is released and its reason thrown. */
+  signal?: AbortSignal;
+}
+
+export interface UsageOptions {
+  /** An instant in the periods wanted, if not now. */
+  at?: Date;
+  /** Adds the deleted limits that have usage or open holds in their period. */
+  includeDeleted?: boolean;
+}
+
+export interface LimitOptions {
+  limit: number;
+  period: Period;
+  meter?: string;
+  timeZone?: string;
+  anchor?: Date;
+  ifVersion?: number;
+  /** Lets the meter, period, zone and anchor change too. */
+  replace?: boolean;
+}

@@ -1,0 +1,132 @@
+/** Tells a node's answer to this call from a proxy's error, or from an answer to another call. */
+import type { Undecided } from "./answers.js";
+import { type Call, type Op, workspaceOf } from "./request.js";
+
+export interface AnyAnswer {
+  status: string;
+  message?: string;
+}
+
+type Body = Record<string, unknown>;
+
+/** Failures to connect. Any other failure may have come after the request arrived. */
+const NEVER_SENT = new Set([
+  "ECONNREFUSED",
+  "ENOTFOUND",
+  "EAI_AGAIN",
+  "UND_ERR_CONNECT_TIMEOUT",
+  "SELF_SIGNED_CERT_IN_CHAIN",
+  "UNABLE_TO_VERIFY_LEAF_SIGNATURE",
+  "ERR_TLS_CERT_ALTNAME_INVALID",
+]);
+
+/** The HTTP codes of each status, and the fields that a node always sends with it. */
+const FORMS = {
+  ok: [[200], []],
+  allowed: [[200], ["decided_at"]],
+  committed: [[200], ["amounts"]],
+  released: [[200], []],
+  extended: [[200], ["expires_at"]],
+  found: [[200], ["decision"]],
+  granted: [[200], ["amount"]],
+  denied: [[429], ["decided_at", "limit"]],
+  voided: [[410], []],
+  expired: [[410], []],
+  conflict: [[409], ["message"]],
+  mismatch: [[422], ["message"]],
+  moving: [[503], ["message", "retry_after_ms"]],
+  busy: [[503], ["message", "retry_after_ms"]],
+  unknown: [[504], ["message", "retry_after_ms"]],
+  no_limit: [[404], ["message"]],
+  not_found: [[404], ["message"]],
+  too_old: [[410], ["message"]],
+  invalid: [[400, 405, 408, 413], ["message"]],
+  unauthorized: [[401], ["message"]],
+  forbidden: [[403], ["message"]],
+} satisfies Record<string, [number[], string[]]>;
+
+type Status = keyof typeof FORMS;
+
+const OF_ANY_CALL: Status[] = [
+  "moving",
+  "busy",
+  "unknown",
+  "mismatch",
+  "no_limit",
+  "too_old",
+  "invalid",
+  "unauthorized",
+  "forbidden",
+];
+const OF_CALL: Record<Op, Status[]> = {
+  charge: ["allowed", "denied", "voided"],
+  reserve: ["allowed", "denied", "voided", "conflict"],
+  check: ["allowed", "denied"],
+  commit: ["committed", "expired", "conflict", "not_found"],
+  record: ["committed", "voided"],
+  release: ["released", "conflict"],
+  extend: ["extended", "expired", "conflict", "not_found"],
+  lookup: ["found", "not_found"],
+  grant: ["granted", "conflict", "not_found"],
+  usage: ["ok", "not_found"],
+  limits: ["ok", "not_found"],
+  putLimit: ["ok", "conflict"],
+  deleteLimit: ["ok", "conflict", "not_found"],
+};
+
+/** What is not this call's answer says nothing of what a node did, so it is `unknown`. */
+export function readReply(code: number, text: string, url: string, call: Call): AnyAnswer {
+  const body = parse(text);
+  if (!echoes(body, call)) {
+    return undecided("unknown", `${url} gave the answer to another request`);
+  }
+  const excerpt = () => JSON.stringify(text.slice(0, 200));
+  return isAnswer(body, code, call)
+    ? body
+    : undecided("unknown", `${url} gave HTTP ${code}, not an answer: ${excerpt()}`);
+}
+
+export function readFailure(error: unknown, url: string): AnyAnswer {
+  const cause = (error as { cause?: { code?: string } } | undefined)?.cause;
+  return NEVER_SENT.has(cause?.code ?? "")
+    ? undecided("busy", `${url} could not be reached: ${cause?.code}`)
+    : undecided("unknown", `no answer came from ${url}: ${cause ?? error}`);
+}
+
+export function isUndecided(answer: AnyAnswer): answer is Undecided {
+  return answer.status === "moving" || answer.status === "busy" || answer.status === "unknown";
+}
+
+export function undecided(status: Undecided["status"], message: string): Undecided {
+  return { status, message, retry_after_ms: 0 };
+}
+
+function parse(text: string): Body {
+  try {
+    return Object(JSON.parse(text));
+  } catch {
+    return {};
+  }
+}
+
+/** Nodes of 0.1.0 echo nothing, and `invalid` echoes only what it could read. */
+function echoes({ status, workspace, key }: Body, call: Call): boolean {
+  const isPartial = status === "invalid" || (workspace === undefined && key === undefined);
+  const same = (echo: unknown, sent: unknown) => echo === sent || (isPartial && echo === undefined);
+  return same(workspace, workspaceOf(call)) && same(key, call.body?.key);
+}
+
+function isAnswer(body: Body, code: number, call: Call): body is Body & AnyAnswer {
+  const status = body.status as Status;
+  if (!OF_ANY_CALL.includes(status) && !OF_CALL[call.op].includes(status)) {
+    return false;
+  }
+  const [codes, fields]: [number[], string[]] = FORMS[status];
+  const result = call.method === "GET" ? call.op : "version";
+  return (
+    // Some gateways pass every body on under 200.
+    (codes.includes(code) || code === 200) &&
+    (status === "ok" ? [result] : fields).every((field) => field in body) &&
+    (!("retry_after_ms" in body) || Number.isInteger(body.retry_after_ms))
+  );
+}

@@ -1,0 +1,33 @@
+import { Client } from "tallyhall";
+
+const AT = "2027-01-01T00:00:00Z";
+export const ONE = { tokens: 1 };
+export const ALLOWED = { status: "allowed", decided_at: AT, hold: "open", expires_at: AT };
+export const COMMITTED = { status: "committed", amounts: ONE };
+export const BUSY = { status: "busy", message: "busy", retry_after_ms: 1 };
+export const LOST = new TypeError("fetch failed", { cause: { code: "ECONNRESET" } });
+
+export const refusal = (status) => ({ status, message: "no" });
+export const withCode = (status, body) => () => Response.json(body, { status });
+
+/**
+ * A client that meets these outcomes in order, and the last one from then on. An outcome is an
+ * error, a body, a response, or a function of the request's body.
+ */
+export function scripted(timeoutMs, ...outcomes) {
+  const sent = [];
+  const fetch = async (url, { body, headers, redirect }) => {
+    const next = outcomes[Math.min(sent.length, outcomes.length - 1)];
+    const request = { url, body: JSON.parse(body ?? "null"), redirect };
+    sent.push({ ...request, op: url.split("/").at(-1), key: headers.get("idempotency-key") });
+    const outcome = typeof next === "function" ? next(request.body) : next;
+    if (outcome instanceof Error) {
+      throw outcome;
+    }
+    return outcome instanceof Response ? outcome : Response.json(outcome);
+  };
+  return {
+    sent,
+    client: new Client(["http://a.invalid", "http://b.invalid"], { timeoutMs, fetch }),
+  };
+}
