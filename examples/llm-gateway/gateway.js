@@ -1,62 +1,118 @@
 import { createServer } from "node:http";
-import { createInterface } from "node:readline";
-import { Readable } from "node:stream";
 import { RefusedError } from "tallyhall";
 
-/** Short, so that a gateway that dies frees its holds soon. A live one keeps extending them. */
+/** Short, so that a gateway that dies frees its holds soon. The client keeps extending them. */
 const HOLD_MS = 3_000;
+/** A caller or a model that stalls would otherwise keep its hold for a day. */
+const IDLE_MS = 30_000;
 
-/** Serves `GET /chat?workspace=&prompt=&max_tokens=`, and bills for exactly what it streamed. */
-export function createGateway(tallyhall, modelUrl) {
+const CODES = {
+  denied: 429,
+  invalid: 400,
+  no_limit: 404,
+  allowed: 409,
+  conflict: 409,
+  mismatch: 409,
+  voided: 409,
+};
+
+/**
+ * Serves `GET /chat?workspace=&prompt=&max_tokens=`, and bills for exactly what it delivered.
+ * `log` is a `DeliveryLog`, without which a crash leaves the open streams unbilled.
+ */
+export function createGateway(tallyhall, modelUrl, log) {
   return createServer(async (request, response) => {
-    const query = new URL(request.url, "http://gateway").searchParams;
-    const prompt = query.get("prompt") ?? "";
-    const maxTokens = Number(query.get("max_tokens") ?? 100);
-    const options = { key: request.headers["idempotency-key"], ttlMs: HOLD_MS };
+    const [path, ...search] = request.url.split("?");
+    const query = new URLSearchParams(search.join("?"));
+    const maxTokens = query.get("max_tokens") ?? "100";
     response.setHeader("content-type", "text/plain; charset=utf-8");
+    response.setHeader("x-content-type-options", "nosniff");
+    if (request.method !== "GET" || path !== "/chat") {
+      return refuse(response, 404, "only GET /chat is served");
+    }
+    if (!/^\d+$/.test(maxTokens)) {
+      return refuse(response, 400, "max_tokens must be a whole number");
+    }
+    // A real gateway would take the workspace from the caller's credentials.
+    const workspace = query.get("workspace");
+    const question = { prompt: query.get("prompt") ?? "", max_tokens: Number(maxTokens) };
+    // Watched from the start, since a caller may hang up before its reservation is made.
+    const hangUp = new AbortController();
+    response.on("close", () => hangUp.abort());
+    response.setTimeout(IDLE_MS);
+    const { signal } = hangUp;
+    const options = { key: request.headers["idempotency-key"], ttlMs: HOLD_MS, signal };
+    let stream;
+    let isWhole = false;
     try {
-      // A real gateway would take the workspace from the caller's credentials.
       await tallyhall.withReservation(
-        query.get("workspace"),
-        { tokens: maxTokens },
+        workspace,
+        { tokens: question.max_tokens },
         options,
-        (hold) => relay(modelUrl, { prompt, max_tokens: maxTokens }, hold, response),
+        async (hold) => {
+          stream = hold;
+          // With no use at all, an empty reply would be billed for the whole hold.
+          hold.use("tokens", 0);
+          for await (const token of ask(modelUrl, question, signal)) {
+            await deliver(response, `${token} `, signal);
+            hold.use("tokens", 1);
+            log?.delivered(workspace, hold.key, 1);
+          }
+          isWhole = true;
+        },
       );
       response.end();
     } catch (error) {
-      fail(error, response);
+      // A late settlement is no reason to break a reply that has arrived whole.
+      isWhole ? response.end() : fail(response, error);
+    }
+    if (stream?.settlement.status === "committed") {
+      log?.billed(workspace, stream.key);
     }
   });
 }
 
-async function relay(modelUrl, question, hold, response) {
-  const stop = new AbortController();
-  response.on("close", () => stop.abort());
-  // If the hold is lost the model must stop, since nothing more could be billed.
-  const keepAlive = setInterval(
-    () => hold.extend(HOLD_MS).catch((e) => stop.abort(e)),
-    HOLD_MS / 3,
-  );
-  try {
-    const body = JSON.stringify(question);
-    const model = await fetch(modelUrl, { method: "POST", body, signal: stop.signal });
-    // An empty reply costs nothing; with no use recorded at all, the whole hold would be billed.
-    hold.use("tokens", 0);
-    for await (const token of createInterface({ input: Readable.fromWeb(model.body) })) {
-      hold.use("tokens", 1);
-      response.write(`${token} `);
-    }
-  } finally {
-    clearInterval(keepAlive);
+/** The model's tokens, which come one to a line. */
+async function* ask(modelUrl, question, signal) {
+  const model = await fetch(modelUrl, { method: "POST", body: JSON.stringify(question), signal });
+  if (!model.ok) {
+    await model.body?.cancel();
+    throw new Error(`the model answered HTTP ${model.status}`);
+  }
+  let partial = "";
+  for await (const text of model.body.pipeThrough(new TextDecoderStream())) {
+    const lines = (partial + text).split("\n");
+    partial = lines.pop();
+    yield* lines;
+  }
+  if (partial) {
+    yield partial;
   }
 }
 
-function fail(error, response) {
+/** Resolves once the operating system has taken the text. A mere `write` may only buffer it. */
+function deliver(response, text, signal) {
+  signal.throwIfAborted();
+  return new Promise((resolve, reject) => {
+    const hungUp = () => reject(new Error("the caller hung up"));
+    signal.addEventListener("abort", hungUp);
+    response.write(text, (error) => {
+      signal.removeEventListener("abort", hungUp);
+      error || response.socket?.destroyed ? hungUp() : resolve();
+    });
+  });
+}
+
+function fail(response, error) {
   if (response.headersSent) {
     response.destroy();
-    return;
+  } else {
+    const code = error instanceof RefusedError ? (CODES[error.answer.status] ?? 503) : 502;
+    refuse(response, code, error.message);
   }
-  const codes = { denied: 429, invalid: 400, no_limit: 404, allowed: 409, mismatch: 409 };
-  response.statusCode = error instanceof RefusedError ? (codes[error.answer.status] ?? 503) : 502;
-  response.end(`${error.message}\n`);
+}
+
+function refuse(response, code, message) {
+  response.statusCode = code;
+  response.end(`${message}\n`);
 }

@@ -1,9 +1,16 @@
 import { once } from "node:events";
 import { Client } from "tallyhall";
+import { DeliveryLog } from "./delivery-log.js";
 import { createGateway } from "./gateway.js";
 import { createMockModel } from "./mock-model.js";
 
-const { TALLYHALL_URL = "http://127.0.0.1:7400", TALLYHALL_TOKEN, PORT = "8080" } = process.env;
+const {
+  TALLYHALL_URL = "http://127.0.0.1:7400",
+  TALLYHALL_TOKEN,
+  PORT = "8080",
+  DELIVERY_LOG = `deliveries-${PORT}.jsonl`,
+  MODEL_URL,
+} = process.env;
 const tallyhall = new Client(TALLYHALL_URL.split(","), { token: TALLYHALL_TOKEN });
 
 async function listen(server, port) {
@@ -16,7 +23,20 @@ if (limit.status !== "ok") {
   console.error(`Is \`./tallyhall dev\` running? ${limit.message}`);
   process.exit(1);
 }
-const modelUrl = await listen(createMockModel(), 0);
-const url = await listen(createGateway(tallyhall, modelUrl), Number(PORT));
+const log = new DeliveryLog(DELIVERY_LOG);
+const gateway = createGateway(tallyhall, MODEL_URL ?? (await listen(createMockModel(), 0)), log);
+// Listening comes first: it fails if another gateway has this port, and so this log.
+const url = await listen(gateway, Number(PORT));
+
+for (const signal of ["SIGINT", "SIGTERM"]) {
+  process.once(signal, async () => {
+    // Each stream ends as if its caller had hung up, and is billed for what it delivered.
+    gateway.close().closeAllConnections();
+    await tallyhall.close();
+    setImmediate(() => process.exit());
+  });
+}
+
+await log.recover(tallyhall);
 console.log(`ready ${url}`);
 console.log(`curl -N '${url}/chat?workspace=gateway-demo&prompt=every+word+costs+one+token'`);
