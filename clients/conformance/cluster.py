@@ -28,6 +28,8 @@ class Cluster:
         self._dev = subprocess.Popen(
             [LAUNCHER, *options.split()], cwd=folder, stdout=subprocess.PIPE
         )
+        self._folder = folder
+        self._restarted: list[subprocess.Popen[bytes]] = []
         assert self._dev.stdout
         assert self._dev.stdout.readline().startswith(b"ready")
         self.nodes: list[Any] = json.loads((folder / "data" / "cluster.json").read_text())["nodes"]
@@ -43,8 +45,17 @@ class Cluster:
 
     def figures(self, workspace: str) -> tuple[int, int]:
         """Used and held on the limit `tokens`, read without any of the clients."""
-        usage = self.http.get(f"/v1/workspaces/{workspace}/usage").json()["usage"]
-        return next((each["used"], each["held"]) for each in usage if each["name"] == "tokens")
+        usage = self.usage(workspace)["tokens"]
+        return usage["used"], usage["held"]
+
+    def usage(self, workspace: str, **query: str) -> dict[str, Any]:
+        """By the limit's name."""
+        answer = self.http.get(f"/v1/workspaces/{workspace}/usage", params=query).json()
+        return {each["name"]: each for each in answer["usage"]}
+
+    def put(self, workspace: str, name: str, limit: int, period: str, meter: str) -> None:
+        body = {"limit": limit, "period": period, "meter": meter}
+        self.http.put(f"/v1/workspaces/{workspace}/limits/{name}", json=body).raise_for_status()
 
     def leader_of(self, workspace: str) -> Any:
         ranges = self.http.get("/v1/admin/ranges", params={"workspace": workspace}).json()["ranges"]
@@ -59,9 +70,33 @@ class Cluster:
         finally:
             for node in nodes:
                 os.kill(node["pid"], signal.SIGCONT)
-            eventually(lambda: self.http.get("/v1/admin/status").json().get("unavailable") == [])
+            eventually(self._is_available)
+
+    @contextmanager
+    def killed(self, *nodes: Any) -> Iterator[None]:
+        for node in nodes:
+            os.kill(node["pid"], signal.SIGKILL)
+        try:
+            yield
+        finally:
+            for node in nodes:
+                with open(self._folder / node["log"], "a") as log:
+                    self._restarted.append(
+                        subprocess.Popen(node["command"], cwd=self._folder, stdout=log, stderr=log)
+                    )
+                node["pid"] = self._restarted[-1].pid
+            eventually(self._is_available)
+
+    def _is_available(self) -> bool:
+        with suppress(httpx.TransportError):
+            ready = all(self.http.get(f"{n['http']}/health/ready").is_success for n in self.nodes)
+            return ready and self.http.get("/v1/admin/status").json().get("unavailable") == []
+        return False
 
     def stop(self) -> None:
+        for process in self._restarted:
+            process.kill()
+            process.wait()
         self._dev.terminate()
         self._dev.communicate()
 

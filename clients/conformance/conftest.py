@@ -25,6 +25,7 @@ class Driver:
     """A client in a process of its own. Each line in is one call, and each line out its answer."""
 
     def __init__(self, language: str, cluster: Cluster) -> None:
+        self.language = language
         port = "binary" if language == "java" else "http"
         self._token = cluster.token
         self._process = subprocess.Popen(
@@ -43,11 +44,20 @@ class Driver:
         )
 
     def __call__(self, call: str, workspace: str, **fields: object) -> Any:
+        self.send(call, workspace, **fields)
+        return self.receive()
+
+    def send(self, call: str, workspace: str, **fields: object) -> None:
         assert self._process.stdin
-        assert self._process.stdout
         line = {"call": call, "workspace": workspace, "token": self._token, "timeout_ms": 30_000}
         print(json.dumps(line | fields), file=self._process.stdin, flush=True)
+
+    def receive(self) -> Any:
+        assert self._process.stdout
         return json.loads(self._process.stdout.readline())
+
+    def signal(self, number: int) -> None:
+        self._process.send_signal(number)
 
     def stop(self) -> None:
         self._process.communicate()
@@ -72,6 +82,5 @@ def workspace(cluster: Cluster) -> str:
     """A new workspace, with 100 tokens and 100 requests for life."""
     name = uuid.uuid4().hex
     for meter in ("tokens", "requests"):
-        body = {"limit": 100, "period": "lifetime"}
-        cluster.http.put(f"/v1/workspaces/{name}/limits/{meter}", json=body).raise_for_status()
+        cluster.put(name, meter, 100, "lifetime", meter)
     return name

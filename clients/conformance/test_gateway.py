@@ -1,28 +1,28 @@
 """The example gateway, on the installed TypeScript client."""
 
-import os
-import subprocess
+import signal
+import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing, suppress
+from pathlib import Path
 
 import httpx
 import pytest
 from cluster import Cluster, eventually
-from conftest import INSTALLED
+from gateway import Gateway
 
 
-@pytest.fixture(scope="module")
-def chat(cluster: Cluster) -> Iterator[str]:
-    settings = {
-        "TALLYHALL_URL": cluster.nodes[0]["http"],
-        "TALLYHALL_TOKEN": cluster.token,
-        "NODE_EXTRA_CA_CERTS": str(cluster.ca),
-        "PORT": "0",
-    }
-    command = ["node", str(INSTALLED / "llm-gateway" / "main.js")]
-    with subprocess.Popen(command, env=os.environ | settings, stdout=subprocess.PIPE) as gateway:
-        assert gateway.stdout
-        yield gateway.stdout.readline().split()[1].decode() + "/chat"
-        gateway.terminate()
+@pytest.fixture
+def gateway(cluster: Cluster, tmp_path: Path) -> Iterator[Gateway]:
+    with closing(Gateway(cluster, tmp_path)) as made:
+        yield made
+
+
+@pytest.fixture
+def chat(gateway: Gateway) -> str:
+    gateway.start()
+    return gateway.chat
 
 
 def test_a_stream_longer_than_its_hold_is_billed_exactly(
@@ -49,3 +49,58 @@ def test_a_caller_that_hangs_up_pays_for_what_was_sent(
 def test_a_request_over_budget_never_reaches_the_model(chat: str, workspace: str) -> None:
     reply = httpx.get(chat, params={"workspace": workspace, "prompt": "word", "max_tokens": 101})
     assert reply.status_code == 429
+
+
+def test_overlapping_requests_with_one_key_get_one_stream(
+    chat: str, cluster: Cluster, workspace: str
+) -> None:
+    query = {"workspace": workspace, "prompt": "a b c"}
+    with (
+        httpx.Client(headers={"Idempotency-Key": "k"}, timeout=60) as http,
+        ThreadPoolExecutor(20) as callers,
+    ):
+        codes = callers.map(lambda _: http.get(chat, params=query).status_code, range(20))
+        assert sorted(codes) == [200] + [409] * 19
+    assert cluster.figures(workspace) == (3, 0)
+
+
+def test_a_caller_that_hangs_up_during_the_reserve_pays_nothing(
+    chat: str, cluster: Cluster, workspace: str
+) -> None:
+    query = {"workspace": workspace, "prompt": "a b c"}
+    with cluster.frozen(*cluster.nodes):
+        with pytest.raises(httpx.ReadTimeout):
+            httpx.get(chat, params=query, headers={"Idempotency-Key": "k"}, timeout=0.3)
+        time.sleep(0.3)
+    eventually(
+        lambda: (
+            cluster.post("/v1/lookup", workspace=workspace, key="k").get("hold", "open") != "open"
+        )
+    )
+    assert cluster.figures(workspace) == (0, 0)
+
+
+@pytest.mark.parametrize(
+    ("method", "prompt", "used"), [("GET", "error", 0), ("GET", "a b crash", 2), ("HEAD", "a", 0)]
+)
+def test_what_was_not_delivered_is_not_billed(
+    gateway: Gateway, cluster: Cluster, workspace: str, method: str, prompt: str, used: int
+) -> None:
+    gateway.start(MODEL_URL=gateway.model_url)
+    query = {"workspace": workspace, "prompt": prompt}
+    with pytest.raises(httpx.HTTPError):
+        httpx.request(method, gateway.chat, params=query).raise_for_status()
+    assert cluster.figures(workspace) == (used, 0)
+
+
+def test_a_gateway_that_is_stopped_bills_its_open_streams_first(
+    gateway: Gateway, chat: str, cluster: Cluster, workspace: str
+) -> None:
+    query = {"workspace": workspace, "prompt": "word " * 100}
+    with httpx.stream("GET", chat, params=query) as reply, suppress(httpx.RemoteProtocolError):
+        chunks = reply.iter_text()
+        text = next(chunks)
+        gateway.stop(signal.SIGTERM)
+        for chunk in chunks:
+            text += chunk
+    assert cluster.figures(workspace) == (len(text.split()), 0)

@@ -1,4 +1,4 @@
-"""What every client must do, on a real cluster."""
+"""What every client's calls must do, on a real cluster."""
 
 import time
 import uuid
@@ -36,6 +36,8 @@ def test_keys_are_made_and_can_be_looked_up(client: Driver, workspace: str) -> N
         ({"amounts": {"tokkens": 1}}, "no_limit"),
         ({"amounts": {"tokens": -1}}, "invalid"),
         ({"amounts": TEN, "key": ""}, "invalid"),
+        ({"amounts": TEN, "key": "\ud800"}, "invalid"),
+        ({"amounts": TEN, "key": "k" * 256}, "invalid"),
         ({"amounts": TEN, "finish_only": True}, "voided"),
         ({"amounts": TEN, "token": "wrong"}, "unauthorized"),
     ],
@@ -50,7 +52,7 @@ def test_a_refusal_fails_closed(
 
 def test_limits_grants_and_usage_in_an_awkward_workspace(client: Driver) -> None:
     workspace = f"Zoë & 日本/50%+?#{uuid.uuid4()}"
-    assert client("put_limit", workspace, name="tokens", limit=5)["status"] == "ok"
+    assert client("put_limit", workspace, name="tokens", limit=5, period="year")["status"] == "ok"
     assert client("check", workspace, amounts=TEN)["status"] == "denied"
     for _ in range(2):
         assert client("grant", workspace, name="tokens", amount=7, key="g")["status"] == "granted"
@@ -72,44 +74,41 @@ def test_holds_by_hand(client: Driver, cluster: Cluster, workspace: str) -> None
     assert cluster.figures(workspace) == (100, 0)
 
 
-@pytest.mark.parametrize(
-    ("steps", "ending", "used"),
-    [
-        ([], "returned", 10),
-        (["use", "extend", "use"], "returned", 2),
-        (["fail"], "failed", 0),
-        (["use", "fail"], "failed", 1),
-    ],
-)
-def test_a_scope_settles_itself(
-    client: Driver, cluster: Cluster, workspace: str, steps: list[str], ending: str, used: int
-) -> None:
-    answer = client("scope", workspace, amounts=TEN | {"requests": 1}, ttl_ms=60_000, steps=steps)
-    assert answer == {"status": ending, "ran": True}
-    assert cluster.figures(workspace) == (used, 0)
-
-
-def test_a_scope_does_not_start_when_denied(client: Driver, workspace: str) -> None:
-    answer = client("scope", workspace, amounts={"tokens": 101}, ttl_ms=60_000, steps=[])
-    assert answer == {"status": "denied", "ran": False}
-
-
-@pytest.mark.parametrize("ending", ["commit", "release"])
-def test_a_scope_does_not_start_on_a_hold_that_has_ended(
-    client: Driver, workspace: str, ending: str
-) -> None:
+def test_a_hold_has_one_owner(client: Driver, workspace: str) -> None:
     hold = {"amounts": TEN, "key": "k", "ttl_ms": 60_000}
-    client("reserve", workspace, **hold)
-    client(ending, workspace, key="k")
-    assert client("scope", workspace, **hold, steps=[]) == {"status": "allowed", "ran": False}
+    answers = [client("reserve", workspace, **hold, owner=owner) for owner in "aba"]
+    assert [answer["status"] for answer in answers] == ["allowed", "conflict", "allowed"]
 
 
-def test_a_scope_that_outlives_its_hold_says_so(
-    client: Driver, cluster: Cluster, workspace: str
+def test_recorded_work_that_does_not_fit_is_overage(client: Driver, workspace: str) -> None:
+    for _ in range(2):
+        answer = client("record", workspace, amounts={"tokens": 130}, key="k")
+        assert (answer["status"], answer["shortfall"]) == ("committed", {"tokens": 30})
+    usage = {each["name"]: each for each in client("usage", workspace)["usage"]}
+    assert (usage["tokens"]["used"], usage["tokens"]["overage"]) == (100, 30)
+
+
+def test_a_replaced_limit_keeps_its_usage(client: Driver, workspace: str) -> None:
+    client("charge", workspace, amounts=TEN)
+    yearly = {"name": "tokens", "limit": 5, "period": "year"}
+    assert client("put_limit", workspace, **yearly)["status"] == "conflict"
+    assert client("put_limit", workspace, **yearly, replace=True)["status"] == "ok"
+
+    def tokens(**options: bool) -> list[tuple[int, bool]]:
+        usage = client("usage", workspace, **options)["usage"]
+        return sorted((u["used"], u.get("deleted", False)) for u in usage if u["name"] == "tokens")
+
+    assert tokens() == [(0, False)]
+    assert tokens(include_deleted=True) == [(0, False), (10, True)]
+
+
+@pytest.mark.parametrize("name", ["", ".", ".."])
+def test_a_name_cannot_change_which_endpoint_is_called(
+    client: Driver, workspace: str, name: str
 ) -> None:
-    answer = client("scope", workspace, amounts=TEN, ttl_ms=500, steps=["sleep"])
-    assert answer == {"status": "expired", "ran": True}
-    eventually(lambda: cluster.figures(workspace) == (0, 0))
+    limit = {"limit": 1, "period": "lifetime"}
+    assert client("put_limit", workspace, name=name, **limit)["status"] == "invalid"
+    assert client("usage", name)["status"] == "invalid"
 
 
 def test_a_moving_workspace_is_waited_for(client: Driver, cluster: Cluster, workspace: str) -> None:

@@ -1,5 +1,6 @@
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
@@ -11,7 +12,9 @@ import io.tallyhall.api.Request;
 import io.tallyhall.client.ClientSettings;
 import io.tallyhall.client.Decision;
 import io.tallyhall.client.RefusedException;
+import io.tallyhall.client.Reservation;
 import io.tallyhall.client.TallyhallClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,6 +22,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Scanner;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Makes the scenarios' calls through the Java client. */
 final class Driver {
@@ -48,11 +53,19 @@ final class Driver {
     String workspace = fields.path("workspace").asText();
     String name = fields.path("name").asText();
     return switch (call) {
-      case "scope" -> scope(client, fields);
-      case "usage" -> json(client.send(new Request.ReadUsage(workspace, null)));
+      case "scope" ->
+          fields.has("cancel_after_ms") ? cancel(client, fields) : scope(client, fields);
+      case "usage" ->
+          json(client.send(new Request.ReadUsage(workspace, null, fields.has("include_deleted"))));
       case "put_limit" -> {
-        LimitSpec spec = LimitSpec.of(name, PeriodKind.LIFETIME);
-        yield json(client.putLimit(workspace, name, spec, fields.path("limit").asLong()));
+        LimitSpec spec =
+            LimitSpec.of(
+                name, PeriodKind.valueOf(fields.path("period").asText().toUpperCase(Locale.ROOT)));
+        long size = fields.path("limit").asLong();
+        yield json(
+            fields.has("replace")
+                ? client.replaceLimit(workspace, name, spec, size)
+                : client.putLimit(workspace, name, spec, size));
       }
       case "grant" -> {
         long amount = fields.path("amount").asLong();
@@ -72,26 +85,72 @@ final class Driver {
 
   private static JsonNode scope(TallyhallClient client, JsonNode fields) {
     ObjectNode result = JSON.createObjectNode().put("ran", false);
+    Request.Decide reserve = request(Op.RESERVE, fields);
     try {
-      return client.withReservation(
-          request(Op.RESERVE, fields),
-          hold -> {
-            result.put("ran", true);
-            for (JsonNode step : fields.path("steps")) {
-              switch (step.asText()) {
-                case "use" -> hold.use("tokens", 1);
-                case "extend" -> hold.extend(Duration.ofSeconds(90));
-                case "sleep" -> Thread.sleep(1_000);
-                default -> throw new InterruptedException();
-              }
-            }
-            return result.put("status", "returned");
-          });
+      if (fields.has("include_usage")) {
+        ArrayNode remaining = result.putArray("remaining");
+        Reservation ended =
+            client.withReservationAndUsage(
+                reserve,
+                hold -> {
+                  remaining.add(remaining(hold));
+                  return work(client, hold, fields, result);
+                });
+        remaining.add(remaining(ended));
+      } else {
+        client.withReservation(reserve, hold -> work(client, hold, fields, result));
+      }
+      return result.put("status", "returned");
     } catch (RefusedException e) {
       return result.put("status", word(e.decision().status()));
     } catch (InterruptedException e) {
       return result.put("status", "failed");
     }
+  }
+
+  private static Reservation work(
+      TallyhallClient client, Reservation hold, JsonNode fields, ObjectNode result)
+      throws InterruptedException {
+    result.put("ran", true);
+    for (JsonNode step : fields.path("steps")) {
+      switch (step.asText()) {
+        case "use" -> hold.use("tokens", 1);
+        case "extend" -> hold.extend(Duration.ofSeconds(90));
+        case "wait" -> waitAt(Path.of(fields.path("gate").asText()));
+        case "close" -> client.close();
+        case "twin" ->
+            result.set("twin", scope(client, fields.<ObjectNode>deepCopy().without("steps")));
+        default -> throw new InterruptedException();
+      }
+    }
+    return hold;
+  }
+
+  private static JsonNode cancel(TallyhallClient client, JsonNode fields) {
+    ObjectNode result = JSON.createObjectNode().put("ran", false);
+    return client
+        .withReservationAsync(
+            request(Op.RESERVE, fields),
+            hold -> CompletableFuture.completedFuture(result.put("ran", true)))
+        .orTimeout(fields.path("cancel_after_ms").asLong(), TimeUnit.MILLISECONDS)
+        .handle(
+            (value, failure) -> result.put("status", failure == null ? "returned" : "cancelled"))
+        .join();
+  }
+
+  private static void waitAt(Path gate) throws InterruptedException {
+    gate.resolve("reached").toFile().mkdir();
+    while (!Files.exists(gate.resolve("open"))) {
+      Thread.sleep(10);
+    }
+  }
+
+  private static long remaining(Reservation hold) {
+    return hold.usage().limits().stream()
+        .filter(limit -> limit.name().equals("tokens"))
+        .findFirst()
+        .orElseThrow()
+        .remaining();
   }
 
   private static Request.Decide request(Op op, JsonNode fields) {
@@ -104,7 +163,8 @@ final class Driver {
         Amounts.of(amounts),
         fields.path("ttl_ms").asLong(),
         fields.has("finish_only"),
-        0);
+        0,
+        fields.path("owner").asText());
   }
 
   /** The fields that the scenarios look at. */

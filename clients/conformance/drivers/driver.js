@@ -1,52 +1,80 @@
 // Makes the scenarios' calls through the TypeScript client.
+import { existsSync, mkdirSync } from "node:fs";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, RefusedError } from "tallyhall";
 
 const FAILURE = new Error("the work failed");
 
-async function scope(client, { workspace, amounts, key, ttl_ms: ttlMs, steps }) {
-  let ran = false;
-  try {
-    await client.withReservation(workspace, amounts, { key, ttlMs }, async (hold) => {
-      ran = true;
-      const actions = {
-        use: () => hold.use("tokens", 1),
-        extend: () => hold.extend(90_000),
-        sleep: () => sleep(1_000),
-        fail: () => Promise.reject(FAILURE),
-      };
-      for (const step of steps) {
-        await actions[step]();
-      }
-    });
-    return { status: "returned", ran };
-  } catch (error) {
-    if (error !== FAILURE && !(error instanceof RefusedError)) {
-      throw error;
-    }
-    return { status: error.answer?.status ?? "failed", ran };
+async function wait(gate) {
+  mkdirSync(`${gate}/reached`);
+  while (!existsSync(`${gate}/open`)) {
+    await sleep(10);
   }
 }
 
+async function scope(client, fields) {
+  const { workspace, amounts, key, owner, ttl_ms: ttlMs, include_usage: includeUsage } = fields;
+  const signal = fields.cancel_after_ms && AbortSignal.timeout(fields.cancel_after_ms);
+  const options = { key, owner, ttlMs, includeUsage, signal };
+  const result = { status: "returned", ran: false };
+  const remaining = (hold) => hold.usage?.find(({ name }) => name === "tokens").remaining;
+  try {
+    const [hold, before] = await client.withReservation(
+      workspace,
+      amounts,
+      options,
+      async (hold) => {
+        result.ran = true;
+        const actions = {
+          use: () => hold.use("tokens", 1),
+          extend: () => hold.extend(90_000),
+          wait: () => wait(fields.gate),
+          close: () => client.close(),
+          twin: async () =>
+            Object.assign(result, { twin: await scope(client, { ...fields, steps: [] }) }),
+          fail: () => Promise.reject(FAILURE),
+        };
+        for (const step of fields.steps) {
+          await actions[step]();
+        }
+        return [hold, remaining(hold)];
+      },
+    );
+    return { ...result, remaining: includeUsage && [before, remaining(hold)] };
+  } catch (error) {
+    if (error instanceof RefusedError) {
+      return { ...result, status: error.answer.status };
+    }
+    if (error === FAILURE || error === signal?.reason) {
+      return { ...result, status: error === FAILURE ? "failed" : "cancelled" };
+    }
+    throw error;
+  }
+}
+
+let client;
+process.once("SIGTERM", () => client.close().then(() => process.exit()));
+
 for await (const line of createInterface({ input: process.stdin })) {
   const fields = JSON.parse(line);
-  const { workspace, amounts, key, name, ttl_ms: ttlMs } = fields;
-  const client = new Client(process.env.NODES.split(","), {
+  const { workspace, amounts, key, name, owner, limit, period, replace, ttl_ms: ttlMs } = fields;
+  client = new Client(process.env.NODES.split(","), {
     token: fields.token,
     timeoutMs: fields.timeout_ms,
   });
   const options = { key, finishOnly: fields.finish_only, includeUsage: fields.include_usage };
   const calls = {
     charge: () => client.charge(workspace, amounts, options),
-    reserve: () => client.reserve(workspace, amounts, { ...options, ttlMs }),
+    reserve: () => client.reserve(workspace, amounts, { ...options, ttlMs, owner }),
     commit: () => client.commit(workspace, key, amounts),
+    record: () => client.record(workspace, amounts, { key }),
     release: () => client.release(workspace, key),
     extend: () => client.extend(workspace, key, ttlMs),
     check: () => client.check(workspace, amounts),
     lookup: () => client.lookup(workspace, key),
-    usage: () => client.usage(workspace),
-    put_limit: () => client.putLimit(workspace, name, { limit: fields.limit, period: "lifetime" }),
+    usage: () => client.usage(workspace, { includeDeleted: fields.include_deleted }),
+    put_limit: () => client.putLimit(workspace, name, { limit, period, replace }),
     grant: () => client.grant(workspace, name, fields.amount, key),
     scope: () => scope(client, fields),
   };

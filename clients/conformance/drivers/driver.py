@@ -6,8 +6,11 @@ import functools
 import inspect
 import json
 import os
+import signal
 import sys
+import threading
 from contextlib import AsyncExitStack
+from pathlib import Path
 from typing import Any
 
 from tallyhall import AsyncClient, Client, Refused
@@ -27,28 +30,60 @@ async def finish(result: Any) -> Any:
     return await result if inspect.isawaitable(result) else result
 
 
-async def scope(client: Any, steps: list[str], **fields: Any) -> object:
-    ran = False
+def wait_at(gate: Path) -> bool:
+    (gate / "reached").mkdir(exist_ok=True)
+    return not (gate / "open").exists()
+
+
+def cancel_after(seconds: float) -> None:
+    """As a cancelled task for the async client, and as Ctrl-C for the blocking one."""
+    task = asyncio.current_task()
+    assert task
+    if IS_ASYNC:
+        task.get_loop().call_later(seconds, task.cancel)
+    else:
+        signal.signal(signal.SIGALRM, signal.default_int_handler)
+        signal.setitimer(signal.ITIMER_REAL, seconds)
+
+
+def remaining(hold: Any) -> int | None:
+    return next((each.remaining for each in hold.usage or [] if each.name == "tokens"), None)
+
+
+async def scope(
+    client: Any, steps: list[str], gate: str = "", cancel_after_ms: int = 0, **fields: Any
+) -> object:
+    result: dict[str, object] = {"status": "returned", "ran": False}
+    if cancel_after_ms:
+        cancel_after(cancel_after_ms / 1000)
     try:
         async with AsyncExitStack() as stack:
             enter = stack.enter_async_context if IS_ASYNC else stack.enter_context
             hold = await finish(enter(client.reservation(**fields)))
-            ran = True
+            result["ran"] = True
+            before = remaining(hold)
             for step in steps:
                 match step:
                     case "use":
                         hold.use("tokens", 1)
                     case "extend":
                         await finish(hold.extend(90))
-                    case "sleep":
-                        await asyncio.sleep(1)
+                    case "wait":
+                        while wait_at(Path(gate)):  # noqa: ASYNC110
+                            await asyncio.sleep(0.01)
+                    case "close":
+                        await finish(client.aclose() if IS_ASYNC else client.close())
+                    case "twin":
+                        result["twin"] = await scope(client, [], **fields)
                     case _:
                         raise InterruptedError
     except Refused as refused:
-        return {"status": refused.answer.status, "ran": ran}
+        return result | {"status": refused.answer.status}
     except InterruptedError:
-        return {"status": "failed", "ran": ran}
-    return {"status": "returned", "ran": ran}
+        return result | {"status": "failed"}
+    except (asyncio.CancelledError, KeyboardInterrupt):
+        return result | {"status": "cancelled"}
+    return result if before is None else result | {"remaining": [before, remaining(hold)]}
 
 
 async def run(call: str, token: str, timeout_ms: int, **fields: Any) -> object:
@@ -57,12 +92,25 @@ async def run(call: str, token: str, timeout_ms: int, **fields: Any) -> object:
         fields["ttl"] = fields.pop("ttl_ms") / 1000
     if call == "scope":
         return await scope(client, **fields)
-    if call == "put_limit":
-        fields["period"] = "lifetime"
     answer = await finish(getattr(client, call)(**fields))
     return dataclasses.asdict(answer) | {"allowed": answer.allowed}
 
 
-with asyncio.Runner() as runner:
-    for line in sys.stdin:
-        print(json.dumps(runner.run(run(**json.loads(line))), default=str), flush=True)
+async def main() -> None:
+    """The loop runs between calls too, as it would in a server."""
+    loop = asyncio.get_running_loop()
+    lines: asyncio.Queue[str] = asyncio.Queue()
+
+    def read() -> None:
+        for line in open(0, encoding="utf-8"):  # noqa: SIM115
+            loop.call_soon_threadsafe(lines.put_nowait, line)
+        loop.call_soon_threadsafe(lines.put_nowait, "")
+
+    threading.Thread(target=read, daemon=True).start()
+    while line := await lines.get():
+        answer = await asyncio.create_task(run(**json.loads(line)))
+        print(json.dumps(answer, default=str), flush=True)
+
+
+signal.signal(signal.SIGTERM, lambda *_: sys.exit())
+asyncio.run(main())

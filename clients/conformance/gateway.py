@@ -1,0 +1,81 @@
+"""The example gateway as a process, in front of a model that misbehaves."""
+
+import json
+import os
+import subprocess
+import threading
+import time
+from collections import Counter
+from contextlib import suppress
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+from cluster import Cluster
+from conftest import INSTALLED
+
+
+class _Model(BaseHTTPRequestHandler):
+    """Streams the whole prompt, whatever `max_tokens` says. Two words make it fail."""
+
+    protocol_version = "HTTP/1.1"
+
+    def handle(self) -> None:
+        with suppress(OSError):
+            super().handle()
+
+    def do_POST(self) -> None:
+        question = json.loads(self.rfile.read(int(self.headers["content-length"])))
+        words = question["prompt"].split()
+        self.send_response(500 if "error" in words else 200)
+        self.send_header("Transfer-Encoding", "chunked")
+        self.end_headers()
+        for word in words:
+            time.sleep(0.02)
+            if word == "crash":
+                self.close_connection = True
+                return
+            self.wfile.write(f"{len(word) + 1:x}\r\n{word}\n\r\n".encode())
+        self.wfile.write(b"0\r\n\r\n")
+
+    def log_message(self, *_: object) -> None:
+        pass
+
+
+class Gateway:
+    def __init__(self, cluster: Cluster, folder: Path) -> None:
+        self._model = ThreadingHTTPServer(("127.0.0.1", 0), _Model)
+        threading.Thread(target=self._model.serve_forever, daemon=True).start()
+        self._log = folder / "deliveries.jsonl"
+        self._settings = {
+            "TALLYHALL_URL": ",".join(node["http"] for node in cluster.nodes),
+            "TALLYHALL_TOKEN": cluster.token,
+            "NODE_EXTRA_CA_CERTS": str(cluster.ca),
+            "PORT": "0",
+            "DELIVERY_LOG": str(self._log),
+        }
+        self.model_url = f"http://127.0.0.1:{self._model.server_port}"
+
+    def start(self, **settings: str) -> None:
+        command = ["node", str(INSTALLED / "llm-gateway" / "main.js")]
+        environment = os.environ | self._settings | settings
+        self._process = subprocess.Popen(command, env=environment, stdout=subprocess.PIPE)
+        assert self._process.stdout
+        self.chat: str = self._process.stdout.readline().split()[1].decode() + "/chat"
+
+    def stop(self, signal: int) -> None:
+        assert self._process.poll() is None, "the gateway died by itself"
+        self._process.send_signal(signal)
+        self._process.communicate()
+
+    def close(self) -> None:
+        with self._process:
+            self._process.kill()
+        self._model.shutdown()
+        self._model.server_close()
+
+    def delivered(self) -> Counter[tuple[str, str]]:
+        """Tokens by workspace and key, by the gateway's own log."""
+        tokens: Counter[tuple[str, str]] = Counter()
+        for entry in map(json.loads, self._log.read_text().split("\n")[:-1]):
+            tokens[entry["workspace"], entry["key"]] += entry.get("tokens", 0)
+        return tokens

@@ -1,0 +1,163 @@
+"""What every client's scoped reservations must do, on a real cluster."""
+
+import hashlib
+import signal
+import time
+from pathlib import Path
+from typing import Any
+
+import pytest
+from cluster import Cluster, eventually
+from conftest import Driver
+
+TEN = {"tokens": 10}
+HOLD: dict[str, Any] = {"amounts": TEN, "key": "clé", "ttl_ms": 3_600_000}
+RECORD_KEY = "record:" + hashlib.sha256("clé".encode()).hexdigest()
+
+
+class Gate:
+    """The step `wait` makes the folder `reached`, and goes on once there is a file `open`."""
+
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder
+
+    def start(self, client: Driver, workspace: str, steps: list[str], **fields: object) -> None:
+        client.send("scope", workspace, **HOLD | fields, steps=steps, gate=str(self.folder))
+        eventually((self.folder / "reached").exists)
+
+    def open(self) -> None:
+        (self.folder / "open").touch()
+
+
+@pytest.fixture
+def gate(tmp_path: Path) -> Gate:
+    return Gate(tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("steps", "ending", "used"),
+    [
+        ([], "returned", 10),
+        (["use", "extend", "use"], "returned", 2),
+        (["fail"], "failed", 0),
+        (["use", "fail"], "failed", 1),
+    ],
+)
+def test_a_scope_settles_itself(
+    client: Driver, cluster: Cluster, workspace: str, steps: list[str], ending: str, used: int
+) -> None:
+    answer = client("scope", workspace, amounts=TEN | {"requests": 1}, ttl_ms=60_000, steps=steps)
+    assert answer == {"status": ending, "ran": True}
+    assert cluster.figures(workspace) == (used, 0)
+
+
+def test_a_scope_does_not_start_when_denied(client: Driver, workspace: str) -> None:
+    answer = client("scope", workspace, amounts={"tokens": 101}, ttl_ms=60_000, steps=[])
+    assert answer == {"status": "denied", "ran": False}
+
+
+@pytest.mark.parametrize("ending", ["commit", "release"])
+def test_a_scope_does_not_start_on_a_hold_that_has_ended(
+    client: Driver, workspace: str, ending: str
+) -> None:
+    hold = {"amounts": TEN, "key": "k", "ttl_ms": 60_000}
+    client("reserve", workspace, **hold)
+    client(ending, workspace, key="k")
+    assert client("scope", workspace, **hold, steps=[]) == {"status": "allowed", "ran": False}
+
+
+def test_only_one_of_two_overlapping_scopes_runs(
+    client: Driver, cluster: Cluster, workspace: str
+) -> None:
+    answer = client("scope", workspace, **HOLD, steps=["use", "twin", "use"])
+    assert answer == {
+        "status": "returned",
+        "ran": True,
+        "twin": {"status": "conflict", "ran": False},
+    }
+    assert cluster.figures(workspace) == (2, 0)
+
+
+def test_a_scope_resumes_the_hold_of_its_owner(
+    client: Driver, cluster: Cluster, workspace: str
+) -> None:
+    client("reserve", workspace, **HOLD, owner="worker 7")
+    assert client("scope", workspace, **HOLD, steps=[]) == {"status": "conflict", "ran": False}
+    assert cluster.figures(workspace) == (0, 10)
+    assert client("scope", workspace, **HOLD, owner="worker 7", steps=["use"])["ran"]
+    assert cluster.figures(workspace) == (1, 0)
+
+
+def test_a_scope_returns_usage(client: Driver, workspace: str) -> None:
+    answer = client("scope", workspace, **HOLD, steps=["use"], include_usage=True)
+    assert answer["remaining"] == [90, 99]
+
+
+def test_a_scope_extends_itself(
+    client: Driver, cluster: Cluster, workspace: str, gate: Gate
+) -> None:
+    gate.start(client, workspace, ["use", "wait"], ttl_ms=3_000)
+    time.sleep(4.5)
+    hold = cluster.post("/v1/lookup", workspace=workspace, key="clé")["hold"]
+    gate.open()
+    assert (client.receive()["status"], hold) == ("returned", "open")
+    assert cluster.figures(workspace) == (1, 0)
+
+
+@pytest.mark.parametrize(
+    ("steps", "ending", "used"),
+    [(["wait"], "returned", 10), (["use", "wait", "use", "fail"], "failed", 2)],
+)
+def test_work_that_outlasts_its_hold_is_recorded(
+    client: Driver,
+    cluster: Cluster,
+    workspace: str,
+    gate: Gate,
+    steps: list[str],
+    ending: str,
+    used: int,
+) -> None:
+    gate.start(client, workspace, steps, ttl_ms=1_000)
+    client.signal(signal.SIGSTOP)
+    try:
+        eventually(lambda: cluster.figures(workspace) == (0, 0))
+    finally:
+        client.signal(signal.SIGCONT)
+        gate.open()
+    assert client.receive()["status"] == ending
+    found = cluster.post("/v1/lookup", workspace=workspace, key=RECORD_KEY)
+    assert found["committed"] == {"tokens": used}
+    assert cluster.figures(workspace) == (used, 0)
+
+
+def test_a_scope_cancelled_while_it_reserves_leaves_no_hold(
+    client: Driver, cluster: Cluster, workspace: str
+) -> None:
+    with cluster.frozen(*cluster.nodes):
+        answer = client("scope", workspace, **HOLD, steps=[], cancel_after_ms=200)
+    assert answer == {"status": "cancelled", "ran": False}
+    eventually(
+        lambda: cluster.post("/v1/lookup", workspace=workspace, key="clé").get("hold") == "released"
+    )
+    assert cluster.figures(workspace) == (0, 0)
+
+
+def test_closing_settles_the_hold_and_later_work_is_billed_too(
+    client: Driver, cluster: Cluster, workspace: str, gate: Gate
+) -> None:
+    # A timeout of its own gets a client of its own.
+    gate.start(client, workspace, ["use", "close", "wait", "use", "use"], timeout_ms=29_000)
+    at_close = cluster.figures(workspace)
+    gate.open()
+    assert client.receive()["status"] == "returned"
+    assert (at_close, cluster.figures(workspace)) == ((1, 0), (3, 0))
+
+
+def test_a_process_that_is_stopped_during_the_work_settles_first(
+    client: Driver, cluster: Cluster, workspace: str, gate: Gate
+) -> None:
+    doomed = Driver(client.language, cluster)
+    gate.start(doomed, workspace, ["use", "use", "wait"])
+    doomed.signal(signal.SIGTERM)
+    doomed.stop()
+    assert cluster.figures(workspace) == (2, 0)
