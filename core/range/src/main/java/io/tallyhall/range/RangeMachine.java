@@ -3,6 +3,7 @@ package io.tallyhall.range;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
@@ -28,6 +29,7 @@ public final class RangeMachine implements StateMachine {
   public record Balance(
       String workspace,
       String ledger,
+      LimitSpec spec,
       long periodStartMs,
       long periodEndMs,
       long minted,
@@ -128,6 +130,7 @@ public final class RangeMachine implements StateMachine {
     return new Balance(
         account.name(),
         limit.name() + "#" + limit.id(),
+        limit.spec(),
         allotment.period().startMs(),
         allotment.period().endMs(),
         allotment.pool().cap(),

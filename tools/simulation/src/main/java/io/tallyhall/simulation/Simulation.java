@@ -53,7 +53,7 @@ final class Simulation {
             scenario.nodes(),
             scenario.replicas(),
             scenario.latencyNanos(),
-            new SmallSizes(world.newDice(), scenario, new ReplicaWatch(world)));
+            new SmallSizes(world.newDice(), scenario, new ReplicaWatch(world, history.periods())));
     workload = new Workload(world, cluster, history);
     nemesis = new Nemesis(world, cluster, scenario.faults(), workload.workspaces());
   }

@@ -39,6 +39,10 @@ public enum Fault {
   VANISHING_FILES,
   EMPTY_DISK,
   MACHINE_LOST,
+  /** A restart on a JDK whose zone rules differ. */
+  ZONE_UPDATE,
+  /** A spell on a JDK that lacks some zones. */
+  MISSING_ZONE,
   CLOCK_JUMP,
   /** Every clock is a year ahead, which no node may believe. */
   EVERY_CLOCK_AHEAD,

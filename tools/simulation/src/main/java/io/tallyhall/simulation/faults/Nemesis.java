@@ -213,6 +213,8 @@ public final class Nemesis {
           until(() -> diskLoss.deleteFiles(victim), () -> restartSometimes(victim));
       case EMPTY_DISK -> until(() -> diskLoss.wipe(victim), victim::start);
       case MACHINE_LOST -> once(() -> diskLoss.lose(victim));
+      case ZONE_UPDATE -> once(() -> target.changeJdk(true));
+      case MISSING_ZONE -> until(() -> target.changeJdk(false), () -> target.changeJdk(true));
       case CLOCK_JUMP -> jumpClock();
       case EVERY_CLOCK_AHEAD ->
           until(() -> world.setEveryClockAhead(YEAR_MS), () -> world.setEveryClockAhead(0));

@@ -24,7 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class History {
   private final Map<String, List<Exchange>> attemptsByWorkspace = new TreeMap<>();
   private final List<Exchange> calls = new ArrayList<>();
+  private final LoggedPeriods periods = new LoggedPeriods();
   private final Map<Exchange, Exchange> callsByAttempt = new LinkedHashMap<>();
+
+  public LoggedPeriods periods() {
+    return periods;
+  }
 
   /** An attempt that was made for {@code call}. */
   public void addAttempt(Exchange attempt, Exchange call) {
@@ -47,7 +52,7 @@ public final class History {
     callsByAttempt.forEach((attempt, call) -> CallCheck.check(call, attempt));
     Map<String, List<Exchange>> callsByKey = group(calls, History::decisionKey);
     for (List<Exchange> attempts : attemptsByWorkspace.values()) {
-      LimitStories limits = new LimitStories(group(attempts, History::changeKey).values());
+      LimitStories limits = new LimitStories(group(attempts, History::changeKey).values(), periods);
       BudgetCheck budget = new BudgetCheck(limits);
       List<KeyStory> keys = new ArrayList<>();
       group(attempts, History::decisionKey)

@@ -19,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  * replaces a limit only by one on the same meter whose periods never start at the same instants.
  */
 final class LimitStories {
+  private final LoggedPeriods periods;
   private final List<LimitStory> stories = new ArrayList<>();
 
   /** By name, whatever the spec: a replacement is no gap in these. */
   private final Map<String, LimitStory> names = new TreeMap<>();
 
   /** Takes the attempts of each put, delete and grant, in the order in which they began. */
-  LimitStories(Collection<List<Exchange>> changes) {
+  LimitStories(Collection<List<Exchange>> changes, LoggedPeriods periods) {
+    this.periods = periods;
     // Grants go last: a slow one may land on a limit that was put after it began.
     changes.stream()
         .sorted(
@@ -75,7 +77,7 @@ final class LimitStories {
   @Nullable LimitStory named(String name, long boundaryMs) {
     List<LimitStory> namesakes = named(name);
     return namesakes.stream()
-        .filter(story -> Period.of(story.spec, boundaryMs).startMs() == boundaryMs)
+        .filter(story -> story.hasBoundaryAt(boundaryMs))
         .findAny()
         .orElse(namesakes.isEmpty() ? null : namesakes.getFirst());
   }
@@ -91,14 +93,17 @@ final class LimitStories {
             .findAny()
             .orElse(null);
     if (story == null) {
-      story = new LimitStory(put.name(), put.spec());
+      story = newStory(put);
       stories.add(story);
     }
     deleteAllBut(story, put.name(), askedAt, seenAt);
     story.addChange(put.size(), askedAt, seenAt);
-    names
-        .computeIfAbsent(put.name(), name -> new LimitStory(name, put.spec()))
-        .addChange(put.size(), askedAt, seenAt);
+    names.computeIfAbsent(put.name(), _ -> newStory(put)).addChange(put.size(), askedAt, seenAt);
+  }
+
+  private LimitStory newStory(Request.PutLimit put) {
+    return new LimitStory(
+        put.name(), put.spec(), atMs -> periods.at(put.workspace(), put.name(), put.spec(), atMs));
   }
 
   private void deleteAllBut(@Nullable LimitStory kept, String name, long askedAt, long seenAt) {

@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One limit's changes, which the workload makes one at a time, and its periods' accounts. */
@@ -24,12 +25,14 @@ final class LimitStory {
 
   final String name;
   final LimitSpec spec;
+  private final LongFunction<Period> periodAt;
   private final List<Change> changes = new ArrayList<>();
   private final Map<Period, Account> accounts = new LinkedHashMap<>();
 
-  LimitStory(String name, LimitSpec spec) {
+  LimitStory(String name, LimitSpec spec, LongFunction<Period> periodAt) {
     this.name = name;
     this.spec = spec;
+    this.periodAt = periodAt;
   }
 
   /** The next change: a put of that size, or with none a delete. */
@@ -60,7 +63,7 @@ final class LimitStory {
             "a grant was made twice, or for another amount");
       }
     }
-    account(Period.startingAt(spec, first.periodStartMs(), done))
+    accountFrom(first.periodStartMs(), done)
         .topUps
         .add(new Account.TopUp(first.amount(), attempts.getFirst().start(), done.end()));
   }
@@ -94,11 +97,26 @@ final class LimitStory {
     return !changes.isEmpty() && changes.getFirst().seenAt() < instant;
   }
 
-  Account accountAt(long epochMs) {
-    return account(Period.of(spec, epochMs));
+  boolean hasBoundaryAt(long epochMs) {
+    return periodAt.apply(epochMs).startMs() == epochMs
+        || periodAt.apply(epochMs - 1).endMs() == epochMs;
   }
 
-  Account account(Period period) {
+  Account accountAt(long epochMs) {
+    return account(periodAt.apply(epochMs));
+  }
+
+  /** Of the period that an answer names by its start; a lifetime's start may be any instant. */
+  Account accountFrom(long startMs, Exchange source) {
+    Period period = periodAt.apply(startMs);
+    source.require(
+        period.endMs() == Answer.NEVER || period.startMs() == startMs,
+        "periods",
+        "no period starts then");
+    return account(period);
+  }
+
+  private Account account(Period period) {
     return accounts.computeIfAbsent(period, _ -> new Account(this, period));
   }
 

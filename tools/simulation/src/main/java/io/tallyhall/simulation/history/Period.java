@@ -2,11 +2,14 @@ package io.tallyhall.simulation.history;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.simulation.world.ZoneTable;
 import java.util.Objects;
 
 /** A span of time, worked out here by plain arithmetic rather than by the ledger's calendar. */
 public record Period(long startMs, long endMs) {
-  /** For minutes, hours and days in UTC, with or without an anchor, and for lifetimes. */
+  /**
+   * For minutes, hours and days at a fixed offset, with or without an anchor, and for lifetimes.
+   */
   public static Period of(LimitSpec spec, long atMs) {
     long length =
         switch (spec.period()) {
@@ -19,18 +22,10 @@ public record Period(long startMs, long endMs) {
     if (length == 0) {
       return new Period(0, Answer.NEVER);
     }
+    long midnightMs = -1_000L * ZoneTable.offsetSeconds(spec.timeZone());
     long start =
-        atMs - Math.floorMod(atMs - Objects.requireNonNullElse(spec.anchorMs(), 0L), length);
+        atMs
+            - Math.floorMod(atMs - Objects.requireNonNullElse(spec.anchorMs(), midnightMs), length);
     return new Period(start, start + length);
-  }
-
-  /** The period that an answer names by its start; a lifetime's start may be any instant. */
-  static Period startingAt(LimitSpec spec, long startMs, Exchange source) {
-    Period period = of(spec, startMs);
-    source.require(
-        period.endMs == Answer.NEVER || period.startMs == startMs,
-        "periods",
-        "no period starts then");
-    return period;
   }
 }

@@ -101,7 +101,7 @@ final class ReadCheck {
     long to = read.end();
     read.require(usage.deleted() || limit.mayExist(from, to), "P2", limit.name + " was deleted");
     read.require(!usage.deleted() || !limit.mustExist(from, to), "P2", limit.name + " is live");
-    Account account = limit.account(Period.startingAt(limit.spec, usage.periodStartMs(), read));
+    Account account = limit.accountFrom(usage.periodStartMs(), read);
     checkPeriod(read, account.period, usage);
     long leastUsed = account.sum(spending -> spending.leastUsed(from));
     long leastOverage = 0;

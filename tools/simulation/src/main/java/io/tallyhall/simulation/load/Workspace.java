@@ -12,6 +12,7 @@ import io.tallyhall.api.Status;
 import io.tallyhall.simulation.history.Violation;
 import io.tallyhall.simulation.world.Dice;
 import io.tallyhall.simulation.world.World;
+import io.tallyhall.simulation.world.ZoneTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -73,8 +74,11 @@ final class Workspace {
           period != PeriodKind.LIFETIME && dice.chance(0.7)
               ? Long.valueOf(world.epochMillis() + dice.between(1_000, 12_000))
               : null;
-      Limit limit =
-          new Limit("limit" + i, new LimitSpec(dice.pick(METERS), period, "UTC", anchorMs));
+      LimitSpec spec =
+          anchorMs != null && dice.chance(0.5)
+              ? new LimitSpec(dice.pick(METERS), period, ZoneTable.withMidnightAt(anchorMs), null)
+              : new LimitSpec(dice.pick(METERS), period, "UTC", anchorMs);
+      Limit limit = new Limit("limit" + i, spec);
       limit.other = period == PeriodKind.LIFETIME ? null : shifted(limit.spec);
       limits.add(limit);
     }
@@ -196,6 +200,9 @@ final class Workspace {
    */
   private LimitSpec shifted(LimitSpec spec) {
     long anchorMs = Objects.requireNonNullElse(spec.anchorMs(), 0L) + dice.between(1, 59_999);
+    if (ZoneTable.isDisputed(spec.timeZone())) {
+      anchorMs |= 1; // Any whole second may be a boundary there.
+    }
     return new LimitSpec(
         spec.meter(), dice.pick(List.of(PeriodKind.MINUTE, PeriodKind.HOUR)), "UTC", anchorMs);
   }

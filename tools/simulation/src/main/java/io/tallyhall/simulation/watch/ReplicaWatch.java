@@ -4,6 +4,8 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.range.RangeMachine.Balance;
 import io.tallyhall.replication.StateMachine;
+import io.tallyhall.simulation.history.LoggedPeriods;
+import io.tallyhall.simulation.history.Period;
 import io.tallyhall.simulation.history.Violation;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.Moment;
@@ -27,11 +29,13 @@ public final class ReplicaWatch {
   }
 
   private final World world;
+  private final LoggedPeriods periods;
   private final Map<String, Lineage> lineages = new HashMap<>();
   private final Conservation conservation = new Conservation();
 
-  public ReplicaWatch(World world) {
+  public ReplicaWatch(World world, LoggedPeriods periods) {
     this.world = world;
+    this.periods = periods;
   }
 
   /** Range machines that report here, for one process of a machine. */
@@ -76,6 +80,7 @@ public final class ReplicaWatch {
     Lineage lineage = lineage(name);
     if (!balances.equals(lineage.balances)) {
       world.trace(() -> host.name() + " holds " + balances);
+      balances.forEach(this::notePeriod);
       if (conservation.replace(lineage.balances, balances)) {
         host.reached(Moment.BUDGET_TRANSFER);
       }
@@ -85,6 +90,15 @@ public final class ReplicaWatch {
 
   void checkConservation() {
     conservation.check();
+  }
+
+  private void notePeriod(Balance balance) {
+    String limit = balance.ledger().substring(0, balance.ledger().indexOf('#'));
+    periods.add(
+        balance.workspace(),
+        limit,
+        balance.spec(),
+        new Period(balance.periodStartMs(), balance.periodEndMs()));
   }
 
   private Lineage lineage(String name) {

@@ -33,6 +33,7 @@ public final class Machine {
   private final Set<Long> identities = new LinkedHashSet<>();
   private NodeSettings settings;
   private MemoryDisk disk;
+  private ZoneTable zones;
   private @Nullable NodeProcess process;
   private boolean powered = true;
   private boolean retired;
@@ -48,6 +49,7 @@ public final class Machine {
     this.settings = settings;
     this.disk = new MemoryDisk(dice.random().split());
     this.usualClockErrorMs = dice.between(-30, 30);
+    this.zones = ZoneTable.draw(dice, true);
   }
 
   public String name() {
@@ -151,6 +153,16 @@ public final class Machine {
     names.forEach(name -> disk.takeFrom(source, name));
   }
 
+  /** Restarts on a JDK with other zone rules, which lacks some zones unless {@code complete}. */
+  public void changeJdk(boolean complete) {
+    zones = ZoneTable.draw(dice, complete);
+    world.trace(() -> name() + " gets " + zones);
+    if (process != null) {
+      kill();
+      start();
+    }
+  }
+
   /** Flips one bit in one file. */
   public void rotDisk() {
     rots++;
@@ -194,6 +206,10 @@ public final class Machine {
   List<Long> formerIdentities() {
     List<Long> all = List.copyOf(identities);
     return retired || all.isEmpty() ? all : all.subList(0, all.size() - 1);
+  }
+
+  ZoneTable zones() {
+    return zones;
   }
 
   long clockErrorMs() {

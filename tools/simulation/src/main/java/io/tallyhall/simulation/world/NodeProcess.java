@@ -50,7 +50,8 @@ public final class NodeProcess implements Workers, Clock {
         () -> {
           Environment environment =
               new Environment(
-                  this, new Timers(this), dice.random().split(), network, machine.disk(), this);
+                      this, new Timers(this), dice.random().split(), network, machine.disk(), this)
+                  .withZones(machine.zones());
           try {
             node = Node.open(machine.settings(), environment, tuning);
             machine.opened(node.id());
