@@ -53,7 +53,7 @@ class Version1Test {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {-8, -7, -9})
+  @ValueSource(ints = {-8, -7, -9, -13})
   void imagesKeepTheirPeriodsUnderOtherZoneRules(int hours) throws IOException {
     rig.zones = _ -> ZoneOffset.ofHours(hours);
     restoreImages();

@@ -114,7 +114,8 @@ public final class Periods {
       if (period.overlaps(homes) && !period.equals(homes)) {
         Allotment own = get(period);
         remove(Set.of(period));
-        keep(own.copyAs(period.contains(homes.middleMs()) ? homes : period.outside(homes)));
+        boolean same = period.contains(homes.middleMs()) || homes.contains(period.middleMs());
+        keep(own.copyAs(same ? homes : period.outside(homes)));
       }
     }
   }

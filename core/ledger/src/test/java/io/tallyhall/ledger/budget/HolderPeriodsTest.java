@@ -1,0 +1,37 @@
+package io.tallyhall.ledger.budget;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.plan.Plan;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A period that a holder worked out under version 1 gives way to home's, from 100 to 200. */
+class HolderPeriodsTest {
+  @ParameterizedTest
+  @CsvSource({
+    "90, 190, 100, 200",
+    "110, 210, 100, 200",
+    "190, 200, 100, 200",
+    "10, 110, 10, 100",
+    "190, 290, 200, 290"
+  })
+  void itKeepsItsFigures(long ownStart, long ownEnd, long start, long end) {
+    Account holder = new Account("w", Position.MIN, new Position(0, 1, 0), true);
+    holder.adopt(
+        Plan.EMPTY.with(new Limit(0, "t", 0, LimitSpec.of("t", PeriodKind.DAY), 0, 1, 1, true)));
+    holder.open(0, new Period(ownStart, ownEnd), 0);
+    holder.touch(0, ownStart).hold(0);
+
+    holder.open(0, new Period(100, 200), 0);
+
+    assertThat(holder.peek(0, 150).period()).isEqualTo(new Period(100, 200));
+    assertThat(holder.peek(0, start).period()).isEqualTo(new Period(start, end));
+    assertThat(holder.peek(0, start).figures().openHolds()).isEqualTo(1);
+  }
+}
