@@ -7,6 +7,7 @@ info:
     Checks, charges and reserves usage against limits, exactly once. Any node accepts any request.
     Every answer is JSON with a `status`, and a refusal is never a 2xx. `moving` and `busy` mean that
     this attempt charged nothing; `unknown` means that it may have. Resend all three with the same key.
+    A `replayed` answer that a node's own resend may have caused has the header `Tallyhall-Resent`.
 servers:
   - url: http://127.0.0.1:7400
     description: ./tallyhall dev, which asks for no token
@@ -569,6 +570,10 @@ components:
   responses:
     Denied:
       description: It does not fit. Trying again takes a new key.
+      headers:
+        Retry-After:
+          description: The seconds until `resets_at`, or a day for a lifetime limit.
+          schema: { type: integer }
       content: { application/json: { schema: { $ref: "#/components/schemas/Denied" } } }
     Closed:
       description: The key is voided, its hold has expired, or it is too old. Nothing was charged.

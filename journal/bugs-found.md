@@ -80,6 +80,11 @@ All were found by the simulation's demand for progress.
 | Moving a billing day took a DELETE and a PUT, and a rate limit on the same meter allowed charges between them | Each step was right alone. The simulation never changed a limit's period |
 | A PUT that reused an `Idempotency-Key` with other content was applied | The content was hashed into the change's id, so reuse looked like a new change, and a test asserted that as intended |
 | An anchor on the 1st at `+01:00`, with no zone, reset on the 28th | Parsing dropped the offset. Every test of an anchor with an offset also named a zone |
+| A call ended as `no_limit`, `not_found` or the like while an earlier try lay with a frozen leader, which later charged it (P6) | P6 was written, and judged, for `moving` and `busy` only. The simulation did not know which call an attempt belonged to, and counted any other ending as "in doubt"; see [refusals-in-doubt.md](refusals-in-doubt.md) |
+| Unread answers used up direct memory, and the allocation that then failed in a flush left its link silent for good | Requests were bounded, and answers assumed to be as small. Every caller in every test read promptly, and the simulation has no buffers; see [caller-memory.md](caller-memory.md) |
+| A slow name look-up stalled an I/O thread, and the Java client's only thread | Peers' links had their own resolver, but forwarding uses the client library, which had Netty's blocking default. Every test used addresses |
+| Pipelined writes overtook each other, a request ran after `Connection: close`, a half-closed caller was charged but not answered, and the absolute form got 404 | The pipelining tests sent only reads, and checked the order of answers. The rest was taken for Netty's job, and no test client did any of it |
+| A 429 had no `Retry-After`, answers had no `Date`, and HAProxy's default check got 405 | No test put a proxy or a balancer in front of a node |
 
 ## What the pattern says
 
