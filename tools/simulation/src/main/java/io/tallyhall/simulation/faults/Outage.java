@@ -100,11 +100,18 @@ final class Outage {
         .findFirst();
   }
 
-  private static boolean followsInAPair(ReplicaView view, long self) {
+  private boolean followsInAPair(ReplicaView view, long self) {
     return view.voters().size() == 2
         && view.voters().contains(self)
         && view.leader() != self
-        && !view.learners().isEmpty();
+        && running().stream().anyMatch(other -> isFitLearner(other, view));
+  }
+
+  /** It has heard from both voters, so the leader can promote it without the follower. */
+  private static boolean isFitLearner(Machine machine, ReplicaView pair) {
+    return pair.learners().contains(idOf(machine))
+        && machine.replicas().stream()
+            .anyMatch(v -> v.group() == pair.group() && v.waitsFor() == ReplicaView.Wait.NOTHING);
   }
 
   private List<Machine> running() {

@@ -26,6 +26,7 @@ public final class Cluster {
   private final int founders;
   private final int replicas;
   private final Tuner tuner;
+  private final ForkCheck forkCheck = new ForkCheck();
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Machine> byAddress = new HashMap<>();
   private BiConsumer<Moment, Machine> onMoment = (_, _) -> {};
@@ -181,6 +182,7 @@ public final class Cluster {
           @Override
           public void changed(ReplicaView replica) {
             machine.replicaChanged(replica);
+            forkCheck.check(machine, replica);
           }
 
           @Override
