@@ -329,6 +329,8 @@ public final class Nemesis {
   private void mixFiles(Machine victim) {
     diskLoss.mixFiles(victim);
     world.after(dice.scaleBetween(MILLI, SECOND), victim::start);
+    // Only a leader looks keys up, so only a leader shows that it lacks some.
+    world.after(dice.scaleBetween(SECOND / 2, 3 * SECOND), () -> operator.makeLeader(victim));
   }
 
   private void restore(Machine victim) {

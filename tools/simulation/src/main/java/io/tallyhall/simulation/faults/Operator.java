@@ -50,6 +50,23 @@ final class Operator {
         });
   }
 
+  /** Asks for the machine to lead every range that it has a replica of. */
+  void makeLeader(Machine machine) {
+    ask(
+        new AdminRequest.ListRanges(null),
+        reply -> {
+          if (reply instanceof AdminReply.Ranges listed) {
+            for (AdminReply.RangeInfo range : listed.ranges()) {
+              String from = range.leader();
+              String to = machine.name();
+              if (from != null && !from.equals(to) && range.replicas().contains(to)) {
+                ask(new AdminRequest.Move(range.id(), from, to, 0, true));
+              }
+            }
+          }
+        });
+  }
+
   void join() {
     if (joins++ < MAX_JOINS) {
       cluster.addMachine().start();
