@@ -85,6 +85,11 @@ All were found by the simulation's demand for progress.
 | A slow name look-up stalled an I/O thread, and the Java client's only thread | Peers' links had their own resolver, but forwarding uses the client library, which had Netty's blocking default. Every test used addresses |
 | Pipelined writes overtook each other, a request ran after `Connection: close`, a half-closed caller was charged but not answered, and the absolute form got 404 | The pipelining tests sent only reads, and checked the order of answers. The rest was taken for Netty's job, and no test client did any of it |
 | A 429 had no `Retry-After`, answers had no `Date`, and HAProxy's default check got 405 | No test put a proxy or a balancer in front of a node |
+| A handover counted as a vote. After its sender's disk was restored, one term had two leaders and an acknowledged entry was lost (P2, P9) | The restart rule assumes that a peer remembers every promise, and nobody checked the handover against that. The model had no handovers, and random faults met the order only in a seed outside the first 100,000 |
+| A damaged node forgot its damage after a minute, accepted `vouch` and served without acknowledged keys (P2, P9) | The simulated operator knew which disks were damaged and never vouched for one, and no outage lasted a minute |
+| `vouch --alone` acted on all of a node's ranges, and forked one whose learner had been promoted (P1) | That operator used it only on a healed network, in 1 seed of 100,000. The tests had one range, and a learner that answered |
+| `vouch` said "vouched" when it had changed nothing | The tests checked only its exit code |
+| `status` said `healthy` while a split's child had never had a leader, and named no wait for a restarted replica in a range that still decided | The simulated operator read the nodes' state, never `status`. Found in 4 seeds of 500 once it saw nothing else |
 
 ## What the pattern says
 

@@ -39,8 +39,11 @@ braft (182), etcd (7625) and CockroachDB (16749).
 - **No probing state.** A rejection names the last entry that could match, and the leader streams
   from there. A round number makes one loss cause one resend. A 5,000-entry divergent tail under
   20,000 new entries is repaired by one rejection; MicroRaft took 20 s, an entry a round trip.
-- **The handover carries the leader's vote.** Of three voters the successor needs no other, so it
-  serves after three hops and three syncs, two hops fewer than when it is told to stand.
+- **A handover tells the successor to stand.** At first it carried the leader's vote. That vote was
+  known only to a message in flight, so a restored sender could vote again in that term. Having the
+  successor void handovers from a node that has since asked it would also work, but is one more rule to
+  get right. The leader now syncs its vote while the handover travels, and gives it when asked. That is
+  two more hops and two fewer syncs in a row: 6 virtual ms either way.
 - **No read index and no lease.** See `reads-through-the-log.md`.
 
 With 500 groups of three replicas on one thread, no codec and no disk, an entry cost 0.5 to 1.2 µs
@@ -114,6 +117,4 @@ now asks when a candidate asks it, and votes once every member has answered and 
 
 A pair that lost one disk for good stayed down, though its survivor had every committed entry. Keeping
 the dead third voter longer only moves the window, so the survivor can now drop the other on an
-operator's word. That word is a flag of its own: a plain `vouch` is safe on both sides of a partition,
-and this is not. The survivor first asks every member for 800 ms, and gives up if the other answers or
-a learner shows a promotion. The models do not cover this step.
+operator's word; see [vouch.md](vouch.md).

@@ -77,6 +77,8 @@ was wrong and one range stayed down: its removal had been logged and not committ
 A job on a worker thread runs in one piece, though the process can die at any disk call inside it. Data
 races are therefore out of reach.
 
+The operator of those runs knew which disks were sound. [vouch.md](vouch.md) says what replaced it.
+
 ## 100,000 seeds
 
 Seeds 1 to 100,000 at commit `e94b703` took 2.4 minutes on twenty 8-core AMD EPYC virtual machines, at

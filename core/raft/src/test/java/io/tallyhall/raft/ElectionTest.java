@@ -110,7 +110,9 @@ class ElectionTest {
 
     assertThat(group.node(1).applied).containsExactly("in flight");
     assertThat(group.raft(1).leader()).isEqualTo(2);
-    assertThat(group.await(group.node(2)::isServing)).as("3 hops, 3 syncs").isEqualTo(6);
+    assertThat(group.await(group.node(2)::isServing))
+        .as("5 hops, and 1 sync that overlaps none")
+        .isEqualTo(6);
   }
 
   @Test

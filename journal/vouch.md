@@ -1,0 +1,65 @@
+# Vouch: an operator's word, from one who cannot know the truth
+
+## The problem
+
+A restarted replica waits to hear from every member. If one is lost for good, only an operator can end
+the wait. `vouch` first meant "this disk is not an old copy", and ended the recovery of every replica
+on the node. An outside check showed that following the runbook could lose data in two ways. A node
+forgot after a minute that its disk had been damaged. And `--alone`, true of the range that `status`
+named, also split off another whose second voter was only out of reach.
+
+The simulation had missed both, because its operator looked at the simulated disks first.
+
+## What the word means now
+
+An operator can know that a machine is gone, but not what a disk has lost. So `vouch` now excuses only
+the members that do not answer. The replica still asks the rest and still votes only for their best
+log. That is safe on any disk while lost and old disks together are a minority, which is the limit of
+P9 anyway. With five replicas the old rule was not.
+
+The first version kept the answers already heard. Spin broke it in seconds: C answers the restarted B,
+then elects A with B's forgotten vote, and A is lost. Giving up on a node now starts a new round.
+
+## Remembering damage
+
+A damaged disk cannot list the groups that it has forgotten.
+
+| Option | Against |
+|---|---|
+| A longer timer | Any outage can be longer. |
+| One mark, cleared when the directory lists no range that the node lacks | The directory lags behind splits, and may be what is down. |
+| **Every group counts as damaged until its replica here has recovered** | The mark never leaves the folder, so an empty replica made there years later cannot be vouched for. |
+
+The last needs one log record for each repair, and a list in the checkpoint. Its cost falls only on a
+node that was once damaged, has missed a split, and has then lost a peer for good.
+
+## Going on alone
+
+Nothing commits in a pair without both voters, unless the other has promoted a learner. So the survivor
+asks all members for 800 ms. It used to go on unless a learner showed a promotion, and now needs every
+learner to answer. If the other voter and the learner are both lost, the range stays down: they may have
+been a majority.
+
+Without `--range`, the command is accepted only if all of the node's leaderless pairs lack the same
+voter, since the word is then equally true of each.
+
+## The simulated operator
+
+It starts what can be started, and then runs whatever `status` advises. That failed 4 seeds of 500 at
+once, all because `status` did not name the wait. Two long outages make it wrong about a node being
+lost: one beside a damaged disk, and one that cuts off a voter of a pair.
+
+At first the planted `--alone` bug was caught by 1 seed in 200. It forked ranges that no request
+reached, so the replicas had nothing to disagree on. Each term's leader and each generation's voters
+are now compared too.
+
+| Planted bug | Faults | Seeds of 200 that catch it |
+|---|---|--:|
+| `handover-is-a-vote` | `OLD_DISK_AT_A_HANDOVER` | 16 |
+| `damage-is-forgotten` | `BIT_ROT` | 5 |
+| `alone-in-every-range` | `PARTITION` | 8 |
+
+## What no node can tell
+
+- A whole old copy, or a log that lost only its last write, beside a lost node of three.
+- That both voters of a pair were told to go on alone, on the two sides of a partition.
