@@ -111,3 +111,19 @@ loosens a check, and made each run once, side by side on 8 cores each of a busy 
   Marking 1% of `voided` (53) or `granted` (4) passes. The two new runs needed the excuse 2 and 4 times.
 - **The simulation** passes seeds 1 to 1,000.
 - **Neither change came with a test.** The checker's own test of the cap covers only the first three outcomes.
+
+## An exact rule for `marks`
+
+Three caps in a row had only made the excuse smaller. The cause was that a caller could not see a node's own resend, so the
+product now shows it: `Tallyhall-Resent` names each call whose replay came while another of the node's tries was in doubt. A lone
+mark needs that header, and a fault or a long wait as before. Nothing is excused by count.
+
+- **A header, not a field,** since a repeated answer's body must equal the first. It is a bit mask, so a full batch needs 250 characters.
+- **Storing an attempt's id with each record** would make the mark itself exact, but adds a third to the size of every record.
+- **`expired` is now always marked.** One in ten was not, when the attempt came before the sweep, and no caller could check which.
+- **Measured** in a run of 90 s on three nodes: 62,689 marks judged, two of which needed the header. Marking one lone `allowed`, `denied`,
+  `committed` or `granted` in a copy of that history fails the check.
+- **Still unseen:** a node that sets both the mark and the header wrongly during a fault. `ForwardedCallsTest` and `ResenderTest` cover the header.
+
+The same run showed that the checker still let a raise lower a limit that a cut had stopped, and so failed the corrected ledger. It now demands
+that the limit stays.

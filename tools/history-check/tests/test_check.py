@@ -192,6 +192,23 @@ class CheckTest(unittest.TestCase):
         both(amend("refused", status="lost"), charged("c", 5))(script)
         assert not check(script.history()).broken
 
+    def test_a_raise_keeps_the_limit_at_which_a_cut_stopped(self) -> None:
+        for limit, broken in ((60, False), (55, True)):
+            script = Script()
+            held = answer("allowed", decided_at=at(17.5), hold="open", expires_at=at(47.5))
+            script.add("hold", 17.5, "reserve", held, key="r", amounts=tokens(5), ttl_ms=30_000)
+            script.amend("after cut", usage=usage(60, 55, 5, next_limit=20))
+            script.add("give back", 19.2, "release", answer("released"), key="r")
+            record = {"decision": "allowed", "amounts": tokens(5), "hold": "released"}
+            script.add("lookup r", 80, "lookup", held | record | {"status": "found"}, key="r")
+            small = script.calls["cut"].answer | {"limit": 21, "version": 4}
+            put = {"name": "tokens", "key": "small", "limit": 21, "period": "minute"}
+            script.add("small raise", 19.6, "put", small, **put)
+            script.add(
+                "read it", 19.8, "usage", answer("ok", usage=usage(limit, 55, next_limit=21))
+            )
+            assert ("cuts" in check(script.history()).broken) == broken
+
     def test_a_read_during_a_cut_may_show_either_size(self) -> None:
         for size in (100, 20):
             script = Script()

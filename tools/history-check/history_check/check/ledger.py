@@ -125,6 +125,9 @@ class Ledger:
                 asked = change.request["limit"] + granted
                 least = max(asked, self.least_taken(span))
                 most = max(asked, min(last.most, self.most_taken(span)))
+                if asked >= last.asked:
+                    # A raise takes nothing, even if an earlier cut stopped above it.
+                    least, most = max(least, last.least), max(asked, last.most)
                 if span.latest > self.end - CLOCK_SECONDS:
                     least, most = min(least, last.least), max(most, last.most)
                 sizes.append(Size(least, most, asked, change))
