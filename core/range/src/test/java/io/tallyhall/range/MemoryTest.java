@@ -51,13 +51,23 @@ class MemoryTest {
   }
 
   @Test
-  void soDoItsGrants() {
+  void aSmallWorkspaceGoesOnWhenLargeOnesHaveLeftNothing() {
+    untilRefused(n -> Request.Decide.reserve(SHOP, "h" + n, tokens(1), HOUR_MS));
+    Request reserve = Request.Decide.reserve("other", "k", tokens(1), HOUR_MS);
+    rig.budgetBytes = rig.usedBytes() / 2;
+    assertThat(rig.ask(reserve).status()).isEqualTo(Status.BUSY);
+    rig.budgetBytes = rig.usedBytes() - 1;
+    assertThat(rig.ask(reserve).status()).isEqualTo(Status.ALLOWED);
+  }
+
+  @Test
+  void oneWorkspacesGrantsLeaveRoomForItsNeighbours() {
     untilRefused(n -> new Request.Grant(SHOP, "tokens", "g" + n, 1));
     assertOthersCanGrow();
   }
 
   @Test
-  void soDoItsLimitsAndTheirChanges() {
+  void oneWorkspacesLimitsLeaveRoomForItsNeighbours() {
     untilRefused(
         n ->
             n % 2 == 0

@@ -47,6 +47,14 @@ public final class MemoryGuard {
   /** New workspaces stop here, which leaves the rest to those that exist. */
   private static final double SHARE_FOR_NEW_WORKSPACES = 0.875;
 
+  /**
+   * Many large workspaces, a repair or a restart with less heap can leave nothing free. Small ones
+   * then go on into the heap's margin.
+   */
+  private static final double SHARE_FOR_SMALL_WORKSPACES = 1.25;
+
+  private static final long SMALL_BYTES = 64 << 10;
+
   private final StateBudget budget;
   private final Map<Growth, Long> refusals = new EnumMap<>(Growth.class);
 
@@ -91,8 +99,13 @@ public final class MemoryGuard {
   }
 
   private @Nullable Answer admit(Term term, Growth growth, long takenBytes, long bytes) {
+    if (takenBytes <= SMALL_BYTES) {
+      long free = budget.freeBytes(term.range(), SHARE_FOR_SMALL_WORKSPACES) - promisedBytes;
+      return decide(term, growth, bytes, bytes <= free);
+    }
     long free = budget.freeBytes(term.range(), 1) - promisedBytes;
-    return decide(term, growth, bytes, takenBytes + bytes <= free);
+    // All that is not yet applied may be this workspace's own.
+    return decide(term, growth, bytes, takenBytes + promisedBytes + bytes <= free);
   }
 
   private @Nullable Answer decide(Term term, Growth growth, long bytes, boolean fits) {
