@@ -32,6 +32,7 @@ final class Simulation {
   private static final long PATIENCE = 15 * SECOND;
 
   private static final int MAX_WAITS = 4;
+  private static final long LAST_HOLDS_MS = 2_000;
   private static final int OUTAGE_KEYS = 40;
 
   private final World world;
@@ -93,6 +94,9 @@ final class Simulation {
     complete("asking for every key again", workload::askForEveryKey);
     nemesis.restartEverything();
     complete("asking for every key after a restart", workload::askForEveryKey);
+    if (dice.chance(0.25)) {
+      letHoldsExpireInAFreeze();
+    }
     complete("spending the rest", workload::spendTheRest);
     demand("answering every attempt", workload::nothingIsUnanswered);
     cluster.machines().forEach(Machine::kill);
@@ -113,6 +117,9 @@ final class Simulation {
       world.reached("flood");
       workload.flood(dice.between(0, duration));
     }
+    if (dice.chance(0.3)) {
+      workload.abandonHolds(dice.between(0, duration / 2));
+    }
     world.runFor(duration);
     healAndAudit(startMs);
   }
@@ -126,6 +133,13 @@ final class Simulation {
     complete("settling keys", workload::settleKeys);
     complete("reading usage", () -> workload.auditSince(startMs));
     demand("getting ready", cluster::isReady);
+  }
+
+  private void letHoldsExpireInAFreeze() {
+    Runnable spend = workload.holdTheRest(LAST_HOLDS_MS);
+    demand("holding the rest", workload::isIdle);
+    cluster.leap((LAST_HOLDS_MS + dice.between(1_500, 5_000)) * MILLI);
+    complete("spending what expired holds had", spend);
   }
 
   private void complete(String step, Runnable calls) {

@@ -18,6 +18,7 @@ final class SmallSizes implements Cluster.Tuner {
   private final StorageSettings storage;
   private final ReplicationSettings replication;
   private final PlacementSettings placement;
+  private final int expiringAtOnce;
   private final ReplicaWatch watch;
 
   SmallSizes(Dice dice, Scenario scenario, ReplicaWatch watch) {
@@ -46,11 +47,17 @@ final class SmallSizes implements Cluster.Tuner {
                 ? LONGER_THAN_ANY_OUTAGE_MS
                 : dice.scaleBetween(1_000, 12_000),
             dice.chance(0.7));
+    expiringAtOnce = dice.pickInt(1, 4, Tuning.DEFAULTS.expiringAtOnce());
   }
 
   @Override
   public Tuning tune(Machine machine, ReplicaListener listener) {
     return new Tuning(
-        storage, replication, placement, ranges -> watch.watch(machine, ranges), listener);
+        storage,
+        replication,
+        placement,
+        ranges -> watch.watch(machine, ranges),
+        listener,
+        expiringAtOnce);
   }
 }

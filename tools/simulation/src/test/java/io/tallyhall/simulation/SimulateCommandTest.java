@@ -24,6 +24,7 @@ class SimulateCommandTest {
         .contains(Stream.of(Moment.values()).map(moment -> "aimed at " + moment + " ").toList())
         .contains("COMMIT with a shortfall", "RECORD with a shortfall", "RESERVE CONFLICT")
         .contains("limit replaced", "PutLimit MISMATCH", "DeleteLimit MISMATCH")
+        .contains("so it can open no hold", "expired holds are being")
         .contains("CHARGE TOO_OLD", "with a shortfall", "replica dropped", "200 seeds, 0 failed");
   }
 

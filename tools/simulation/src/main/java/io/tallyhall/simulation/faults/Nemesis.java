@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Strikes at random times and at delicate moments, and undoes every fault when told to heal. */
 public final class Nemesis {
@@ -203,6 +204,7 @@ public final class Nemesis {
               () -> target.setDiskSlowdown(dice.scaleBetween(5, 1_000)),
               () -> target.setDiskSlowdown(1));
       case FULL_DISK -> fillDisk(target.disk());
+      case FULL_HEAP -> fillHeap(target.process());
       case FAILED_SYNC -> once(target.disk()::failNextSync);
       case BIT_ROT -> until(() -> diskLoss.rot(victim), () -> restartSometimes(victim));
       case OLD_DISK -> until(() -> diskLoss.takeBackup(victim), () -> restore(victim));
@@ -292,6 +294,15 @@ public final class Nemesis {
   private Runnable fillDisk(MemoryDisk disk) {
     disk.setCapacity(disk.usedBytes() + dice.scaleBetween(1, 100_000) - 1);
     return () -> disk.setCapacity(Long.MAX_VALUE);
+  }
+
+  private Runnable fillHeap(@Nullable NodeProcess process) {
+    if (process == null) {
+      return () -> {};
+    }
+    long percent = dice.between(60, 100);
+    process.input(node -> node.limitState(node.stats().state().usedBytes() * percent / 100));
+    return () -> process.input(node -> node.limitState(Long.MAX_VALUE));
   }
 
   private Runnable dieSoon(MemoryDisk disk) {

@@ -7,7 +7,6 @@ import static io.tallyhall.simulation.history.Exchange.nanos;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Amounts;
-import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
@@ -122,9 +121,8 @@ final class KeyStory {
     long expiry = promisedExpiry(NEVER);
     boolean revealed = attempts.stream().anyMatch(KeyStory::showsLastExpiry);
     for (Exchange attempt : attempts) {
-      if (op(attempt) == Op.COMMIT
-          || (attempt.answer() instanceof Answer.Allowed first && !first.replayed())) {
-        // A waiting commit holds expiry off, and a hold in a stalled log cannot be swept yet.
+      if (op(attempt) == Op.COMMIT) {
+        // A waiting commit holds expiry off.
         expiry = Math.max(expiry, attempt.end());
       } else if (op(attempt) == Op.EXTEND && attempt.status() == Status.UNKNOWN && !revealed) {
         expiry = Math.max(expiry, attempt.end() + request(attempt).ttlMs() * MILLI + CLOCK_ERROR);

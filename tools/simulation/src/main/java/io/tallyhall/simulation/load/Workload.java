@@ -19,11 +19,17 @@ import java.util.Map;
 /** A seeded mix of every call, with resends, hedges and settlements racing each other. */
 public final class Workload {
   private static final int FLOOD_KEYS = 2_500;
+  private static final int HOLDS_FOR_THE_REST = 24;
+  private static final int MOST_WORKSPACES = 8;
 
   private final World world;
   private final Dice dice;
   private final Callers callers;
   private final List<Workspace> workspaces = new ArrayList<>();
+
+  /** Signed up in this round. They are audited with it, and used in the next. */
+  private final List<Workspace> newcomers = new ArrayList<>();
+
   private final List<Key> keys = new ArrayList<>();
   private final double reserveShare;
   private final double recordShare;
@@ -38,7 +44,7 @@ public final class Workload {
     this.dice = world.newDice();
     this.callers = new Callers(world, cluster, history);
     for (int i = dice.pickInt(1, 1, 2, 2, 3, 6); i > 0; i--) {
-      workspaces.add(new Workspace("w" + dice.between(100, 999) + "-" + i, world, callers));
+      workspaces.add(new Workspace("w" + dice.between(100, 999) + "-" + i, world, callers, false));
     }
     reserveShare = dice.pickInt(0, 30, 60, 90) / 100.0;
     recordShare = dice.pickInt(0, 10, 50) / 100.0;
@@ -51,6 +57,8 @@ public final class Workload {
   }
 
   public void putMissingLimits() {
+    workspaces.addAll(newcomers);
+    newcomers.clear();
     workspaces.forEach(Workspace::putMissingLimits);
   }
 
@@ -65,6 +73,22 @@ public final class Workload {
         later(burstAt + dice.between(0, spread), this::arrive);
       }
     }
+  }
+
+  /** Holds that end in the same instant, more than a small sweep takes, and that nobody settles. */
+  public void abandonHolds(long afterNanos) {
+    later(
+        afterNanos,
+        () -> {
+          Workspace workspace = workspaces.getFirst();
+          long ttlMs = dice.scaleBetween(100, 3_000);
+          for (long left = dice.scaleBetween(10, 200); left > 0; left--) {
+            Request.Decide reserve =
+                admission(workspace, Op.RESERVE, workspace.someAmounts(), ttlMs);
+            keys.add(new Key(callers, dice, reserve, Amounts.NONE));
+            keys.getLast().admit();
+          }
+        });
   }
 
   /** Enough requests in a few milliseconds to fill batches and queues, and to be refused. */
@@ -105,6 +129,27 @@ public final class Workload {
     }
   }
 
+  /**
+   * Reserves all that remains of each workspace, in many holds that nobody settles.
+   *
+   * @return checks and charges half of that, which fits only once most of them are swept
+   */
+  public Runnable holdTheRest(long ttlMs) {
+    List<Request.Decide> afterwards = new ArrayList<>();
+    for (Workspace workspace : workspaces) {
+      workspace.spendTheRest(
+          (rest, _) -> {
+            for (int i = 0; i < HOLDS_FOR_THE_REST; i++) {
+              Amounts piece = divided(rest, HOLDS_FOR_THE_REST);
+              callers.insist(admission(workspace, Op.RESERVE, piece, ttlMs), _ -> {});
+            }
+            afterwards.add(Request.Decide.check(workspace.name, divided(rest, 2)));
+            afterwards.add(admission(workspace, Op.CHARGE, divided(rest, 2), 0));
+          });
+    }
+    return () -> afterwards.forEach(request -> callers.insist(request, _ -> {}));
+  }
+
   public boolean isIdle() {
     return callers.areIdle();
   }
@@ -122,6 +167,7 @@ public final class Workload {
     Workspace workspace = dice.chance(0.5) ? workspaces.getFirst() : dice.pick(workspaces);
     newKey(workspace);
     maybe(changeShare, workspace::changeALimit);
+    maybe(changeShare / 2, this::signUp);
     maybe(grantShare, workspace::grant);
     maybe(0.12, workspace::read);
     maybe(0.02, workspace::browse);
@@ -129,6 +175,14 @@ public final class Workload {
         0.06,
         () -> callers.call(Request.Decide.check(workspace.name, workspace.someAmounts()), _ -> {}));
     maybe(0.3, () -> dice.pick(keys).askAgain());
+  }
+
+  private void signUp() {
+    int count = workspaces.size() + newcomers.size();
+    if (count < MOST_WORKSPACES) {
+      newcomers.add(new Workspace("late-" + count, world, callers, true));
+      newcomers.getLast().putMissingLimits();
+    }
   }
 
   private void newKey(Workspace workspace) {
@@ -169,6 +223,12 @@ public final class Workload {
     Map<String, Long> amounts = held.toMap();
     amounts.replaceAll((_, amount) -> dice.between(0, dice.chance(0.5) ? amount : 3 * amount + 1));
     return dice.chance(0.2) ? Amounts.NONE : Amounts.of(amounts);
+  }
+
+  private static Amounts divided(Amounts whole, int parts) {
+    Map<String, Long> amounts = whole.toMap();
+    amounts.replaceAll((_, amount) -> amount / parts);
+    return Amounts.of(amounts);
   }
 
   private void maybe(double probability, Runnable action) {

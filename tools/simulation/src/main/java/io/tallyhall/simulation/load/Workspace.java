@@ -54,7 +54,10 @@ final class Workspace {
   private boolean changing;
   private int grantsMade;
 
-  Workspace(String name, World world, Callers callers) {
+  /**
+   * {@code amidFaults} keeps to UTC, since a leader that lacks a zone refuses a new limit in it.
+   */
+  Workspace(String name, World world, Callers callers, boolean amidFaults) {
     this.name = name;
     this.world = world;
     this.callers = callers;
@@ -75,7 +78,7 @@ final class Workspace {
               ? Long.valueOf(world.epochMillis() + dice.between(1_000, 12_000))
               : null;
       LimitSpec spec =
-          anchorMs != null && dice.chance(0.5)
+          anchorMs != null && !amidFaults && dice.chance(0.5)
               ? new LimitSpec(dice.pick(METERS), period, ZoneTable.withMidnightAt(anchorMs), null)
               : new LimitSpec(dice.pick(METERS), period, "UTC", anchorMs);
       Limit limit = new Limit("limit" + i, spec);

@@ -69,6 +69,11 @@ final class WatchedRange implements StateMachine {
   }
 
   @Override
+  public long heapBytes() {
+    return range.heapBytes();
+  }
+
+  @Override
   public void lead(Replica replica) {
     range.lead(replica);
   }
