@@ -78,8 +78,7 @@ public final class Diagnosis {
       for (long voter : group.voters()) {
         live += up.contains(voter) ? 1 : 0;
       }
-      List<StuckOn> stuck = new ArrayList<>(stuckByGroup.getOrDefault(group.group(), List.of()));
-      stuck.removeIf(each -> !group.voters().contains(each.node()));
+      List<StuckOn> stuck = stuckAmong(group, group.voters());
       ranges += group.group() == ReplicaHost.DIRECTORY ? 0 : 1;
       underReplicated += live < Math.max(wantedReplicas, group.voters().size()) ? 1 : 0;
       moving += group.learners().isEmpty() ? 0 : 1;
@@ -123,6 +122,8 @@ public final class Diagnosis {
     }
     return waitForSilentNode(group, stuck)
         .or(() -> waitOfEmptyReplicas(group, stuck))
+        // A learner's vote is needed if its promotion is in the logs but not yet committed.
+        .or(() -> waitForSilentNode(group, stuckAmong(group, group.learners())))
         .orElseGet(
             () ->
                 down.isEmpty() || nodesOf(stuck, Stuck::damaged).isEmpty()
@@ -156,8 +157,7 @@ public final class Diagnosis {
   }
 
   private AdminReply.Wait explainPair(Descriptor group, List<Long> down) {
-    List<StuckOn> stuck = stuckByGroup.getOrDefault(group.group(), List.of());
-    if (nodesOf(stuck, Stuck::damaged).stream().anyMatch(group.nodes()::contains)) {
+    if (!nodesOf(stuckAmong(group, group.nodes()), Stuck::damaged).isEmpty()) {
       return waitOf(group, down, "its other replica, since a disk was damaged: start %s");
     }
     if (!downAmong(group.learners()).isEmpty()) {
@@ -167,6 +167,12 @@ public final class Diagnosis {
     long survivor = group.voters().stream().filter(up::contains).findAny().orElseThrow();
     String text = "its other replica: start %1$s or, if lost for good, vouch for %2$s alone";
     return advise(group, down, text, survivor, true);
+  }
+
+  private List<StuckOn> stuckAmong(Descriptor group, List<Long> nodes) {
+    return stuckByGroup.getOrDefault(group.group(), List.of()).stream()
+        .filter(each -> nodes.contains(each.node()))
+        .toList();
   }
 
   private List<Long> downAmong(List<Long> nodes) {

@@ -1,0 +1,82 @@
+package io.tallyhall.cluster.directory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.cluster.admin.AdminReply.Advice;
+import io.tallyhall.cluster.admin.AdminReply.Health;
+import io.tallyhall.cluster.admin.AdminReply.Wait;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Stuck;
+import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.replication.ReplicaView;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Node 1 is down in every case. */
+class DiagnosisTest {
+  private static final long RANGE = 7;
+  private static final Stuck LEADERLESS = stuck(ReplicaView.Wait.LEADER, false);
+  private static final Stuck WAITS_FOR_1 = stuck(ReplicaView.Wait.PEERS, false, 1L);
+
+  private final Diagnosis diagnosis = new Diagnosis(node -> "n" + node);
+
+  @Test
+  void aLearnerIsAdvisedWhenTheVotersElectNobody() {
+    up(2, LEADERLESS);
+    up(3, LEADERLESS);
+    up(4, WAITS_FOR_1);
+
+    Health health = health(List.of(1L, 2L, 3L), List.of(4L));
+
+    assertThat(health.unavailable()).map(Wait::vouch).containsExactly(new Advice("n4", false));
+  }
+
+  @Test
+  void aRestartedVoterIsNamedThoughItsRangeDecides() {
+    up(2, WAITS_FOR_1);
+    List.of(3, 4, 5).forEach(node -> diagnosis.up(node, null));
+
+    Health health = health(List.of(1L, 2L, 3L, 4L, 5L), List.of());
+
+    assertThat(health.unavailable()).isEmpty();
+    assertThat(health.recovering()).map(Wait::vouch).containsExactly(new Advice("n2", false));
+  }
+
+  @Test
+  void ofTwoEmptyReplicasTheUndamagedOneIsAdvised() {
+    up(2, stuck(ReplicaView.Wait.SNAPSHOT, true));
+    up(3, stuck(ReplicaView.Wait.SNAPSHOT, false));
+    up(4, LEADERLESS);
+
+    Health health = health(List.of(2L, 3L, 4L), List.of());
+
+    assertThat(health.unavailable()).map(Wait::vouch).containsExactly(new Advice("n3", false));
+  }
+
+  @Test
+  void nobodyIsAdvisedToGoOnAloneBesideADamagedLearner() {
+    up(2, LEADERLESS);
+    up(3, stuck(ReplicaView.Wait.SNAPSHOT, true));
+
+    Health health = health(List.of(1L, 2L), List.of(3L));
+
+    assertThat(health.unavailable()).singleElement().matches(wait -> wait.vouch() == null);
+  }
+
+  private static Stuck stuck(ReplicaView.Wait wait, boolean damaged, Long... unheard) {
+    return new Stuck(RANGE, wait, List.of(unheard), damaged, null);
+  }
+
+  private void up(long node, Stuck stuck) {
+    var member = new Member(node, 1, "n" + node, "", "", "", "", "", 0, 0);
+    diagnosis.up(node, new Report(member, Load.NONE, List.of(), List.of(stuck), List.of(), true));
+  }
+
+  private Health health(List<Long> voters, List<Long> learners) {
+    var range = new Descriptor(RANGE, Bounds.ALL, 1, 1, 0, voters, learners);
+    return diagnosis.health(5, List.of(range), 3, "n2");
+  }
+}
