@@ -21,7 +21,7 @@ def tokens(amount: int) -> Json:
 def usage(limit: int, used: int, held: int = 0, **more: Any) -> list[Json]:
     figures = {"limit": limit, "used": used, "held": held, "remaining": limit - used - held}
     period = {"period_start": at(0), "period_end": at(60), "final": False}
-    return [{"name": "tokens"} | figures | period | more]
+    return [{"name": "tokens", "overage": 0} | figures | period | more]
 
 
 def answer(status: str, **fields: Any) -> Json:

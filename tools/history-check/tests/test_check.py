@@ -129,6 +129,7 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
         "the excess fitted",
         both(amend("commit", **SHORT), amend("lookup h", committed=tokens(22))),
     ),
+    ("shortfall", "overage from nowhere", amend("read", usage=usage(100, 55, overage=1))),
     ("shortfall", "more than was asked", amend("lookup h", committed=tokens(26))),
     ("extend", "an extension lost", amend("lookup h", expires_at=at(11))),
     ("expiry", "still held", amend("read", usage=usage(100, 55, held=10))),

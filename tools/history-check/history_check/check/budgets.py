@@ -77,8 +77,9 @@ def _judge_shortfall(ledgers: Ledgers, key: Key, report: Report) -> None:
             if short:
                 span = holds.ended(key)
                 limits = ledgers.capping(meter)
-                # The hold itself is in the commit, so it must not count a second time.
-                room = min(_room(ledgers.at(it, key.decided_at), span) + held for it in limits)
+                # The hold is in the commit, and the tightest limit took none of the shortfall.
+                own = held + (asked - key.record["committed"][meter] if len(limits) > 1 else 0)
+                room = min(_room(ledgers.at(it, key.decided_at), span) + own for it in limits)
                 if room > 0:
                     key.breach(report, "shortfall", f"{room} more {meter} fitted", commit)
 

@@ -41,11 +41,9 @@ class Ledger:
         shares_meter: bool,
     ) -> None:
         self.limit = limit
-        self.shares_meter = shares_meter
-        """If so, a shortfall may be another limit's, and this one may have taken some of it."""
-        shortfalls: list[tuple[Span, int]] = []
         self.start, self.end = period
         charges: list[tuple[Span, int]] = []
+        shortfalls: list[tuple[Span, int]] = []
         reservations: list[tuple[Span, Span, int, int]] = []
         for key in keys:
             amount = key.record["amounts"][limit.meter]
@@ -61,6 +59,7 @@ class Ledger:
         work = spent + shortfalls
         self.least_work = Total((span.latest, amount) for span, amount in work).by
         self.most_work = Total((span.earliest, amount) for span, amount in work).by
+        # A shortfall may be another limit's, and this one may have taken some of it.
         usable = work if shares_meter else spent
         self.most_used = Total((span.earliest, amount) for span, amount in usable).by
         self._opened = Total((opened.earliest, held) for opened, _, held, _ in reservations).by

@@ -112,7 +112,7 @@ def _judge_figures(read: Read) -> None:
     read.within("P2" if closing else "P7", "used", used, ledger.least_used(span.earliest), FOREVER)
     read.within("P1" if closing else "P7", "used", used, 0, ledger.most_used(span.latest))
     read.within("P7", "used + held", used + held, ledger.least_taken(span), FOREVER)
-    work, known_at = used + row.get("overage", 0), FOREVER if row["final"] else span.earliest
+    work, known_at = used + row["overage"], FOREVER if row["final"] else span.earliest
     least, most = ledger.least_work(known_at), ledger.most_work(span.latest)
     read.within("shortfall", "used + overage", work, least, most)
     read.within("expiry", "held", held, 0, ledger.most_held(span))
