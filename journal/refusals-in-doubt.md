@@ -23,4 +23,4 @@ meter on a slow node still gets `no_limit`. Before, that late refusal ended the 
 ## Judging it
 
 The simulation's judge knew a key's attempts, but not which call had made each. It now does, and `CallCheck` fails any "nothing
-changed" whose call has an attempt that may have acted. That needs no late limit, so the planted bug was caught by seed 138.
+changed" whose call has an attempt that may have acted. That needs no late limit, and 6 of 200 seeds catch the planted bug.
