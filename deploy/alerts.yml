@@ -53,6 +53,16 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "Raise index-memory-mb, or add nodes."}
+      - alert: TallyhallStateFilling
+        expr: tallyhall_state_bytes / tallyhall_state_max_bytes > 0.7
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "New workspaces will soon be refused. Raise -Xmx, or add nodes."}
+      - alert: TallyhallRefusingForMemory
+        expr: sum by (kind) (rate(tallyhall_state_refusals_total[5m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "A workspace has used its share of the heap, or new ones do not fit."}
       - alert: TallyhallNodeOverHalfBusy
         expr: rate(tallyhall_decision_thread_busy_seconds_total[5m]) > 0.5
         for: 30m

@@ -90,6 +90,10 @@ All were found by the simulation's demand for progress.
 | `vouch --alone` acted on all of a node's ranges, and forked one whose learner had been promoted (P1) | That operator used it only on a healed network, in 1 seed of 100,000. The tests had one range, and a learner that answered |
 | `vouch` said "vouched" when it had changed nothing | The tests checked only its exit code |
 | `status` said `healthy` while a split's child had never had a leader, and named no wait for a restarted replica in a range that still decided | The simulated operator read the nodes' state, never `status`. Found in 4 seeds of 500 once it saw nothing else |
+| With many holds expiring together, a charge that fitted was denied seconds after they ended (P8) | The sweep took 2,000 at a time and the simulation never had that many, so one sweep always cleared them ahead of the next call. The size was a constant that it could not shrink; see [state-bounds.md](state-bounds.md) |
+| Sign-ups, and DELETEs of workspaces that did not exist, filled every replica's heap, again at each restart | Only holds were thought of as growing. Simulated nodes have no heap of their own, and every benchmark made its workspaces once, on large heaps |
+| A workspace of over 16 MiB could never be copied to a new replica (P9) | An image's pieces were assumed to be small, but one account was one piece. No test had more than a few grants, and the fake networks carry frames of any size |
+| One workspace's holds stopped its neighbours reserving | The bound was by range. Its one test had one workspace, and the simulation never reached it |
 
 ## What the pattern says
 
