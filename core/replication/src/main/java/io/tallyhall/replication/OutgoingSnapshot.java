@@ -108,7 +108,11 @@ final class OutgoingSnapshot {
         || replica.raft().term() != term
         || replica.raft().leader() != host.self()
         || !replica.raft().membership().contains(node)
-        || (!unacknowledged.isEmpty() && host.hasPassed(SILENCE_MILLIS, heardNanos));
+        || isUnanswered();
+  }
+
+  boolean isUnanswered() {
+    return !unacknowledged.isEmpty() && host.hasPassed(SILENCE_MILLIS, heardNanos);
   }
 
   SnapshotRequests.Request request() {

@@ -60,6 +60,9 @@ final class SnapshotSender {
         each.remove();
         snapshot.close();
         requests.remove(snapshot.request());
+        if (snapshot.isUnanswered()) {
+          dropRequestsOf(snapshot.request().node());
+        }
       }
     }
     SnapshotRequests.Request request;
@@ -69,6 +72,19 @@ final class SnapshotSender {
     }
     for (OutgoingSnapshot snapshot : running) {
       allowance -= snapshot.send(allowance);
+    }
+  }
+
+  /** Each would wait out the same silence, ahead of nodes that answer. A live node asks again. */
+  private void dropRequestsOf(long node) {
+    for (SnapshotRequests.Request request : requests.all()) {
+      if (request.node() == node && !isRunning(request)) {
+        requests.remove(request);
+        LocalReplica replica = replicas.get(request.group());
+        if (replica != null) {
+          replica.drive().snapshotEnded(node);
+        }
+      }
     }
   }
 

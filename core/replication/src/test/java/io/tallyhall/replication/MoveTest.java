@@ -3,11 +3,13 @@ package io.tallyhall.replication;
 import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Position;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.raft.Message;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class MoveTest {
@@ -15,6 +17,26 @@ class MoveTest {
   private final TestNode a = cluster.node(1);
   private final TestNode c = cluster.node(3);
   private final TestNode d = cluster.node(4);
+
+  @Test
+  void snapshotsAskedForByANodeThatHasDiedDoNotHoldUpOthers() {
+    List<Position> points = LongStream.range(1, 40).mapToObj(Tally::position).toList();
+    cluster.lead(RANGE, host -> host.split(RANGE, points));
+    cluster.run(200);
+    TestNode dying = cluster.node(5);
+    cluster.loses = packet -> packet.touches(dying) && packet.topic() == Peers.Topic.SNAPSHOT;
+    for (ReplicaView view : cluster.node(1).host().views()) {
+      cluster.lead(view.group(), host -> host.addLearner(view.group(), dying.id));
+    }
+    cluster.run(500);
+    dying.kill();
+
+    long group = cluster.groupAt(20).orElseThrow();
+    cluster.lead(group, host -> host.remove(group, dying.id));
+    cluster.lead(group, host -> host.addLearner(group, 4));
+    assertThat(cluster.await("the copy", () -> cluster.node(1).host().hasCaughtUp(group, 4)))
+        .isLessThan(5_000);
+  }
 
   @Test
   void aMoveCarriesEveryRecordAndDropsTheOldReplica() {
