@@ -72,6 +72,7 @@ All were found by the simulation's demand for progress.
 | A follower without its `records*` files, or with an old manifest, charged old keys again (P1, P9) | Every disk fault in the tests flipped bits or replaced the whole folder. None deleted a file or mixed ages, and each file's tests opened it alone, where no file at all is a valid new store |
 | A log without its last segment, or with another folder's, passed as whole; another node's `node-1` was believed (P2, P9) | The same. Found by listing the other cases of that kind; see [mixed-files.md](mixed-files.md) |
 | A node that had lost its records, or every replica, could report ready (P9) | The simulation demands that nodes become ready, and never asked whether one was ready too early |
+| A dead node's queued snapshots each waited out 3 s of silence, ahead of its replacement's | It takes a node that dies while it asks for dozens of ranges. The simulation met that in 1 seed of 700 once files were mixed |
 | A full disk stopped the node unless the system's messages were in English | The simulated disk throws the right exception itself, and the one drill on a real disk ran in English |
 | `bench` passed a run that left requests undecided | Each caller that cared checked the report for itself, so the gap in the command was never met |
 | Apply worked periods out from each JDK's zone table: a key's decision changed, a month's usage was overwritten, and a zone that followers lacked stopped them (P2, P3, P7) | Every node of every test ran on one JDK, and the simulation used only UTC. The architecture test listed clocks and randomness as inputs, but not the zone table; see [periods.md](periods.md) |
