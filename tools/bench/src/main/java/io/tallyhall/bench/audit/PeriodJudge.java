@@ -10,6 +10,9 @@ import java.util.function.ToLongFunction;
 
 /** Holds one period of one limit to the promises that are about sums: P5, P7 and P8. */
 final class PeriodJudge {
+  /** Before every tick, with room to count back. */
+  private static final long BEGINNING = Long.MIN_VALUE / 2;
+
   private final LimitEvidence limit;
   private final LimitEvidence.OfPeriod period;
   private final AuditSettings settings;
@@ -144,6 +147,8 @@ final class PeriodJudge {
         && (read.overage() < least
             || work < used.atLeast(known) + least + usedOrOverage.atLeast(known))) {
       report(Promise.P7, read.from(), to, read + " lacks work that was acknowledged");
+    } else if (read.overage() > 0 && admitted.atMost(to) + most <= size.least(BEGINNING, to)) {
+      report(Promise.P8, read.from(), to, read + " has overage, though all the work fitted");
     }
   }
 

@@ -9,8 +9,12 @@ import java.util.function.LongBinaryOperator;
  * The least and the most that a limit can have been in one period, given its changes and grants.
  */
 final class SizeBounds {
-  /** A size that may have been in force from {@code first} through {@code last}. */
-  private record Span(long first, long last, long least, long most) {}
+  /** A size that was put between {@code first} and {@code heard}, and replaced by {@code last}. */
+  private record Span(long first, long heard, long last, long least, long most) {
+    boolean mayRaise(Span before) {
+      return before.first <= heard && first <= before.last && before.least <= least;
+    }
+  }
 
   private final List<Span> spans = new ArrayList<>();
   private final Flow.Envelope granted;
@@ -37,8 +41,9 @@ final class SizeBounds {
         }
       }
       long stop = Math.min(largestBefore, mostTaken.applyAsLong(first, heard));
-      spans.add(new Span(first, last, size.amount, Math.max(size.amount, stop)));
+      spans.add(new Span(first, heard, last, size.amount, Math.max(size.amount, stop)));
     }
+    keepThroughRaises();
     firstPut = spans.stream().mapToLong(Span::first).min().orElse(0);
     Flow grants = new Flow();
     for (Account.Change grant : limit.grants) {
@@ -68,20 +73,25 @@ final class SizeBounds {
     long most = 0;
     for (Span span : spans) {
       if (span.first <= Math.max(to, firstPut) && from <= span.last) {
-        most = Math.max(most, mostAfterRaisesTo(span, Math.max(to, firstPut)));
+        most = Math.max(most, span.most);
       }
     }
     return most + granted.atMost(to);
   }
 
   /** A raise leaves the limit where an earlier cut stopped, if that is higher. */
-  private long mostAfterRaisesTo(Span size, long to) {
-    long most = size.most;
-    for (Span earlier : spans) {
-      if (earlier.first <= to && earlier.least <= size.least) {
-        most = Math.max(most, earlier.most);
+  private void keepThroughRaises() {
+    for (boolean grew = true; grew; ) {
+      grew = false;
+      for (int i = 0; i < spans.size(); i++) {
+        for (Span before : spans) {
+          Span raise = spans.get(i);
+          if (raise.mayRaise(before) && before.most > raise.most) {
+            spans.set(i, new Span(raise.first, raise.heard, raise.last, raise.least, before.most));
+            grew = true;
+          }
+        }
       }
     }
-    return most;
   }
 }

@@ -188,6 +188,29 @@ class AuditTest {
   }
 
   @Test
+  void aRaiseKeepsTheLimitAtWhichACutStopped() {
+    cutBelowAHoldThatThenEnds();
+    resize(30);
+    call(READ, usage(80, 0, 0));
+    broken();
+  }
+
+  @Test
+  void p5AChargeThatIgnoresACutAfterARaise() {
+    cutBelowAHoldThatThenEnds();
+    resize(30);
+    resize(20);
+    call(charge("b", 21), ALLOWED);
+    broken(P5);
+  }
+
+  private void cutBelowAHoldThatThenEnds() {
+    call(reserve("a", 80), HELD);
+    resize(10);
+    call(Decide.release("w", "a"), RELEASED);
+  }
+
+  @Test
   void p5ACheckThatAllowsWhatCannotFit() {
     call(charge("a", 95), ALLOWED);
     call(Decide.check("w", tokens(6)), ALLOWED);
@@ -357,6 +380,13 @@ class AuditTest {
     overshootBesideARoomyLimit();
     call(READ, usageWithOverage("bill", 1_000, 100, 0));
     broken(P7);
+  }
+
+  @Test
+  void p8OverageOnALimitThatHadRoom() {
+    overshootBesideARoomyLimit();
+    call(READ, usageWithOverage("bill", 1_000, 100, 20));
+    broken(P8);
   }
 
   private void overshootBesideARoomyLimit() {
