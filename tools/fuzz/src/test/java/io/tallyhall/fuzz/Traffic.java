@@ -19,6 +19,7 @@ import io.tallyhall.wire.RequestCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -57,7 +58,12 @@ final class Traffic {
     runMillis(5_000);
     ask(
         new Request.PutLimit(
-            WORKSPACE, "daily", new LimitSpec("tokens", PeriodKind.DAY, "UTC", 0L), 100, null, 1));
+            WORKSPACE,
+            "daily",
+            new LimitSpec("tokens", PeriodKind.DAY, "Europe/Paris", 0L),
+            100,
+            null,
+            1));
     nodes.getFirst().admin(new AdminRequest.Split(WORKSPACE, 2, true, 0), _ -> {});
     runMillis(1_000);
     decide();
@@ -131,7 +137,7 @@ final class Traffic {
             FOUNDERS,
             NodeSettings.MIN_RETENTION_MS,
             false);
-    nodes.add(Node.open(settings, machine.environment(this::send)));
+    nodes.add(Node.open(settings, machine.environment(this::send).withZones(ZoneId::of)));
   }
 
   private void send(String address, Network.Lane lane, byte[] frame) {

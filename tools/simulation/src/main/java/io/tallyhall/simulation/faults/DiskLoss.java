@@ -19,6 +19,7 @@ final class DiskLoss {
   private final FileFaults files;
   private final List<Machine> unlucky = new ArrayList<>();
   private final List<List<MemoryDisk>> backups = new ArrayList<>();
+  private boolean struck;
 
   DiskLoss(World world, Cluster cluster) {
     this.world = world;
@@ -38,6 +39,11 @@ final class DiskLoss {
     return unlucky.contains(aimedAt) ? aimedAt : dice.pick(unlucky);
   }
 
+  /** Whether any disk may have lost something so far. */
+  boolean hasStruck() {
+    return struck;
+  }
+
   void takeBackup(Machine victim) {
     MemoryDisk backup = victim.disk().copy();
     backup.setCapacity(Long.MAX_VALUE);
@@ -51,10 +57,12 @@ final class DiskLoss {
   }
 
   void mixFiles(Machine victim) {
+    struck = true;
     files.mix(victim, backupsOf(victim));
   }
 
   void deleteFiles(Machine victim) {
+    struck = true;
     files.delete(victim);
   }
 
@@ -64,6 +72,7 @@ final class DiskLoss {
 
   /** Rot in the log's last write looks like a torn tail, which makes the disk an old copy. */
   void rot(Machine victim) {
+    struck = true;
     victim.rotDisk();
   }
 
@@ -76,6 +85,7 @@ final class DiskLoss {
 
   private void replaceDisk(Machine victim, MemoryDisk replacement) {
     world.trace(() -> victim.name() + " gets another disk");
+    struck = true;
     victim.kill();
     victim.replaceDisk(replacement);
   }

@@ -96,14 +96,18 @@ public final class Nemesis {
 
   /**
    * Calls in an operator, until {@link #dismissOperator}. A lost identity and a wrong clock
-   * together can leave no majority for any time of day, so that clock is put right.
+   * together can leave no majority for any time of day, so that clock is put right. A cluster that
+   * has lost nothing must recover by itself.
    */
   public void help() {
     operator.undoDrains();
-    if (!cluster.goneIdentities().isEmpty()) {
+    boolean gone = !cluster.goneIdentities().isEmpty();
+    if (gone) {
       wrongClock.setClockJump(0);
     }
-    runbook.follow(cluster.machinesInService());
+    if (gone || diskLoss.hasStruck()) {
+      runbook.follow(cluster.machinesInService());
+    }
   }
 
   public void dismissOperator() {
