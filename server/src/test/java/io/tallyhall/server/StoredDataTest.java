@@ -53,6 +53,21 @@ class StoredDataTest {
     checkContents(dir);
   }
 
+  /** A later start, perhaps on another JDK, must not replay it under other zone rules. */
+  @Test
+  void aLogOfVersion1IsReplacedByACheckpointAtOnce() throws IOException {
+    try (FileSystem zip = FileSystems.newFileSystem(STORED)) {
+      copyFiles(zip.getPath("/"), dir);
+    }
+    checkContents(dir);
+
+    assertThat(dir.resolve("log-0000000000000004")).doesNotExist();
+    assertThat(dir.resolve("log-0000000000000005")).doesNotExist();
+    try (LoneNode node = new LoneNode(dir, WRITTEN.plusSeconds(7_200), Tuning.DEFAULTS)) {
+      assertThat(lookUp(node, "key-" + (CHARGES - 1)).decision()).isEqualTo(Status.ALLOWED);
+    }
+  }
+
   /** Leaves the folder under target/, from where the next format's can be taken. */
   @Test
   void aFolderWrittenTodayOpens() throws IOException {

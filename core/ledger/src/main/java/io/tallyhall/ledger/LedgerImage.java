@@ -71,7 +71,7 @@ public final class LedgerImage {
                 .accounts()
                 .put(
                     format == Version1.FORMAT
-                        ? Account.readVersion1(items, ledger.timeMs())
+                        ? version1.readAccount(items, records, ledger.timeMs())
                         : Account.read(items, ledger.timeMs()));
         case HOLD ->
             ledger

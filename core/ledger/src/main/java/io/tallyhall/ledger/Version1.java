@@ -1,5 +1,8 @@
 package io.tallyhall.ledger;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Position;
@@ -7,7 +10,9 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
@@ -15,6 +20,8 @@ import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.ledger.plan.Period;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,13 +41,17 @@ public final class Version1 {
   }
 
   private final LocalCalendar calendar;
+  private final Runnable used;
 
-  public Version1(LocalCalendar calendar) {
+  /** {@code used} runs whenever a ledger takes something of version 1. */
+  public Version1(LocalCalendar calendar, Runnable used) {
     this.calendar = calendar;
+    this.used = used;
   }
 
   /** Opens the periods that the command needs, and applies it. */
   public void apply(Ledger ledger, Command command) {
+    used.run();
     Command ready =
         switch (command) {
           case Command.OnKey onKey when !ledger.bounds().contains(onKey.position()) -> onKey;
@@ -54,6 +65,7 @@ public final class Version1 {
 
   /** A split that cut a workspace shared out its current periods, stored or not. */
   public void prepareSplit(Ledger ledger, List<Bounds> children) {
+    used.run();
     for (Bounds child : children) {
       Position first = child.first();
       if (!first.equals(first.firstOfWorkspace())) {
@@ -65,6 +77,27 @@ public final class Version1 {
         }
       }
     }
+  }
+
+  /** Version 1 kept a grant's key only with its period, which may end within the retention. */
+  Account readAccount(Supplier<ByteReader> pieces, Ledger.RecordSink records, long nowMs) {
+    used.run();
+    Account account = Account.readVersion1(pieces, nowMs);
+    for (Limit limit : account.plan().limits()) {
+      for (Allotment allotment : account.periods(limit.id()).unpacked()) {
+        for (Map.Entry<String, Long> made : allotment.pool().grants().entrySet()) {
+          var grant =
+              new Request.Grant(account.name(), limit.name(), made.getKey(), made.getValue());
+          var answer = new Answer.Granted(grant.amount(), allotment.period().startMs(), true);
+          records.put(
+              requireNonNull(PastChange.positionOf(grant)),
+              nowMs,
+              new KeyRecord.LimitChange(
+                  nowMs, new PastChange(0, answer), account.plan().version()));
+        }
+      }
+    }
+    return account;
   }
 
   /** An image has its accounts before its holds. */

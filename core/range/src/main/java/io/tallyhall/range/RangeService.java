@@ -54,6 +54,7 @@ public final class RangeService {
   private final TreeMap<Position, RangeLeader> byFirstPosition = new TreeMap<>();
   private final Map<Long, RangeLeader> byRange = new HashMap<>();
   private final ByteWriter payload = new ByteWriter();
+  private long version1Uses;
   private boolean quickTickSet;
   private @Nullable MemoryGuard memory;
   private int expiringAtOnce;
@@ -70,7 +71,7 @@ public final class RangeService {
     this.courier = courier;
     this.routes = routes;
     surroundings = new Node(agreedClock);
-    version1 = new Version1(surroundings.calendar());
+    version1 = new Version1(surroundings.calendar(), () -> version1Uses++);
     environment.timers().every(IDLE_TICK_MS, this::tick);
   }
 
@@ -97,6 +98,11 @@ public final class RangeService {
         return new RangeMachine(
             LedgerImage.restore(bounds, RangeService.this::store, version1, pieces),
             RangeService.this);
+      }
+
+      @Override
+      public long oldDataRead() {
+        return version1Uses;
       }
     };
   }

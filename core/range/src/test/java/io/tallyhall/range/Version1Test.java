@@ -74,6 +74,19 @@ class Version1Test {
   }
 
   @Test
+  void aGrantInAnImageOutlivesItsPeriod() throws IOException {
+    rig.zones = _ -> ZoneOffset.ofHours(-8);
+    restoreImages();
+    for (int day = 0; day < 50; day++) {
+      rig.skipTo(ms("2027-01-18T12:00:00Z") + day * 86_400_000L);
+      rig.usage();
+    }
+
+    assertThat(rig.ask(new Request.Grant(SHOP, "tokens", "g", 200)))
+        .isEqualTo(new Answer.Granted(200, ms("2027-01-15T08:00:00Z"), true));
+  }
+
+  @Test
   void aLogThatNeedsAnUnknownZoneIsRefusedByName() {
     assertThatThrownBy(this::replayLog).hasMessageContaining("America/Vancouver");
   }

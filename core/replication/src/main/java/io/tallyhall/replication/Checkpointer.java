@@ -34,6 +34,7 @@ final class Checkpointer {
   private final SnapshotFiles snapshotFiles;
   private long dueAtBytes;
   private long restedAtNanos;
+  private long oldDataReplaced;
   private boolean busy;
   private boolean logHasGap;
   private boolean hasFile;
@@ -68,10 +69,14 @@ final class Checkpointer {
     long now = host.environment().clock().nanos();
     long usual = host.settings().checkpointBytes();
     long due = dueAtBytes + (now < restedAtNanos ? MOST_EXTRA_INTERVALS * usual : 0);
-    if (!busy && (grown >= due || filesVanished)) {
+    if (!busy && (grown >= due || filesVanished || oldDataRead() > oldDataReplaced)) {
       restedAtNanos = now + TimeUnit.MILLISECONDS.toNanos(usual / FAST_BYTES_PER_MILLI);
       begin();
     }
+  }
+
+  private long oldDataRead() {
+    return host.machines().ranges().oldDataRead();
   }
 
   private List<String> files() {
@@ -99,7 +104,8 @@ final class Checkpointer {
     List<Long> replaced = snapshotFiles.inUse();
     Checkpoint checkpoint = replicas.freeze();
     LogPosition logStart = log.position();
-    Runnable write = () -> write(checkpoint, logStart, bytesAtFreeze, replaced);
+    long oldData = oldDataRead();
+    Runnable write = () -> write(checkpoint, logStart, bytesAtFreeze, oldData, replaced);
     // The log is the only copy of its records until they are in synced files.
     host.records().flush(() -> host.journal().whenDurable(write));
   }
@@ -108,6 +114,7 @@ final class Checkpointer {
       Checkpoint checkpoint,
       LogPosition logStart,
       long bytesAtFreeze,
+      long oldDataAtFreeze,
       List<Long> replacedSnapshots) {
     Environment environment = host.environment();
     var stamp = new Checkpoint.Stamp(host.self(), logStart, host.records().version());
@@ -120,6 +127,7 @@ final class Checkpointer {
               log.dropBefore(logStart.number());
               hasFile = true;
               logHasGap = false;
+              oldDataReplaced = oldDataAtFreeze;
               replacedSnapshots.forEach(snapshotFiles::delete);
               dueAtBytes = bytesAtFreeze + interval(size);
               busy = false;

@@ -22,6 +22,14 @@ public interface StateMachine {
     StateMachine empty(Bounds bounds);
 
     StateMachine restore(Bounds bounds, Iterator<byte[]> pieces);
+
+    /**
+     * Rises whenever a machine takes data that a later start might read differently, so that a
+     * checkpoint should replace it. Only for the decision thread.
+     */
+    default long oldDataRead() {
+      return 0;
+    }
   }
 
   /**

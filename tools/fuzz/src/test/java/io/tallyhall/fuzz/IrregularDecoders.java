@@ -50,7 +50,7 @@ final class IrregularDecoders {
   }
 
   private static Decoder image(String name, int format) {
-    Version1 version1 = new Version1(new NodeCalendar(Zones.UTC_ONLY));
+    Version1 version1 = new Version1(new NodeCalendar(Zones.UTC_ONLY), () -> {});
     byte[] head = {(byte) format, 0};
     return new Decoder(
         name,
