@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.Done;
 import io.tallyhall.cluster.admin.AdminReply.Failed;
@@ -173,6 +174,31 @@ class OperatorTest {
         .containsExactly("n2", "n3", "n4");
     cluster.node("n1").kill();
     assertThat(cluster.isWhole(3)).isTrue();
+  }
+
+  @Test
+  void aRefusalAfterAnUnansweredTryIsUnknown() {
+    TestCluster cluster = TestCluster.ready(5);
+    TestNode asked =
+        cluster.nodes.stream()
+            .filter(node -> !cluster.directoryReplicas().contains(node))
+            .findFirst()
+            .orElseThrow();
+    AdminRequest remove = new AdminRequest.Remove(cluster.directoryLeader().name);
+    List<Status> statuses = new ArrayList<>();
+    // The link is lost at each step of the call in turn.
+    for (int millis = 0; millis < 8; millis++) {
+      List<AdminReply> replies = cluster.ask(asked, remove);
+      cluster.run(millis);
+      cluster.cutOff.add(asked);
+      cluster.run(20);
+      cluster.cutOff.clear();
+      cluster.run(5_000);
+      Failed failed = (Failed) replies.getFirst();
+      assertThat(failed.message()).contains("not drained");
+      statuses.add(failed.status());
+    }
+    assertThat(statuses).contains(Status.UNKNOWN).endsWith(Status.CONFLICT);
   }
 
   @Test

@@ -227,21 +227,45 @@ public final class Operator {
         });
   }
 
+  /** A try that goes unanswered may have made the change, whatever a later one is told. */
   private void change(Change change, Consumer<AdminReply> reply, Runnable then) {
+    var proposal = new DirectoryProtocol.Proposal(change);
     node.directory()
-        .insist(
+        .call(
             DirectoryProtocol.CHANGE,
-            new DirectoryProtocol.Proposal(change),
-            CHANGE_PATIENCE_MILLIS,
-            outcome -> {
-              if (outcome == null) {
-                reply.accept(new Failed(Status.UNKNOWN, "the directory has no leader; see status"));
-              } else if (outcome.refusal() != null) {
-                reply.accept(new Failed(Status.CONFLICT, outcome.refusal()));
+            proposal,
+            first -> {
+              if (first != null) {
+                conclude(first, false, reply, then);
               } else {
-                awaitSettings(outcome.settingsVersion(), SETTINGS_POLLS, then);
+                node.directory()
+                    .insist(
+                        DirectoryProtocol.CHANGE,
+                        proposal,
+                        CHANGE_PATIENCE_MILLIS,
+                        later -> conclude(later, true, reply, then));
               }
             });
+  }
+
+  private void conclude(
+      DirectoryProtocol.@Nullable Outcome outcome,
+      boolean inDoubt,
+      Consumer<AdminReply> reply,
+      Runnable then) {
+    if (outcome == null) {
+      reply.accept(new Failed(Status.UNKNOWN, "the directory has no leader; see status"));
+    } else if (outcome.refusal() == null) {
+      awaitSettings(outcome.settingsVersion(), SETTINGS_POLLS, then);
+    } else if (inDoubt) {
+      reply.accept(
+          new Failed(
+              Status.UNKNOWN,
+              "an earlier try may have taken effect, though a later one was refused: "
+                  + outcome.refusal()));
+    } else {
+      reply.accept(new Failed(Status.CONFLICT, outcome.refusal()));
+    }
   }
 
   /** So that the caller's next request to this node meets the setting that it made. */
