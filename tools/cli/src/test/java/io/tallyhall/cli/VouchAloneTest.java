@@ -27,14 +27,16 @@ class VouchAloneTest {
       String url = cluster.url(survivor);
       Http http = cluster.http(survivor);
 
-      assertThat(Run.against(url, "vouch " + name).ok()).startsWith("nothing changed");
+      String range =
+          http.get("/v1/admin/ranges?workspace=" + workspace).json().at("/ranges/0/id").asText();
+      // Only this range: the node may also be a learner in one that has lost its majority.
+      assertThat(Run.against(url, "vouch %s --range %s".formatted(name, range)).ok())
+          .startsWith("nothing changed");
       byte[] lookup =
           "{\"workspace\":\"%s\",\"key\":\"before\"}".formatted(workspace).getBytes(UTF_8);
       TestCluster.await(
           "the range has stopped", () -> http.once("POST", "/v1/lookup", lookup).code() > 500);
 
-      String range =
-          http.get("/v1/admin/ranges?workspace=" + workspace).json().at("/ranges/0/id").asText();
       String advised = "vouch %s --range %s --alone".formatted(name, range);
       TestCluster.await(
           "status advises it", () -> Run.against(url, "status").out().contains(advised));
