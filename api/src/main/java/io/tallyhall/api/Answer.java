@@ -111,9 +111,17 @@ public sealed interface Answer {
    */
   record Retry(Status status, String message, long retryAfterMs, @Nullable Route route)
       implements Answer {
+    private static final String NOTHING_CHARGED =
+        ", nothing charged by this attempt; resend the same key";
+
     /** The message of a {@code moving} or {@code busy} answer; {@code reason} begins with which. */
     public static String nothingCharged(String reason) {
-      return reason + ", nothing charged by this attempt; resend the same key";
+      return reason + NOTHING_CHARGED;
+    }
+
+    /** The message for a read, whose caller would take "nothing charged" for the answer. */
+    public static String forRead(String message) {
+      return message.replace(NOTHING_CHARGED, ", so nothing could be read");
     }
   }
 

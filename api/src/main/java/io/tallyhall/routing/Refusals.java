@@ -32,13 +32,23 @@ final class Refusals {
             .formatted(refusal.status().name().toLowerCase(Locale.ROOT), message));
   }
 
+  /** A temporary refusal, in words that fit the request. */
+  static Answer.Retry worded(Request request, Answer.Retry retry) {
+    return onlyReads(request)
+        ? new Answer.Retry(
+            retry.status(),
+            Answer.Retry.forRead(retry.message()),
+            retry.retryAfterMs(),
+            retry.route())
+        : retry;
+  }
+
   private static boolean onlyReads(Request request) {
     if (request instanceof Request.Decide decide) {
       return decide.op() == Op.CHECK || decide.op() == Op.LOOKUP;
     }
     return request instanceof Request.ReadUsage
         || request instanceof Request.ListLimits
-        || request instanceof Request.FindGrants
         || request instanceof Request.FindGrants
         || request instanceof Request.ListHolds
         || request instanceof Request.ReadAllotments

@@ -194,7 +194,9 @@ public final class Resender {
       if (!ended) {
         ended = true;
         calls--;
-        done.ended(answer, inDoubt());
+        done.ended(
+            answer instanceof Answer.Retry retry ? Refusals.worded(request, retry) : answer,
+            inDoubt());
       }
     }
 

@@ -64,6 +64,16 @@ class ResenderTest {
   }
 
   @Test
+  void aRefusedLookupDoesNotSayThatNothingWasCharged() {
+    stage.resender.send(Request.Decide.lookup("w", "k"), 100, stage.answers::add);
+    stage.keepAnswering(
+        new Answer.Retry(Status.BUSY, Answer.Retry.nothingCharged("busy: why"), 5, null), 200);
+    assertThat(stage.answers)
+        .containsExactly(
+            new Answer.Retry(Status.BUSY, "busy: why, so nothing could be read", 5, null));
+  }
+
+  @Test
   void aCallThatIsToldToWaitFarBeyondItsTimeoutEndsAtOnce() {
     stage.call("k", 2_000);
     stage.answerNext(busy(15_000));

@@ -52,6 +52,21 @@ class RemoteCommandsTest {
   }
 
   @Test
+  void aLookupThatFindsNoDecisionSaysWhatElseItCouldBe() throws IOException {
+    run("limits set support credits 50 --period lifetime").ok();
+    run("grant support credits 7 --key invoice-1").ok();
+
+    assertThat(run("lookup support invoice-1").ok()).containsPattern("granted +credits +7");
+    assertThat(run("lookup support invoice-1 --json").json().at("/grants/0/amount").asInt())
+        .isEqualTo(7);
+    assertThat(run("lookup Support invoice-1").err())
+        .contains("no workspace named \"Support\"", "says nothing about the key");
+    assertThat(run("lookup support invoice-1\u00a0").err())
+        .contains("\"invoice-1\u00a0\"", "space at one end");
+    run("limits delete support credits").ok();
+  }
+
+  @Test
   void whatIsImportedIsExportedAcrossPages() throws IOException {
     Path file =
         limitsFile(

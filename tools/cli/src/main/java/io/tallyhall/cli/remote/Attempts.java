@@ -1,6 +1,8 @@
 package io.tallyhall.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.api.Answer;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -114,6 +116,10 @@ final class Attempts {
         if (success) {
           return answer;
         } else if (temporary) {
+          if (call.kind() == Call.Kind.READ && answer.has("message")) {
+            ((ObjectNode) answer)
+                .put("message", Answer.Retry.forRead(answer.path("message").asText()));
+          }
           postpone(url, new Api.Refusal(answer));
         } else {
           refused(new Api.Refusal(answer));

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -47,13 +49,59 @@ public final class KeyCommands {
 
   @Command(name = "lookup", description = "Shows what was decided for a key. Changes nothing.")
   public static final class Lookup extends OnKey {
+    private static final Pattern PADDED = Pattern.compile("^\\h|\\h$");
+
     @Override
     JsonNode ask(Api api) throws IOException {
-      return api.decide("lookup", body(List.of()));
+      try {
+        return api.decide("lookup", body(List.of()));
+      } catch (Api.Refusal refusal) {
+        if (!refusal.is("not_found")) {
+          throw refusal;
+        }
+        return grants(api);
+      }
+    }
+
+    /** Grants have keys of their own, which a look-up does not see. */
+    private JsonNode grants(Api api) throws IOException {
+      String unseen = "nothing is recorded under \"%s\" in \"%s\"".formatted(key, workspace);
+      JsonNode answer;
+      try {
+        answer = api.get(Api.workspacePath(workspace) + "/grants?key=" + Api.encode(key));
+      } catch (Api.Refusal refusal) {
+        if (refusal.is("not_found")) {
+          throw notFound(
+              "there is no workspace named \"%s\", which says nothing about the key"
+                  .formatted(workspace));
+        } else if (refusal.is("forbidden")) {
+          throw notFound(unseen + ", but this token can check neither its grants nor its name");
+        }
+        throw refusal;
+      }
+      if (answer.path("grants").isEmpty()) {
+        throw notFound(unseen + ": it was never decided there, or is older than keys are kept");
+      }
+      return answer;
+    }
+
+    private Api.Refusal notFound(String message) {
+      boolean padded = Stream.of(workspace, key).anyMatch(PADDED.asPredicate());
+      return new Api.Refusal(
+          Api.body()
+              .put("status", "not_found")
+              .put("message", message + (padded ? "; note the space at one end" : "")));
     }
 
     @Override
     void show(JsonNode answer, PrintWriter out) {
+      if (answer.has("grants")) {
+        answer.path("grants").forEach(grant -> ((ObjectNode) grant).put("decision", "granted"));
+        Table.print(out, answer.path("grants"), "decision", "name", "amount", "period_start");
+        return;
+      } else if (answer.path("hold").asText().equals("expired")) {
+        err().println("Work that outlasted this hold is under \"record:\" and the key's SHA-256.");
+      }
       Table.print(
           out,
           List.of(answer),

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Status;
 import io.tallyhall.cli.TestCluster;
 import java.io.IOException;
@@ -102,6 +103,14 @@ class ApiTest {
   }
 
   @Test
+  void aRefusedReadDoesNotSayThatNothingWasCharged() throws IOException {
+    Api api = api(2, node("busy"));
+    assertThatThrownBy(() -> api.decide("lookup", Api.body()))
+        .hasMessageContaining("nothing could be read")
+        .hasMessageNotContaining("charged");
+  }
+
+  @Test
   void whatCannotBeRepeatedIsNotResentInDoubt() throws IOException {
     Api api = api(AMPLE_SECONDS, node("moving drop ok"));
     assertThatThrownBy(() -> api.send("POST", "/v1/x", null, false))
@@ -141,7 +150,8 @@ class ApiTest {
                 step.equals("proxy")
                     ? 502
                     : Status.valueOf(step.toUpperCase(Locale.ROOT)).httpCode();
-            var answer = Api.body().put("status", step).put("message", "scripted");
+            var answer =
+                Api.body().put("status", step).put("message", Answer.Retry.nothingCharged(step));
             answer.put("retry_after_ms", step.equals("busy") ? 3_600_000 : 0);
             exchange.sendResponseHeaders(code, 0);
             exchange.getResponseBody().write(answer.toString().getBytes(StandardCharsets.UTF_8));
