@@ -85,7 +85,7 @@ public final class DirectoryClient {
         TIMEOUT_MILLIS,
         reply -> {
           if (reply == null && !relays.contains(first)) {
-            postponeDetour();
+            postponeDetour(DETOUR_GAP_MILLIS);
           }
           done.accept(reply);
         });
@@ -98,7 +98,7 @@ public final class DirectoryClient {
     }
     for (long relay : relays) {
       if (book.isReachable(relay)) {
-        postponeDetour();
+        postponeDetour(DETOUR_GAP_MILLIS);
         return relay;
       }
     }
@@ -125,9 +125,12 @@ public final class DirectoryClient {
   /** Best first. A node that is first itself is a relay, and with none it calls directly. */
   public void useRelays(List<Member> members) {
     book.learn(members);
-    relays = members.stream().map(Member::id).toList();
+    List<Long> offered = members.stream().map(Member::id).toList();
+    // A directory that has heard from nobody for a while takes every member for up at first.
+    boolean sameSilentOnes = offered.equals(relays) && relays.stream().noneMatch(book::isReachable);
+    relays = offered;
     relays.forEach(this::recheck);
-    postponeDetour();
+    postponeDetour(sameSilentOnes ? DETOUR_GAP_MILLIS / 5 : DETOUR_GAP_MILLIS);
   }
 
   public List<Long> relays() {
@@ -192,10 +195,9 @@ public final class DirectoryClient {
     return Millis.now(environment.clock()) >= detourMillis;
   }
 
-  private void postponeDetour() {
+  private void postponeDetour(long gapMillis) {
     detourMillis =
-        Millis.now(environment.clock())
-            + environment.random().nextLong(DETOUR_GAP_MILLIS, 2 * DETOUR_GAP_MILLIS);
+        Millis.now(environment.clock()) + environment.random().nextLong(gapMillis, 2 * gapMillis);
   }
 
   private boolean hasReplica() {
