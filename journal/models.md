@@ -38,7 +38,7 @@ debit showed as a negative amount in transit, and the sum still came out right.
   missing holder, so both were replaced by patches that do only that. They are caught too.
 - **Two were missed by 2,500 seeds.** A child that is trusted after an old disk applies its split again
   needs a backup, a split, a laggard, a restore and a partition, in that order, the last within a round
-  trip. The simulation now has that order as one fault, `Ambush`. It also cut the search for an old
+  trip. The simulation now has that order as one fault, `OldDiskAtSplit`. It also cut the search for an old
   disk that votes from 349 seeds to about 20.
 - **One is still out of reach.** A letter for a child is credited to its parent only if the leader's
   apply lags its commit, and simulated entries are too small for that. `EscrowTest` has the case and

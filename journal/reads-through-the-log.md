@@ -23,6 +23,6 @@ Read index was not built, so there is no side-by-side measurement.
 
 ## What it looks like
 
-`Term.read` queues a step with no command. It runs in order with the commands, inside the apply of an
+`ProposalPipeline.read` queues a step with no command. It runs in order with the commands, inside the apply of an
 entry proposed after the call arrived. Replays of stored records skip even this, because a record never
 changes.

@@ -18,7 +18,7 @@ collapsed on the first full-scale `last-drop.json` on three nodes: under 5,000 d
 The lesson of the first three is one: a commit takes several turns and a census many, so anything that makes a turn longer in
 proportion to the backlog is a feedback loop.
 
-Fairness is by workspace in two places. `Backlog` gives workspaces turns, settlements first. `Crowd` refuses on the I/O thread, where it
+Fairness is by workspace in two places. `Backlog` gives workspaces turns, settlements first. `ConcurrencyLimiter` refuses on the I/O thread, where it
 costs the decision thread nothing, but only workspaces with at least an average share of what is waiting.
 
 ## Return times against plain jitter

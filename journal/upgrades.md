@@ -11,7 +11,7 @@ build that had made it.
 
 | Option | For | Against |
 |---|---|---|
-| Every missing field is null or 0 | One switch. It was already used for the node's own file. | A null list or descriptor fails much later, on the decision thread. Each new field needs a default in a constructor, as `Admission` had. |
+| Every missing field is null or 0 | One switch. It was already used for the node's own file. | A null list or descriptor fails much later, on the decision thread. Each new field needs a default in a constructor, as `JoinResponse` had. |
 | An annotation on each new field | Explicit. | Forgetting it breaks only old data, which is the case that nobody runs. |
 | **The default follows from the declared type** | Nothing to remember: `@Nullable` gives null, and numbers, text and collections give 0 or empty. | A new nested record or enum must be `@Nullable`. |
 

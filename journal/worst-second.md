@@ -100,7 +100,7 @@ Two cures were run against no change, twice each in turn, on a 26-second cut:
 | Every node's thread spins | 2 to 11 | 11, 20 | 20, 37 | 150, 160 |
 
 The second row was made with `taskset -p` on each `decision` thread, and the last by spinning from 1,000 requests a second. Pinning saves most CPU, but a pinned thread queues behind whatever is on its core, which showed during the moves. It would also need Linux, and care that two nodes
-never choose one core. Spinning is portable and nearly free where the thread is hot, so `Vigil` does it only there. It is not free everywhere: `peer-hot.json` at
+never choose one core. Spinning is portable and nearly free where the thread is hot, so `SpinPolicy` does it only there. It is not free everywhere: `peer-hot.json` at
 400,000 a second, where all three nodes qualify, went from 13.0, 14.2 and 11.9 µs to 15.8, 16.2 and 14.7, for a like p99. The worst second ranks above CPU, so it stays.
 
 ## Gentler moves

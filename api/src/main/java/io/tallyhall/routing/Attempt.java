@@ -15,7 +15,7 @@ final class Attempt {
   final boolean direct;
 
   /** The nodes that have turned it away. */
-  List<Link> visited = List.of();
+  List<Destination> visited = List.of();
 
   boolean overdue;
 

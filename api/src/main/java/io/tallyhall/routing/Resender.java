@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Resender {
   /** An attempt with no answer after this long is made again. */
-  private static final long ATTEMPT_BUDGET_MS = 2_000;
+  private static final long ATTEMPT_TIMEOUT_MS = 2_000;
 
   /** Overload never asks for such a wait, so it means that the cause will last. */
   private static final long LONG_WAIT_MS = 10_000;
@@ -230,7 +230,7 @@ public final class Resender {
       resends += call.tried ? 1 : 0;
       call.tried = true;
       call.awaitedAnswers++;
-      router.attempt(call.request, call.position, Math.min(remainingMs, ATTEMPT_BUDGET_MS), this);
+      router.attempt(call.request, call.position, Math.min(remainingMs, ATTEMPT_TIMEOUT_MS), this);
     }
 
     @Override

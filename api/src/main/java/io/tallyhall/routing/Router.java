@@ -31,7 +31,7 @@ public final class Router {
 
   private static final int SWEEPS_BEFORE_SILENT = 20;
   private static final long PING_GAP_NANOS = MILLISECONDS.toNanos(50);
-  private static final long LOOKUP_BUDGET_NANOS = MILLISECONDS.toNanos(1_000);
+  private static final long LOOKUP_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
   private static final int MAX_HOPS = 4;
   private static final long BUSY_RETRY_MS = 10;
 
@@ -41,7 +41,7 @@ public final class Router {
   private final List<String> seeds;
   private final int maxInFlight;
   private final RouteMap routes = new RouteMap();
-  private final Map<String, Link> links = new LinkedHashMap<>();
+  private final Map<String, Destination> links = new LinkedHashMap<>();
   private List<Attempt> awaitingRoutes = new ArrayList<>();
   private long lastId;
   private int inFlight;
@@ -73,22 +73,23 @@ public final class Router {
    * Tries a request once.
    *
    * @param position {@code request.position()}
-   * @param budgetMs how long the node is told that the caller will wait
+   * @param timeoutMs how long the node is told that the caller will wait
    */
-  public void attempt(Request request, Position position, long budgetMs, AttemptListener listener) {
+  public void attempt(
+      Request request, Position position, long timeoutMs, AttemptListener listener) {
     if (inFlight >= maxInFlight) {
       listener.answered(busy("this client has " + maxInFlight + " attempts in flight"));
       return;
     }
     inFlight++;
-    long deadline = scheduler.nanos() + MILLISECONDS.toNanos(budgetMs);
+    long deadline = scheduler.nanos() + MILLISECONDS.toNanos(timeoutMs);
     Attempt attempt = new Attempt(request, position, deadline, listener, false);
     Route route = routes.get(position);
     if (route == null && !(request instanceof Request.FindRoutes)) {
       awaitingRoutes.add(attempt);
       lookUp(position);
     } else {
-      send(aim(route, null), attempt, budgetMs);
+      send(aim(route, null), attempt, timeoutMs);
     }
   }
 
@@ -104,7 +105,7 @@ public final class Router {
 
   /** From the transport: an answer arrived. */
   public void answered(String address, long id, Answer answer) {
-    Link link = link(address);
+    Destination link = link(address);
     link.heard = true;
     link.trouble = null;
     Attempt attempt = link.unanswered.remove(id);
@@ -132,7 +133,7 @@ public final class Router {
 
   /** From the transport: no connection could be made, so nothing that is unanswered arrived. */
   public void unreachable(String address, String reason) {
-    Link link = link(address);
+    Destination link = link(address);
     suspect(link, address + ": " + reason);
     link.nextPingNanos = scheduler.nanos() + PING_GAP_NANOS;
     Answer.Retry refusal = noNodeReached();
@@ -140,7 +141,7 @@ public final class Router {
   }
 
   /** Sends on an attempt that did nothing at {@code from}, or else ends it with the refusal. */
-  private void redirect(Attempt attempt, Link from, Answer.Retry refusal) {
+  private void redirect(Attempt attempt, Destination from, Answer.Retry refusal) {
     if (attempt.direct) {
       finish(attempt, refusal);
       return;
@@ -151,7 +152,7 @@ public final class Router {
     if (hint != null && route != null && from.address.equals(route.leader())) {
       route = hint.bounds().contains(attempt.position) ? hint : route;
     }
-    long budgetMs = remainingMs(attempt);
+    long timeoutMs = remainingMs(attempt);
     boolean pointsAtTrouble =
         hint != null
             && hint.leader() != null
@@ -161,22 +162,23 @@ public final class Router {
       attempt.visited = new ArrayList<>(MAX_HOPS + 1);
     }
     attempt.visited.add(from);
-    Link next = aim(route, from);
+    Destination next = aim(route, from);
     if (route != null && attempt.visited.contains(next)) {
       next = unvisitedReplica(route, attempt, next);
     }
-    if (next == null || pointsAtTrouble || attempt.visited.size() > MAX_HOPS || budgetMs <= 0) {
+    if (next == null || pointsAtTrouble || attempt.visited.size() > MAX_HOPS || timeoutMs <= 0) {
       lookUp(attempt.position);
       finish(attempt, refusal);
     } else {
-      send(next, attempt, budgetMs);
+      send(next, attempt, timeoutMs);
     }
   }
 
   /** Two former replicas may point at each other for ever, while only the third knows better. */
-  private @Nullable Link unvisitedReplica(Route route, Attempt attempt, @Nullable Link otherwise) {
+  private @Nullable Destination unvisitedReplica(
+      Route route, Attempt attempt, @Nullable Destination otherwise) {
     for (String address : route.replicas()) {
-      Link replica = link(address);
+      Destination replica = link(address);
       if (!attempt.visited.contains(replica) && usable(replica, null)) {
         return replica;
       }
@@ -185,31 +187,31 @@ public final class Router {
   }
 
   /** The leader, else the replica after {@code avoid}, else any node; never one in trouble. */
-  private @Nullable Link aim(@Nullable Route route, @Nullable Link avoid) {
+  private @Nullable Destination aim(@Nullable Route route, @Nullable Destination avoid) {
     if (route == null) {
       return anyNode(avoid);
     }
     if (route.leader() != null) {
-      Link leader = link(route.leader());
+      Destination leader = link(route.leader());
       if (usable(leader, avoid)) {
         return leader;
       }
     }
-    Link replica = oneOf(route.replicas(), avoid);
+    Destination replica = oneOf(route.replicas(), avoid);
     return replica != null ? replica : anyNode(avoid);
   }
 
-  private @Nullable Link anyNode(@Nullable Link avoid) {
-    Link seed = oneOf(seeds, avoid);
+  private @Nullable Destination anyNode(@Nullable Destination avoid) {
+    Destination seed = oneOf(seeds, avoid);
     return seed != null ? seed : oneOf(List.copyOf(links.keySet()), avoid);
   }
 
-  private @Nullable Link oneOf(List<String> addresses, @Nullable Link avoid) {
+  private @Nullable Destination oneOf(List<String> addresses, @Nullable Destination avoid) {
     int count = addresses.size();
     int avoided = avoid == null ? -1 : addresses.indexOf(avoid.address);
     int start = avoided >= 0 || count == 0 ? avoided + 1 : random.nextInt(count);
     for (int i = 0; i < count; i++) {
-      Link link = link(addresses.get((start + i) % count));
+      Destination link = link(addresses.get((start + i) % count));
       if (usable(link, avoid)) {
         return link;
       }
@@ -218,7 +220,7 @@ public final class Router {
   }
 
   /** Wanting a node in trouble is what has it pinged, so an idle client sends nothing. */
-  private boolean usable(Link link, @Nullable Link avoid) {
+  private boolean usable(Destination link, @Nullable Destination avoid) {
     if (link.trouble != null) {
       ping(link);
       return false;
@@ -226,7 +228,7 @@ public final class Router {
     return !link.equals(avoid);
   }
 
-  private void ping(Link link) {
+  private void ping(Destination link) {
     long now = scheduler.nanos();
     if (now - link.nextPingNanos >= 0) {
       link.nextPingNanos = now + (link.unanswered.isEmpty() ? 1 : 10) * PING_GAP_NANOS;
@@ -261,11 +263,12 @@ public final class Router {
         });
   }
 
-  private void askForRoutes(@Nullable Link link, Position position, AttemptListener listener) {
-    long deadline = scheduler.nanos() + LOOKUP_BUDGET_NANOS;
+  private void askForRoutes(
+      @Nullable Destination link, Position position, AttemptListener listener) {
+    long deadline = scheduler.nanos() + LOOKUP_TIMEOUT_NANOS;
     Attempt question =
         new Attempt(new Request.FindRoutes(position), position, deadline, listener, true);
-    send(link, question, NANOSECONDS.toMillis(LOOKUP_BUDGET_NANOS));
+    send(link, question, NANOSECONDS.toMillis(LOOKUP_TIMEOUT_NANOS));
   }
 
   /** If the look-up failed, attempts go to any node, which serves them or says who does. */
@@ -276,26 +279,26 @@ public final class Router {
     awaitingRoutes = new ArrayList<>();
     for (Attempt attempt : waiting) {
       Route route = routes.get(attempt.position);
-      long budgetMs = remainingMs(attempt);
-      if (budgetMs <= 0) {
+      long timeoutMs = remainingMs(attempt);
+      if (timeoutMs <= 0) {
         finish(attempt, busy("no route was found in time"));
       } else if (route == null && helped) {
         awaitingRoutes.add(attempt);
         lookUp(attempt.position);
       } else {
-        send(aim(route, null), attempt, budgetMs);
+        send(aim(route, null), attempt, timeoutMs);
       }
     }
   }
 
-  private void send(@Nullable Link link, Attempt attempt, long budgetMs) {
+  private void send(@Nullable Destination link, Attempt attempt, long timeoutMs) {
     if (link == null) {
       finish(attempt, noNodeReached());
       return;
     }
     link.unanswered.put(++lastId, attempt);
     scheduleSweep();
-    transport.send(link.address, lastId, budgetMs, attempt.request, attempt.position);
+    transport.send(link.address, lastId, timeoutMs, attempt.request, attempt.position);
   }
 
   private void finish(Attempt attempt, Answer answer) {
@@ -317,7 +320,7 @@ public final class Router {
     sweepScheduled = false;
     long now = scheduler.nanos();
     List<Runnable> endings = new ArrayList<>();
-    for (Link link : links.values()) {
+    for (Destination link : links.values()) {
       link.silentSweeps = link.heard || link.unanswered.isEmpty() ? 0 : link.silentSweeps + 1;
       link.heard = false;
       if (link.silentSweeps == SWEEPS_BEFORE_PING) {
@@ -341,7 +344,7 @@ public final class Router {
     endings.forEach(Runnable::run);
   }
 
-  private void findOverdue(Link link, long now, List<Runnable> endings) {
+  private void findOverdue(Destination link, long now, List<Runnable> endings) {
     for (Iterator<Attempt> attempts = link.unanswered.values().iterator(); attempts.hasNext(); ) {
       Attempt attempt = attempts.next();
       long lateNanos = now - attempt.deadlineNanos;
@@ -354,15 +357,15 @@ public final class Router {
     }
   }
 
-  private void suspect(Link link, String trouble) {
+  private void suspect(Destination link, String trouble) {
     link.trouble = trouble;
     lastTrouble = trouble;
   }
 
-  private Link link(String address) {
-    Link link = links.get(address);
+  private Destination link(String address) {
+    Destination link = links.get(address);
     if (link == null) {
-      link = new Link(address, scheduler.nanos());
+      link = new Destination(address, scheduler.nanos());
       links.put(address, link);
     }
     return link;

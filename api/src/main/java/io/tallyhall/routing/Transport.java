@@ -12,8 +12,8 @@ import io.tallyhall.api.Request;
 public interface Transport {
   /**
    * @param id unique within the router; comes back with the answer
-   * @param budgetMs how long the caller will wait, after which the node may drop the request
+   * @param timeoutMs how long the caller will wait, after which the node may drop the request
    * @param position the request's, to save a link inside the process from hashing again
    */
-  void send(String address, long id, long budgetMs, Request request, Position position);
+  void send(String address, long id, long timeoutMs, Request request, Position position);
 }

@@ -30,10 +30,10 @@ public final class FrameWriter {
     this.version = version;
   }
 
-  public void request(long id, long budgetMs, Request request) {
+  public void request(long id, long timeoutMs, Request request) {
     scratch.clear();
     RequestCodec.write(request, version, scratch);
-    frame().varint(id).varint(budgetMs).varint(scratch.size());
+    frame().varint(id).varint(timeoutMs).varint(scratch.size());
     out.raw(scratch.array(), 0, scratch.size());
   }
 

@@ -22,16 +22,16 @@ public final class Frames {
   public static final int MAX_ANSWER_FRAME_BYTES = 8 << 20;
 
   /** A longer time budget is cut to this. */
-  public static final long MAX_BUDGET_MS = 60_000;
+  public static final long MAX_TIMEOUT_MS = 60_000;
 
   /** Takes the requests of a frame, in order. */
   public interface RequestHandler {
     /** A look at each request before it is decoded. True if it has been answered already. */
-    default boolean answersUnread(long id, long budgetMs, ByteReader request) {
+    default boolean answersUnread(long id, long timeoutMs, ByteReader request) {
       return false;
     }
 
-    void request(long id, long budgetMs, Request request);
+    void request(long id, long timeoutMs, Request request);
 
     /** This one request broke a rule, and should get the given answer. */
     void invalid(long id, Answer answer);
@@ -55,7 +55,7 @@ public final class Frames {
       ByteReader header = new ByteReader(body, at, end - at);
       long id = header.varint();
       long asked = header.varint();
-      long budgetMs = asked < 0 ? MAX_BUDGET_MS : Math.min(asked, MAX_BUDGET_MS);
+      long timeoutMs = asked < 0 ? MAX_TIMEOUT_MS : Math.min(asked, MAX_TIMEOUT_MS);
       int size = header.count();
       if (size > header.remaining()) {
         throw new MalformedException("a request runs past the end of its frame");
@@ -64,7 +64,7 @@ public final class Frames {
       at = start + size;
       Request request;
       try {
-        if (handler.answersUnread(id, budgetMs, new ByteReader(body, start, size))) {
+        if (handler.answersUnread(id, timeoutMs, new ByteReader(body, start, size))) {
           continue;
         }
         request = RequestCodec.readWhole(version, new ByteReader(body, start, size));
@@ -72,7 +72,7 @@ public final class Frames {
         handler.invalid(id, new Answer.Refused(Status.INVALID, String.valueOf(e.getMessage())));
         continue;
       }
-      handler.request(id, budgetMs, request);
+      handler.request(id, timeoutMs, request);
     }
   }
 

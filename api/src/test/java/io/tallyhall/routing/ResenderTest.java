@@ -1,9 +1,9 @@
 package io.tallyhall.routing;
 
-import static io.tallyhall.routing.Stage.ALLOWED;
-import static io.tallyhall.routing.Stage.busy;
-import static io.tallyhall.routing.Stage.moving;
-import static io.tallyhall.routing.Stage.route;
+import static io.tallyhall.routing.RoutingFixture.ALLOWED;
+import static io.tallyhall.routing.RoutingFixture.busy;
+import static io.tallyhall.routing.RoutingFixture.moving;
+import static io.tallyhall.routing.RoutingFixture.route;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
@@ -44,7 +44,7 @@ class ResenderTest {
           Status.UNAUTHORIZED,
           Status.FORBIDDEN);
 
-  private final Stage stage = Stage.ledByA();
+  private final RoutingFixture stage = RoutingFixture.ledByA();
 
   @ParameterizedTest
   @EnumSource(names = {"MOVING", "BUSY"})
@@ -152,7 +152,7 @@ class ResenderTest {
   @ValueSource(booleans = {true, false})
   void aRefusalWaitsForTheOtherAttemptsAnswer(boolean ofTheOverdueOne) {
     for (Answer other : List.of(ALLOWED, NO_LIMIT, busy(1), UNKNOWN)) {
-      Stage slow = Stage.ledByA();
+      RoutingFixture slow = RoutingFixture.ledByA();
       slow.call("k", 5_000);
       slow.pass(2_100);
       slow.answer(ofTheOverdueOne ? slow.sent.removeFirst() : slow.sent.removeLast(), NO_LIMIT);
@@ -177,7 +177,7 @@ class ResenderTest {
   @Test
   void aForwardedCallSaysWhetherAnotherAttemptIsInDoubt() {
     List<Boolean> flags = new ArrayList<>();
-    Request request = Stage.charge("k");
+    Request request = RoutingFixture.charge("k");
     for (Answer first : List.of(ALLOWED, busy(1), UNKNOWN)) {
       stage.resender.forward(
           request, request.position(), 100, (answer, resent) -> flags.add(resent));
@@ -189,7 +189,7 @@ class ResenderTest {
 
   @Test
   void aFinishOnlyResendStartsInDoubt() {
-    stage.resender.finish(Stage.charge("k"), 100, stage.answers::add);
+    stage.resender.finish(RoutingFixture.charge("k"), 100, stage.answers::add);
     assertThat(((Request.Decide) stage.sent.element().request()).finishOnly()).isTrue();
     stage.keepAnswering(busy(5), 200);
     assertThat(stage.statuses()).containsExactly(Status.UNKNOWN);
@@ -199,7 +199,7 @@ class ResenderTest {
   void whatWasInFlightOnABrokenConnectionIsResentAtOnceUnchanged() {
     stage.call("k", 1_000);
     Request first = stage.sent.remove().request();
-    assertThat(first).isEqualTo(Stage.charge("k").firstSentAt(stage.wallMillis()));
+    assertThat(first).isEqualTo(RoutingFixture.charge("k").firstSentAt(stage.wallMillis()));
     stage.pass(10);
     stage.router.broken("a");
     stage.pass(0);
@@ -212,7 +212,7 @@ class ResenderTest {
   void aFrozenLeadersCallGoesElsewhereAndIsAnsweredOnce() {
     stage.responsive.remove("a");
     stage.call("k", 5_000);
-    Stage.Sent frozen = stage.sent.remove();
+    RoutingFixture.Sent frozen = stage.sent.remove();
     stage.pass(600);
     assertThat(stage.answerNext(ALLOWED).address()).isNotEqualTo("a");
     stage.answer(frozen, ALLOWED);
@@ -280,7 +280,7 @@ class ResenderTest {
   void aMovingRangeDoesNotHoldUpItsNeighbours() {
     Request.Decide neighbour = Request.Decide.charge("other", "k", Amounts.of("tokens", 1));
     stage.router.learn(
-        new Route(9, Bounds.ofWorkspace(neighbour.position()), 2, 1, "b", Stage.NODES));
+        new Route(9, Bounds.ofWorkspace(neighbour.position()), 2, 1, "b", RoutingFixture.NODES));
     stage.call("k", 5_000);
     stage.answerNext(moving(1_000, null));
     stage.resender.send(neighbour, 5_000, stage.answers::add);
@@ -300,14 +300,14 @@ class ResenderTest {
   @Test
   void noRandomHistoryTurnsDoubtIntoARefusal() {
     for (int seed = 0; seed < 300; seed++) {
-      Stage chaos = Stage.ledByA();
+      RoutingFixture chaos = RoutingFixture.ledByA();
       Random random = new Random(seed);
       Set<String> maybeCharged = new TreeSet<>();
       Map<String, Status> ended = new TreeMap<>();
       for (int step = 0; step < 400; step++) {
         String key = "k" + step;
         chaos.resender.send(
-            Stage.charge(key),
+            RoutingFixture.charge(key),
             1 + random.nextInt(300),
             answer -> assertThat(ended.put(key, answer.status())).isNull());
         while (!chaos.sent.isEmpty() && random.nextInt(8) > 0) {
@@ -326,7 +326,7 @@ class ResenderTest {
   }
 
   private static Answer outcome(Request request, Answer first, Answer later) {
-    Stage stage = Stage.ledByA();
+    RoutingFixture stage = RoutingFixture.ledByA();
     stage.resender.send(request, 100, stage.answers::add);
     stage.answerNext(first);
     stage.keepAnswering(later, 10);
@@ -334,8 +334,8 @@ class ResenderTest {
     return stage.answers.get(0);
   }
 
-  private static void misbehave(Stage stage, Random random, Set<String> maybeCharged) {
-    Stage.Sent sent = stage.sent.remove();
+  private static void misbehave(RoutingFixture stage, Random random, Set<String> maybeCharged) {
+    RoutingFixture.Sent sent = stage.sent.remove();
     int choice = random.nextInt(11);
     if (choice < 4) {
       maybeCharged.add(((Request.Decide) sent.request()).key());
@@ -352,7 +352,7 @@ class ResenderTest {
               sent,
               moving(
                   random.nextInt(3) * 10L,
-                  route(random.nextInt(9), Stage.NODES.get(random.nextInt(3)))));
+                  route(random.nextInt(9), RoutingFixture.NODES.get(random.nextInt(3)))));
     }
   }
 }

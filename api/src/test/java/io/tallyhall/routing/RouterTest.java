@@ -1,8 +1,8 @@
 package io.tallyhall.routing;
 
-import static io.tallyhall.routing.Stage.ALLOWED;
-import static io.tallyhall.routing.Stage.moving;
-import static io.tallyhall.routing.Stage.route;
+import static io.tallyhall.routing.RoutingFixture.ALLOWED;
+import static io.tallyhall.routing.RoutingFixture.moving;
+import static io.tallyhall.routing.RoutingFixture.route;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
@@ -14,11 +14,11 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RouterTest {
-  private final Stage stage = Stage.ledByA();
+  private final RoutingFixture stage = RoutingFixture.ledByA();
 
   @Test
   void manyMissesShareOneLookUp() {
-    Stage cold = new Stage();
+    RoutingFixture cold = new RoutingFixture();
     for (int i = 0; i < 50; i++) {
       cold.attempt("k" + i, 1_000);
     }
@@ -31,7 +31,7 @@ class RouterTest {
 
   @Test
   void withoutADirectoryAnyNodeIsAsked() {
-    Stage cold = new Stage();
+    RoutingFixture cold = new RoutingFixture();
     cold.attempt("k", 1_000);
     cold.answer(cold.questions.remove(), new Answer.Routes(List.of()));
     cold.answerNext(ALLOWED);
@@ -40,8 +40,8 @@ class RouterTest {
 
   @Test
   void aResendThatOvertakesASplitIsAimedAtTheChildAtOnce() {
-    Position position = Stage.charge("k").position();
-    Route child = new Route(8, new Bounds(position, Position.MAX), 2, 1, "c", Stage.NODES);
+    Position position = RoutingFixture.charge("k").position();
+    Route child = new Route(8, new Bounds(position, Position.MAX), 2, 1, "c", RoutingFixture.NODES);
     stage.attempt("k", 1_000);
     stage.answerNext(moving(0, child));
 

@@ -118,8 +118,8 @@ class FramesTest {
   private static final class Received extends TreeMap<Long, Object>
       implements Frames.RequestHandler {
     @Override
-    public void request(long id, long budgetMs, Request request) {
-      assertThat(budgetMs).isBetween(0L, Frames.MAX_BUDGET_MS);
+    public void request(long id, long timeoutMs, Request request) {
+      assertThat(timeoutMs).isBetween(0L, Frames.MAX_TIMEOUT_MS);
       put(id, request);
     }
 

@@ -26,8 +26,8 @@ import io.tallyhall.server.runtime.DecisionThread;
 import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.runtime.HugePages;
 import io.tallyhall.server.runtime.JdkZones;
+import io.tallyhall.server.runtime.Linger;
 import io.tallyhall.server.runtime.NodeLink;
-import io.tallyhall.server.runtime.Pace;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.runtime.WarmUp;
@@ -100,7 +100,7 @@ public final class Server {
           "When the node certificate ends",
           credentials.expiry()::getEpochSecond);
     }
-    DecisionThread thread = new DecisionThread(clock, new Pace(settings.turnMicros()));
+    DecisionThread thread = new DecisionThread(clock, new Linger(settings.turnMicros()));
     clientSockets = Sockets.onThreads("io", settings.ioThreads());
     // Not on the I/O threads, so that replication never waits behind clients.
     peerSockets = clientSockets.servedBy(thread.sockets());

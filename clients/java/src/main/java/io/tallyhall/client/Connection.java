@@ -93,11 +93,11 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
             });
   }
 
-  void send(long id, long budgetMs, Request request) {
+  void send(long id, long timeoutMs, Request request) {
     if (greeted && requests.isEmpty()) {
       loop.execute(flush);
     }
-    requests.request(id, budgetMs, request);
+    requests.request(id, timeoutMs, request);
   }
 
   void close() {

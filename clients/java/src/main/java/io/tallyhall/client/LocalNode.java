@@ -11,5 +11,5 @@ public interface LocalNode {
    * Called on the client's event loop. {@code answer} may be called from any thread, but is
    * cheapest from that loop.
    */
-  void attempt(Request request, Position position, long budgetMs, Consumer<Answer> answer);
+  void attempt(Request request, Position position, long timeoutMs, Consumer<Answer> answer);
 }

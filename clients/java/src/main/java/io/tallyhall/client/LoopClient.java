@@ -75,19 +75,19 @@ public final class LoopClient implements AutoCloseable {
     List.copyOf(connections.values()).forEach(Connection::close);
   }
 
-  private void send(String address, long id, long budgetMs, Request request, Position position) {
+  private void send(String address, long id, long timeoutMs, Request request, Position position) {
     LocalNode local = localNodes.get(address);
     Connection connection = connections.get(address);
     if (local != null) {
-      local.attempt(request, position, budgetMs, answer -> answeredLocally(address, id, answer));
+      local.attempt(request, position, timeoutMs, answer -> answeredLocally(address, id, answer));
     } else if (connection != null) {
-      connection.send(id, budgetMs, request);
+      connection.send(id, timeoutMs, request);
     } else if (closed) {
       router.unreachable(address, "the client is closed");
     } else {
       connection = new Connection(address, loop, router, () -> connections.remove(address));
       connections.put(address, connection);
-      connection.send(id, budgetMs, request);
+      connection.send(id, timeoutMs, request);
       connection.open(bootstrap, settings);
     }
   }

@@ -99,7 +99,7 @@ final class ScriptedNode implements Closeable {
         body.length,
         new Frames.RequestHandler() {
           @Override
-          public void request(long id, long budgetMs, Request request) {
+          public void request(long id, long timeoutMs, Request request) {
             requests.put(id, request);
           }
 

@@ -1,6 +1,6 @@
 package io.tallyhall.cluster;
 
-import io.tallyhall.cluster.gossip.Reporter;
+import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaHost;
@@ -13,10 +13,10 @@ final class Availability {
   private static final long GRACE_MILLIS = 2_000;
 
   private final Wiring node;
-  private final Reporter reporter;
+  private final NodeReporter reporter;
   private long lastAvailableMillis;
 
-  Availability(Wiring node, Reporter reporter) {
+  Availability(Wiring node, NodeReporter reporter) {
     this.node = node;
     this.reporter = reporter;
     this.lastAvailableMillis = node.nowMillis();

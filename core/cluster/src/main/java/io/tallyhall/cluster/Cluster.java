@@ -6,7 +6,7 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.clock.JumpLimit;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
-import io.tallyhall.cluster.membership.Entrance;
+import io.tallyhall.cluster.membership.JoinService;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Clock;
@@ -28,16 +28,16 @@ public final class Cluster implements ReplicaListener {
   private final ClusterSettings settings;
   private final NodeFile file;
   private final Wiring node;
-  private final Entrance entrance;
-  private @Nullable Membership membership;
+  private final JoinService joinService;
+  private @Nullable MemberServices membership;
 
   /** Blocks to read or make the node's identity. */
   public Cluster(ClusterSettings settings, Environment environment) throws IOException {
     this.settings = settings;
     this.file = NodeFile.open(environment, settings.profile());
     this.node = Wiring.connect(environment, file.content().self(), file.content().settings());
-    this.entrance =
-        new Entrance(environment, settings.founding(), node.links(), node.calls(), file);
+    this.joinService =
+        new JoinService(environment, settings.bootstrap(), node.links(), node.calls(), file);
   }
 
   public Wiring wiring() {
@@ -51,9 +51,9 @@ public final class Cluster implements ReplicaListener {
   /** Founds, joins or resumes. The host must report to this listener. */
   public void start(ReplicaHost host, LocalRanges ranges) {
     node.clock().limitJumps(new JumpLimit(settings.maxClockJumpMs(), ranges::latestStampMs));
-    entrance.start(
+    joinService.start(
         admission -> {
-          membership = new Membership(node, host, ranges, file, settings, admission);
+          membership = new MemberServices(node, host, ranges, file, settings, admission);
           membership.start();
         },
         () -> membership == null ? null : membership.welcome());
@@ -86,12 +86,12 @@ public final class Cluster implements ReplicaListener {
     Environment environment = node.environment();
     environment.timers().runDue();
     node.links().deliverToSelf();
-    node.courier().flush();
+    node.messenger().flush();
     flushRanges.run();
     host.flush();
-    node.courier().flush();
+    node.messenger().flush();
     node.links().flush();
-    boolean more = host.hasWork() || node.courier().hasWork() || node.links().hasMailForSelf();
+    boolean more = host.hasWork() || node.messenger().hasWork() || node.links().hasMailForSelf();
     return more ? environment.clock().nanos() : environment.timers().nextDueNanos();
   }
 

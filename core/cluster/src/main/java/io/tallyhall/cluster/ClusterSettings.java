@@ -1,6 +1,6 @@
 package io.tallyhall.cluster;
 
-import io.tallyhall.cluster.membership.Founding;
+import io.tallyhall.cluster.membership.BootstrapSettings;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.placement.PlacementSettings;
 
@@ -11,7 +11,7 @@ import io.tallyhall.cluster.placement.PlacementSettings;
  */
 public record ClusterSettings(
     Member profile,
-    Founding founding,
+    BootstrapSettings bootstrap,
     long maxClockJumpMs,
     boolean testing,
     PlacementSettings placement) {}

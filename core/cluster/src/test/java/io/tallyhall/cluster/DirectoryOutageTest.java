@@ -85,7 +85,7 @@ class DirectoryOutageTest {
             sender
                 .cluster
                 .wiring()
-                .courier()
+                .messenger()
                 .send(to, sender.name.getBytes(StandardCharsets.UTF_8)));
     cluster.run(4);
     return cluster.running().stream().anyMatch(node -> node.ranges.letters.contains(sender.name));

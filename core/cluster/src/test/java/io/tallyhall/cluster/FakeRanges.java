@@ -16,7 +16,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
-/** Ranges that hold nothing, and measure a {@link Demand} with the lag and noise of real ones. */
+/**
+ * Ranges that hold nothing, and measure a {@link FakeDemand} with the lag and noise of real ones.
+ */
 final class FakeRanges implements StateMachine.Factory, LocalRanges {
   final List<String> letters = new ArrayList<>();
   final List<Bounds> stalls = new ArrayList<>();
@@ -29,12 +31,12 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   /** The heap of all accounts, which are spread evenly over the positions. */
   long accountBytes;
 
-  private final Demand demand;
+  private final FakeDemand demand;
   private final LongSupplier latestStampMs;
   private final Environment environment;
   private final Map<Long, Range> led = new TreeMap<>();
 
-  FakeRanges(Demand demand, Environment environment, LongSupplier latestStampMs) {
+  FakeRanges(FakeDemand demand, Environment environment, LongSupplier latestStampMs) {
     this.latestStampMs = latestStampMs;
     this.demand = demand;
     this.environment = environment;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.cluster.placement.Cuts;
+import io.tallyhall.cluster.placement.SplitPoints;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -82,10 +82,10 @@ class FleetFaultsTest {
 
   /** The worst choice: the machines that share ranges with the node that is to be killed. */
   private void cutPower(String zone, TestNode doomed) {
-    Set<Long> companions = doomed.cluster.wiring().replicas().companions();
+    Set<Long> peers = doomed.cluster.wiring().replicas().peers();
     Set<String> machines =
         inZone(zone).stream()
-            .sorted(Comparator.comparing(node -> !companions.contains(node.id())))
+            .sorted(Comparator.comparing(node -> !peers.contains(node.id())))
             .map(node -> node.machine)
             .distinct()
             .limit(NODES / 51)
@@ -114,7 +114,7 @@ class FleetFaultsTest {
   }
 
   private boolean lacksALeader(String workspace) {
-    return Cuts.spread(Position.home(workspace), 64).stream()
+    return SplitPoints.spread(Position.home(workspace), 64).stream()
         .limit(64)
         .anyMatch(position -> cluster.leaderOf(position).isEmpty());
   }

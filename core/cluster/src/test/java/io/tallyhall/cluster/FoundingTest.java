@@ -40,7 +40,7 @@ class FoundingTest {
             range ->
                 range.replicas().stream().map(n -> cluster.node(n).zone).distinct().count() == 3);
     assertThat(cluster.nodes)
-        .allMatch(node -> node.cluster.wiring().replicas().companions().size() <= 4);
+        .allMatch(node -> node.cluster.wiring().replicas().peers().size() <= 4);
   }
 
   @Test
@@ -105,7 +105,7 @@ class FoundingTest {
   @Test
   void aSecondNodeCannotTakeARunningNodesName() {
     TestCluster cluster = TestCluster.ready(3);
-    TestNode twin = new TestNode(cluster, "n2", cluster.node("n2").founding);
+    TestNode twin = new TestNode(cluster, "n2", cluster.node("n2").bootstrap);
     twin.address = "elsewhere:1";
     twin.start();
     cluster.run(10_000);

@@ -7,7 +7,7 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.RangeInfo;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.placement.PlacementSettings;
-import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaHost;
 import java.util.List;
@@ -28,7 +28,7 @@ class PlacementTest {
     cluster.plan(9).startAll().run(30_000);
 
     assertEven(cluster);
-    Set<Descriptor> settled = Set.copyOf(cluster.groups());
+    Set<RangeDescriptor> settled = Set.copyOf(cluster.groups());
     cluster.run(60_000);
     assertThat(cluster.groups()).containsExactlyInAnyOrderElementsOf(settled);
   }
@@ -79,7 +79,7 @@ class PlacementTest {
     TestCluster cluster = TestCluster.ready(6);
     cluster.demand.setSkewed(2_000, 60_000);
     cluster.run(30_000);
-    Set<Descriptor> settled = Set.copyOf(cluster.groups());
+    Set<RangeDescriptor> settled = Set.copyOf(cluster.groups());
     cluster.demand.setSkewed(2_000, 0);
     cluster.run(30_000);
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,7 +88,7 @@ class RelayTest {
         .toList();
   }
 
-  private static Descriptor owner(TestNode node, Position position) {
+  private static RangeDescriptor owner(TestNode node, Position position) {
     return node.cluster.wiring().routes().owner(position);
   }
 }

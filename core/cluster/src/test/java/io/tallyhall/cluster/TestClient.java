@@ -36,7 +36,7 @@ final class TestClient implements Transport, Scheduler {
   }
 
   @Override
-  public void send(String address, long id, long budgetMs, Request request, Position position) {
+  public void send(String address, long id, long timeoutMs, Request request, Position position) {
     TestNode node = world.node(address.substring(0, address.indexOf(':')));
     Consumer<Answer> reply =
         answer -> after(world.latencyNanos, () -> router.answered(address, id, answer));

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.cluster.membership.Founding;
+import io.tallyhall.cluster.membership.BootstrapSettings;
 import io.tallyhall.cluster.placement.PlacementSettings;
-import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.ReplicaHost;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,7 +31,7 @@ final class TestCluster {
   private record Event(long nanos, long order, Runnable action) {}
 
   final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
-  final Demand demand = new Demand();
+  final FakeDemand demand = new FakeDemand();
   final List<TestNode> nodes = new ArrayList<>();
   final Set<TestNode> cutOff = new HashSet<>();
   final Connections connections = new Connections(this);
@@ -44,7 +44,7 @@ final class TestCluster {
   private final Map<String, TestNode> listening = new HashMap<>();
   private final PriorityQueue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
-  private Founding founding;
+  private BootstrapSettings bootstrap;
   private long nanos;
   private long scheduled;
 
@@ -54,13 +54,13 @@ final class TestCluster {
 
   /** Adds nodes without starting them. The first call sets how many found the cluster. */
   TestCluster plan(int count) {
-    if (founding == null) {
+    if (bootstrap == null) {
       List<String> addresses =
           IntStream.rangeClosed(1, Math.min(seeds, count)).mapToObj(i -> "n" + i + ":1").toList();
-      founding = new Founding(addresses, count, replicas, placement.rangesPerFounder());
+      bootstrap = new BootstrapSettings(addresses, count, replicas, placement.rangesPerFounder());
     }
     for (int i = 0; i < count; i++) {
-      nodes.add(new TestNode(this, "n" + (nodes.size() + 1), founding));
+      nodes.add(new TestNode(this, "n" + (nodes.size() + 1), bootstrap));
     }
     return this;
   }
@@ -97,7 +97,7 @@ final class TestCluster {
   }
 
   /** Every group as its serving leader sees it. */
-  List<Descriptor> groups() {
+  List<RangeDescriptor> groups() {
     return running().stream()
         .flatMap(node -> node.cluster.wiring().replicas().led().stream())
         .toList();
@@ -106,10 +106,10 @@ final class TestCluster {
   /** Whether served ranges tile the keyspace, each with exactly that many voters, all running. */
   boolean isWhole(int voters) {
     Set<Long> up = running().stream().map(TestNode::id).collect(Collectors.toSet());
-    List<Descriptor> groups = groups();
+    List<RangeDescriptor> groups = groups();
     Set<Position> firsts = new HashSet<>();
     Set<Position> nexts = new HashSet<>();
-    for (Descriptor group : groups) {
+    for (RangeDescriptor group : groups) {
       if (group.voters().size() != voters
           || !up.containsAll(group.voters())
           || !group.learners().isEmpty()) {

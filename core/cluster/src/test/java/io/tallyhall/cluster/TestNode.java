@@ -4,10 +4,10 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
-import io.tallyhall.cluster.courier.RouteFinder;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.DirectoryState;
-import io.tallyhall.cluster.membership.Founding;
+import io.tallyhall.cluster.membership.BootstrapSettings;
+import io.tallyhall.cluster.messaging.RouteFinder;
 import io.tallyhall.cluster.net.CallNames;
 import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.Member;
@@ -39,7 +39,7 @@ final class TestNode implements Clock {
   String address;
   String zone = "zone";
   String machine = "machine";
-  Founding founding;
+  BootstrapSettings bootstrap;
   MemoryDisk disk;
   long skewMillis;
   long bootNanos;
@@ -68,11 +68,11 @@ final class TestNode implements Clock {
   private boolean turnsHeld;
   private long wakeNanos;
 
-  TestNode(TestCluster world, String name, Founding founding) {
+  TestNode(TestCluster world, String name, BootstrapSettings bootstrap) {
     this.world = world;
     this.name = name;
     this.address = name + ":1";
-    this.founding = founding;
+    this.bootstrap = bootstrap;
     this.disk = new MemoryDisk(world.random.split());
     this.bootNanos = world.random.nextLong(1_000_000_000_000L);
   }
@@ -114,7 +114,7 @@ final class TestNode implements Clock {
     try {
       cluster =
           new Cluster(
-              new ClusterSettings(profile, founding, maxClockJumpMs, true, world.placement),
+              new ClusterSettings(profile, bootstrap, maxClockJumpMs, true, world.placement),
               environment);
       ranges = new FakeRanges(world.demand, environment, () -> latestStampMs);
       StorageSettings storage = StorageSettings.TINY;
@@ -135,7 +135,7 @@ final class TestNode implements Clock {
       throw new UncheckedIOException(e);
     }
     host.listen(cluster);
-    cluster.wiring().courier().deliverTo(ranges::deliver);
+    cluster.wiring().messenger().deliverTo(ranges::deliver);
     cluster.start(host, ranges);
     world.listen(this);
     wakeNanos = Long.MAX_VALUE;

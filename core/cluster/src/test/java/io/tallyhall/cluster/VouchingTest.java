@@ -13,7 +13,7 @@ import io.tallyhall.cluster.admin.AdminReply.Wait;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.admin.AdminRequest.Vouch;
 import io.tallyhall.cluster.admin.AdminRequest.VouchAlone;
-import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -54,7 +54,7 @@ class VouchingTest {
 
     assertThat(first.changed())
         .containsExactly(new ReplicaNote("n2", range, "no longer waits for n3"));
-    assertThat(cluster.groups()).extracting(Descriptor::group).containsExactly(range);
+    assertThat(cluster.groups()).extracting(RangeDescriptor::group).containsExactly(range);
     assertThat(again.changed()).isEmpty();
     assertThat(again.message()).startsWith("nothing changed");
     assertRefused(cluster, asked, new Vouch("n2", 12_345L), "no such replica");
@@ -65,7 +65,7 @@ class VouchingTest {
   void statusNamesASplitsChildThatHasNeverHadALeader() {
     TestCluster cluster = TestCluster.ready(3);
     TestNode leader = cluster.node("n3");
-    Descriptor parent =
+    RangeDescriptor parent =
         cluster.groups().stream()
             .filter(group -> group.group() != 0 && group.leader() == leader.id())
             .findFirst()
@@ -113,7 +113,7 @@ class VouchingTest {
   @Test
   void aRangeThatLosesOneOfTwoVotersDuringARepairGoesOnOnceItsLearnerAnswers() {
     TestCluster cluster = TestCluster.ready(4);
-    Descriptor pair = awaitPair(cluster);
+    RangeDescriptor pair = awaitPair(cluster);
     TestNode survivor = among(cluster, List.of(pair.leader()));
     TestNode learner = among(cluster, pair.learners());
     cluster.running().stream().filter(node -> !node.equals(survivor)).forEach(TestNode::kill);
@@ -127,7 +127,7 @@ class VouchingTest {
     cluster.run(2_000);
     cluster.ask(survivor, new Vouch(survivor.name));
     cluster.run(5_000);
-    assertThat(cluster.groups()).extracting(Descriptor::group).doesNotContain(pair.group());
+    assertThat(cluster.groups()).extracting(RangeDescriptor::group).doesNotContain(pair.group());
     assertThat(adviceOn(pair, cluster, survivor)).contains(new Advice(survivor.name, true));
 
     Vouched reply = cluster.admin(survivor, alone, Vouched.class);
@@ -143,8 +143,8 @@ class VouchingTest {
   void goingOnAloneWithoutARangeIsRefusedIfPairsLackDifferentVoters() {
     TestCluster cluster = TestCluster.ready(3);
     TestNode survivor = cluster.node("n1");
-    List<Descriptor> ranges = cluster.groups().stream().filter(g -> g.group() != 0).toList();
-    List<Descriptor> led = ranges.stream().filter(g -> g.leader() == survivor.id()).toList();
+    List<RangeDescriptor> ranges = cluster.groups().stream().filter(g -> g.group() != 0).toList();
+    List<RangeDescriptor> led = ranges.stream().filter(g -> g.leader() == survivor.id()).toList();
     survivor.input(
         () -> {
           assertThat(survivor.host.remove(led.get(0).group(), cluster.node("n2").id())).isTrue();
@@ -163,12 +163,12 @@ class VouchingTest {
     long named = led.getFirst().group();
     cluster.admin(survivor, new VouchAlone("n1", named), Vouched.class);
     cluster.run(3_000);
-    assertThat(cluster.groups()).extracting(Descriptor::group).containsExactly(named);
+    assertThat(cluster.groups()).extracting(RangeDescriptor::group).containsExactly(named);
   }
 
-  private static Descriptor awaitPair(TestCluster cluster) {
+  private static RangeDescriptor awaitPair(TestCluster cluster) {
     cluster.node("n3").kill();
-    Supplier<Optional<Descriptor>> pairs =
+    Supplier<Optional<RangeDescriptor>> pairs =
         () -> cluster.groups().stream().filter(group -> group.voters().size() == 2).findFirst();
     cluster.await("the dead voter is removed", 120_000, () -> pairs.get().isPresent());
     return pairs.get().orElseThrow();
@@ -195,7 +195,8 @@ class VouchingTest {
         .unavailable();
   }
 
-  private static Optional<Advice> adviceOn(Descriptor range, TestCluster cluster, TestNode asked) {
+  private static Optional<Advice> adviceOn(
+      RangeDescriptor range, TestCluster cluster, TestNode asked) {
     Wait wait =
         waits(cluster, asked).stream()
             .filter(each -> each.range() == range.group())

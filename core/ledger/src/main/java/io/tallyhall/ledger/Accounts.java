@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
-import io.tallyhall.api.bytes.Warmth;
+import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Footprint;
 import io.tallyhall.ledger.table.PagedMap;
@@ -75,7 +75,7 @@ public final class Accounts {
       Account account = recent[recentIndex(positions[i])];
       touched += account == null ? 0 : large ? account.warm(timeMs) : 1;
     }
-    Warmth.keep(touched);
+    Prefetch.keep(touched);
   }
 
   Account get(Position position, int rank) {

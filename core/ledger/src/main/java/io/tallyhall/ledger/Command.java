@@ -6,8 +6,8 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.LimitSet;
 import io.tallyhall.ledger.plan.Period;
-import io.tallyhall.ledger.plan.Plan;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -109,7 +109,7 @@ public sealed interface Command {
   record Open(Position home, String workspace, int limit, Period period) implements OnAccount {}
 
   /** A holder takes on home's plan. */
-  record Adopt(Position home, String workspace, Plan plan) implements OnAccount {}
+  record Adopt(Position home, String workspace, LimitSet plan) implements OnAccount {}
 
   /** Home notes that every holder obeys that version, and has returned what its cuts wanted. */
   record Settle(Position home, String workspace, long planVersion) implements OnAccount {}

@@ -6,12 +6,12 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Budget;
-import io.tallyhall.ledger.budget.Link;
 import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.budget.TransferTotals;
 import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.LimitSet;
 import io.tallyhall.ledger.plan.Period;
-import io.tallyhall.ledger.plan.Plan;
 import org.jspecify.annotations.Nullable;
 
 /** Commands as they stand in the log. */
@@ -84,7 +84,7 @@ public final class CommandCodec {
       case Command.Receive receive -> {
         receive.peer().write(start(Tag.RECEIVE, receive, out));
         receive.budget().write(out);
-        Link.writeTotal(receive.total(), out);
+        TransferTotals.writeTotal(receive.total(), out);
       }
     }
   }
@@ -118,7 +118,7 @@ public final class CommandCodec {
       case PUT ->
           new Command.Change(at, readPut(false, in), in.bool() ? Period.read(in) : null, false);
       case OPEN ->
-          new Command.Open(at, in.string(), in.upTo(Plan.MAX_LIMITS_EVER), Period.read(in));
+          new Command.Open(at, in.string(), in.upTo(LimitSet.MAX_LIMITS_EVER), Period.read(in));
       case DELETE, VERSION_1_DELETE ->
           new Command.Change(
               at,
@@ -133,12 +133,12 @@ public final class CommandCodec {
       case GRANT ->
           new Command.Change(
               at, new Request.Grant(in.string(), in.string(), in.string(), in.varint()));
-      case ADOPT -> new Command.Adopt(at, in.string(), Plan.read(in));
+      case ADOPT -> new Command.Adopt(at, in.string(), LimitSet.read(in));
       case SETTLE -> new Command.Settle(at, in.string(), in.varint());
       case GIVE -> new Command.Give(at, in.string(), Position.read(in), Units.read(in));
       case RECEIVE ->
           new Command.Receive(
-              at, in.string(), Position.read(in), Budget.read(in), Link.readTotal(in));
+              at, in.string(), Position.read(in), Budget.read(in), TransferTotals.readTotal(in));
     };
   }
 

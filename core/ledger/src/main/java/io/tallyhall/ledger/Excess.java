@@ -34,7 +34,9 @@ final class Excess {
     for (int i = 0; i < limits.length; i++) {
       long excess = on(limits[i]);
       taken[i] =
-          excess == 0 ? 0 : Math.min(excess, Spend.mostThatFits(account, limits[i], timeMs, proof));
+          excess == 0
+              ? 0
+              : Math.min(excess, Headroom.mostThatFits(account, limits[i], timeMs, proof));
     }
   }
 
@@ -103,7 +105,7 @@ final class Excess {
   }
 
   private long on(int limit) {
-    long covered = held == null ? 0 : Spend.amountOn(account, limit, held);
-    return Math.max(0, Spend.amountOn(account, limit, reported) - covered);
+    long covered = held == null ? 0 : Headroom.amountOn(account, limit, held);
+    return Math.max(0, Headroom.amountOn(account, limit, reported) - covered);
   }
 }

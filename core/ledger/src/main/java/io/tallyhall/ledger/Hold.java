@@ -4,8 +4,8 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.LimitSet;
 import io.tallyhall.ledger.plan.Period;
-import io.tallyhall.ledger.plan.Plan;
 import java.util.Arrays;
 import java.util.List;
 
@@ -81,7 +81,7 @@ public record Hold(
 
   private static int[] readLimits(ByteReader in) {
     int[] limits = new int[in.count()];
-    Arrays.setAll(limits, _ -> in.upTo(Plan.MAX_LIMITS_EVER));
+    Arrays.setAll(limits, _ -> in.upTo(LimitSet.MAX_LIMITS_EVER));
     return limits;
   }
 }

@@ -5,7 +5,7 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.Plan;
+import io.tallyhall.ledger.plan.LimitSet;
 
 /**
  * A key's finished outcome, which never changes. A one-meter charge encodes to about four bytes.
@@ -137,6 +137,10 @@ public sealed interface KeyRecord extends KeyState {
 
   private static Denied readDenial(long endedAtMs, boolean reservation, ByteReader in) {
     return new Denied(
-        endedAtMs, reservation, Cost.read(in), in.upTo(Plan.MAX_LIMITS_EVER), Denied.NOT_RECORDED);
+        endedAtMs,
+        reservation,
+        Cost.read(in),
+        in.upTo(LimitSet.MAX_LIMITS_EVER),
+        Denied.NOT_RECORDED);
   }
 }

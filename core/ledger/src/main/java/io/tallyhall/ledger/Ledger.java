@@ -129,11 +129,13 @@ public final class Ledger {
         if (!account.hasPeriods(limits, nowMs)) {
           return null;
         }
-        if (Spend.denyingLimit(account, limits, admit.cost(), nowMs, admit.proof()) == Spend.NONE) {
+        if (Headroom.denyingLimit(account, limits, admit.cost(), nowMs, admit.proof())
+            == Headroom.NONE) {
           for (int limit : limits) {
             needs.add(
                 new Units(
-                    account.budgetAt(limit, nowMs), Spend.amountOn(account, limit, admit.cost())));
+                    account.budgetAt(limit, nowMs),
+                    Headroom.amountOn(account, limit, admit.cost())));
           }
         }
       }
@@ -154,7 +156,7 @@ public final class Ledger {
   /** Whether this holder alone has enough for the cost at {@code nowMs}. */
   public static boolean hasFree(Account account, Cost cost, long nowMs) {
     int[] limits = account.plan().limitsOn(cost);
-    return account.hasPeriods(limits, nowMs) && Spend.isFree(account, limits, cost, nowMs);
+    return account.hasPeriods(limits, nowMs) && Headroom.isFree(account, limits, cost, nowMs);
   }
 
   /** Keeps what lies before the first child. No hold or record is visited. */
@@ -209,9 +211,9 @@ public final class Ledger {
       return Outcome.Plain.NO_LIMIT;
     } else if (!account.hasPeriods(limits, timeMs)) {
       return Outcome.Plain.NO_PERIOD;
-    } else if (!Spend.isFree(account, limits, cost, timeMs)) {
-      int limit = Spend.denyingLimit(account, limits, cost, timeMs, admit.proof());
-      if (limit == Spend.NONE) {
+    } else if (!Headroom.isFree(account, limits, cost, timeMs)) {
+      int limit = Headroom.denyingLimit(account, limits, cost, timeMs, admit.proof());
+      if (limit == Headroom.NONE) {
         return Outcome.Plain.SHORT;
       }
       long resetsAtMs = account.peek(limit, timeMs).period().endMs();
@@ -220,7 +222,7 @@ public final class Ledger {
     }
     for (int limit : limits) {
       Allotment allotment = account.touch(limit, timeMs);
-      long amount = Spend.amountOn(account, limit, cost);
+      long amount = Headroom.amountOn(account, limit, cost);
       if (reservation) {
         allotment.hold(amount);
       } else {
@@ -290,8 +292,8 @@ public final class Ledger {
       account
           .touch(limit, hold.decidedAtMs())
           .settle(
-              Spend.amountOn(account, limit, hold.cost()),
-              charged == null ? 0 : Spend.amountOn(account, limit, charged));
+              Headroom.amountOn(account, limit, hold.cost()),
+              charged == null ? 0 : Headroom.amountOn(account, limit, charged));
     }
     holds.remove(hold.position());
   }

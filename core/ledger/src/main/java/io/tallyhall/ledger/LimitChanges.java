@@ -10,8 +10,8 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.LimitSet;
 import io.tallyhall.ledger.plan.Period;
-import io.tallyhall.ledger.plan.Plan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +82,7 @@ final class LimitChanges {
   }
 
   private @Nullable Answer put(Request.PutLimit put) {
-    Plan plan = account.plan();
+    LimitSet plan = account.plan();
     Limit same = plan.find(put.name(), put.spec());
     if (same == null && change.period() == null) {
       return invalid("time_zone must be an IANA zone that the nodes know, such as Europe/Paris");
@@ -98,14 +98,14 @@ final class LimitChanges {
           null);
     } else if (live != null && replaced == null && live.size() == put.size()) {
       return live.view();
-    } else if (live == null && plan.live().size() == Plan.MAX_LIVE_LIMITS) {
-      return invalid("name: a workspace may have " + Plan.MAX_LIVE_LIMITS + " limits");
+    } else if (live == null && plan.live().size() == LimitSet.MAX_LIVE_LIMITS) {
+      return invalid("name: a workspace may have " + LimitSet.MAX_LIVE_LIMITS + " limits");
     }
     Limit limit = successor(put);
-    if (limit.id() == Plan.MAX_LIMITS_EVER) {
+    if (limit.id() == LimitSet.MAX_LIMITS_EVER) {
       return invalid(
           "name: a workspace may have "
-              + Plan.MAX_LIMITS_EVER
+              + LimitSet.MAX_LIMITS_EVER
               + " different limits, deleted ones included");
     }
     Period period =
@@ -137,7 +137,7 @@ final class LimitChanges {
 
   /** The same limit put again resumes its ledger, and a name's version never repeats. */
   private Limit successor(Request.PutLimit put) {
-    Plan plan = account.plan();
+    LimitSet plan = account.plan();
     Limit same = plan.find(put.name(), put.spec());
     int id = same == null ? plan.limits().size() : same.id();
     long createdAtMs = same == null ? nowMs : same.createdAtMs();

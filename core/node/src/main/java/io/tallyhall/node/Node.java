@@ -39,7 +39,7 @@ public final class Node {
     records = RecordStore.open(environment, tuning.storage(), wiring.clock(), wiring::retentionMs);
     ranges =
         new RangeService(
-            environment, wiring.clock(), records, wiring.courier(), wiring.finder()::route);
+            environment, wiring.clock(), records, wiring.messenger(), wiring.finder()::route);
     host =
         ReplicaHost.open(
             environment,
@@ -65,7 +65,7 @@ public final class Node {
             tuning.observer().dropped(last);
           }
         });
-    wiring.courier().deliverTo(ranges::deliver);
+    wiring.messenger().deliverTo(ranges::deliver);
     cluster.start(host, new StoredRanges(ranges, records));
   }
 
@@ -129,7 +129,7 @@ public final class Node {
 
   /** How many nodes this one shares a group with. */
   public int peers() {
-    return wiring.replicas().companions().size();
+    return wiring.replicas().peers().size();
   }
 
   /** Whether requests here wait for a census, which takes several log writes in a row. */

@@ -4,7 +4,7 @@ import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Rules;
 import io.tallyhall.cluster.ClusterSettings;
 import io.tallyhall.cluster.clock.JumpLimit;
-import io.tallyhall.cluster.membership.Founding;
+import io.tallyhall.cluster.membership.BootstrapSettings;
 import io.tallyhall.cluster.net.ClusterFormat;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.placement.PlacementSettings;
@@ -87,7 +87,7 @@ public record NodeSettings(
   ClusterSettings forCluster(PlacementSettings placement) {
     return new ClusterSettings(
         new Member(0, 0, name, http, binary, peer, zone, host, ClusterFormat.NEWEST, retentionMs),
-        new Founding(seeds, founders, replicas, placement.rangesPerFounder()),
+        new BootstrapSettings(seeds, founders, replicas, placement.rangesPerFounder()),
         maxClockJumpMs,
         testing,
         placement);

@@ -21,7 +21,7 @@ final class Election {
   private final Identity self;
   private final RaftLog log;
   private final Durability durability;
-  private final Recovery recovery;
+  private final RestartRecovery recovery;
   private final RandomGenerator random;
 
   /** Kept through later pre-vote rounds, so that voters with slow disks still count. */
@@ -48,7 +48,7 @@ final class Election {
       Identity self,
       RaftLog log,
       Durability durability,
-      Recovery recovery,
+      RestartRecovery recovery,
       RandomGenerator random) {
     this.self = self;
     this.log = log;
@@ -73,7 +73,7 @@ final class Election {
     if (leader != node) {
       withdraw();
       leader = node;
-      waitTicks(Ticks.ELECTION, Ticks.JITTER);
+      waitTicks(Timeouts.ELECTION, Timeouts.JITTER);
     }
     quietTicks = 0;
   }
@@ -83,11 +83,11 @@ final class Election {
     withdraw();
     suspicionTicksLeft = 0;
     leader = Raft.NOBODY;
-    waitTicks(Ticks.BALLOT, Ticks.JITTER);
+    waitTicks(Timeouts.BALLOT, Timeouts.JITTER);
   }
 
   void standAside() {
-    waitTicks(3 * Ticks.ELECTION, Ticks.JITTER);
+    waitTicks(3 * Timeouts.ELECTION, Timeouts.JITTER);
   }
 
   /** Not called on a leader. */
@@ -106,7 +106,7 @@ final class Election {
   void peerLost(long node) {
     if (node == leader) {
       lostLeader = node;
-      suspicionTicksLeft = Ticks.HEARTBEAT;
+      suspicionTicksLeft = Timeouts.HEARTBEAT;
       stand();
     }
   }
@@ -132,7 +132,7 @@ final class Election {
     }
     if (!request.preVote() && !backsAnother()) {
       // This election may fail, and then the better replica should not be slow to stand.
-      waitTicks(Ticks.BACKING, 0);
+      waitTicks(Timeouts.BACKING, 0);
     } else if (!preVotes.isEmpty()) {
       // It may have refused this replica a moment ago, before it too lost the leader.
       durability.sendNow(from, request(true));
@@ -178,13 +178,13 @@ final class Election {
     boolean hadLeader = leader != Raft.NOBODY;
     leader = Raft.NOBODY;
     preVotes.clear();
-    waitTicks(1, Ticks.BACKING);
+    waitTicks(1, Timeouts.BACKING);
     if (!mayStand()) {
       return;
     }
     if (hadLeader) {
       // Only in the first round: a replica that cannot win must not block the others for good.
-      back(self.node(), log.last(), Ticks.BACKING);
+      back(self.node(), log.last(), Timeouts.BACKING);
       waitTicks(1, 0);
     }
     sendToVoters(request(true));
@@ -200,14 +200,14 @@ final class Election {
 
   private void campaign(long term) {
     reset();
-    back(self.node(), log.last(), Ticks.BALLOT);
+    back(self.node(), log.last(), Timeouts.BALLOT);
     durability.vote(term, self.node());
     votes.add(self.node());
     sendToVoters(request(false));
   }
 
   private boolean grantPreVote(long from, VoteRequest request) {
-    boolean loyal = leader != Raft.NOBODY && quietTicks < Ticks.LOYAL;
+    boolean loyal = leader != Raft.NOBODY && quietTicks < Timeouts.LOYAL;
     boolean switches = isBetter(from, request.last(), backed, backedLog);
     if (loyal
         || request.term() <= durability.term()
@@ -216,7 +216,7 @@ final class Election {
       return false;
     }
     if (backed != from) {
-      back(from, request.last(), Ticks.BACKING);
+      back(from, request.last(), Timeouts.BACKING);
     }
     preVotes.clear();
     return true;
@@ -231,7 +231,7 @@ final class Election {
     }
     durability.vote(request.term(), from);
     preVotes.clear();
-    back(from, request.last(), Ticks.BALLOT);
+    back(from, request.last(), Timeouts.BALLOT);
     return true;
   }
 
@@ -283,7 +283,7 @@ final class Election {
     if (wasChosen) {
       waitTicks(1, 0);
     } else {
-      waitTicks(Ticks.BALLOT, Ticks.JITTER);
+      waitTicks(Timeouts.BALLOT, Timeouts.JITTER);
     }
   }
 

@@ -102,17 +102,17 @@ final class Progress {
   void snapshotEnded() {
     if (shipping) {
       shipping = false;
-      catchUpTicksLeft = Ticks.CATCH_UP;
+      catchUpTicksLeft = Timeouts.CATCH_UP;
       round++;
     }
   }
 
   void lost() {
-    silentTicks = Math.max(silentTicks, Ticks.LIVE);
+    silentTicks = Math.max(silentTicks, Timeouts.LIVE);
   }
 
   void tick() {
-    silentTicks = Math.min(silentTicks + 1, Ticks.ELECTION);
+    silentTicks = Math.min(silentTicks + 1, Timeouts.ELECTION);
     catchUpTicksLeft = Math.max(catchUpTicksLeft - 1, 0);
   }
 
@@ -122,7 +122,7 @@ final class Progress {
 
   /** How far the log may be dropped for all this follower cares, if not beyond {@code index}. */
   long droppableThrough(long index, long keepBytes) {
-    boolean answers = silentTicks < Ticks.ELECTION;
+    boolean answers = silentTicks < Timeouts.ELECTION;
     if (shipping || (answers && catchUpTicksLeft > 0)) {
       return Math.min(index, Math.max(matched, snapshotIndex));
     }

@@ -25,11 +25,11 @@ final class RaftReplica implements Raft {
   private final RaftHost host;
   private final RaftLog log;
   private final Durability durability;
-  private final Recovery recovery;
+  private final RestartRecovery recovery;
   private final Election election;
-  private final Survival survival;
-  private @Nullable Leadership leadership;
-  private @Nullable Following following;
+  private final ForcedReconfiguration forcedReconfiguration;
+  private @Nullable LeaderState leadership;
+  private @Nullable FollowerState following;
   private @Nullable Membership reportedRemoval;
 
   /** Entries of this term or later were made since this replica started. */
@@ -46,9 +46,9 @@ final class RaftReplica implements Raft {
     // A crash may have come between storing a snapshot and storing its term.
     durability =
         new Durability(host, log, vote.term() < loggedTerm ? new Vote(loggedTerm, node) : vote);
-    recovery = new Recovery(self, log, durability, start.mode() == Mode.RECOVERING);
+    recovery = new RestartRecovery(self, log, durability, start.mode() == Mode.RECOVERING);
     election = new Election(self, log, durability, recovery, random);
-    survival = new Survival(self, log, durability, random);
+    forcedReconfiguration = new ForcedReconfiguration(self, log, durability, random);
     switch (start.mode()) {
       case LEADING -> lead();
       case FOLLOWING -> election.heardFrom(vote.votedFor());
@@ -58,7 +58,7 @@ final class RaftReplica implements Raft {
 
   @Override
   public void receive(long from, Message message) {
-    survival.hear(from, message);
+    forcedReconfiguration.hear(from, message);
     switch (message) {
       case Append append -> receiveAppend(from, append);
       case Accepted reply -> {
@@ -90,21 +90,21 @@ final class RaftReplica implements Raft {
 
   @Override
   public void tick(long number) {
-    boolean heartbeat = number % Ticks.HEARTBEAT == 0;
+    boolean heartbeat = number % Timeouts.HEARTBEAT == 0;
     if (leadership != null) {
       if (!leadership.tick(heartbeat)) {
         stepDown();
       }
       return;
     }
-    if (survival.tick()) {
+    if (forcedReconfiguration.tick()) {
       stepDown();
       recovery.vouch();
-      survival.dropTheOther();
+      forcedReconfiguration.dropTheOther();
     }
     election.tick();
     questionsDue |= heartbeat && (recovery.isAsking() || leader() == NOBODY);
-    if (number % Ticks.ELECTION == 0 && leader() == NOBODY && !log.isEmpty()) {
+    if (number % Timeouts.ELECTION == 0 && leader() == NOBODY && !log.isEmpty()) {
       // A replica that missed its removal hears from no leader again.
       durability.sendToOthers(self.node(), log.membership().nodes(), Question.IDLE);
     }
@@ -277,12 +277,12 @@ final class RaftReplica implements Raft {
 
   @Override
   public void goOnAlone() {
-    survival.begin(leader() != NOBODY);
+    forcedReconfiguration.begin(leader() != NOBODY);
   }
 
   @Override
   public VouchOutcome aloneOutcome() {
-    return survival.outcome();
+    return forcedReconfiguration.outcome();
   }
 
   @Override
@@ -365,7 +365,7 @@ final class RaftReplica implements Raft {
     }
     election.heardFrom(from);
     if (following == null || !following.isCurrent()) {
-      following = new Following(self, log, durability, from);
+      following = new FollowerState(self, log, durability, from);
     }
     following.receive(append, !recovery.isAsking());
   }
@@ -429,7 +429,7 @@ final class RaftReplica implements Raft {
   private void lead() {
     election.heardFrom(self.node());
     firstTermLed = Math.min(firstTermLed, term());
-    leadership = new Leadership(self.node(), log, durability, host);
+    leadership = new LeaderState(self.node(), log, durability, host);
   }
 
   /** The vote is synced while the handover travels, and is given when the successor asks. */

@@ -8,13 +8,13 @@ import io.tallyhall.ledger.Accounts;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.range.calls.HomeCalls;
 import io.tallyhall.range.calls.KeyCalls;
-import io.tallyhall.range.calls.Listings;
+import io.tallyhall.range.calls.RangeListings;
 import io.tallyhall.range.escrow.Escrow;
-import io.tallyhall.range.leader.Call;
 import io.tallyhall.range.leader.Intake;
-import io.tallyhall.range.leader.LoadMeter;
+import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.RangeCall;
+import io.tallyhall.range.leader.RangeLoadMeter;
 import io.tallyhall.range.leader.Rate;
-import io.tallyhall.range.leader.Term;
 import io.tallyhall.replication.LedRange;
 import java.util.List;
 import java.util.Optional;
@@ -22,50 +22,50 @@ import java.util.concurrent.TimeUnit;
 
 /** A range while this node leads it: admits calls and hands each to the part that answers it. */
 final class RangeLeader implements LedRange {
-  private final Term term;
+  private final ProposalPipeline pipeline;
   private final Intake intake;
   private final Escrow escrow;
   private final KeyCalls keyCalls;
   private final HomeCalls homeCalls;
   private final Rate started;
-  private LoadMeter load;
+  private RangeLoadMeter load;
   private long stalledUntilNanos = Long.MIN_VALUE;
 
-  RangeLeader(Term term) {
-    this.term = term;
-    intake = new Intake(term, this::start);
-    escrow = new Escrow(term);
-    keyCalls = new KeyCalls(term, escrow);
-    homeCalls = new HomeCalls(term, escrow);
-    started = new Rate(term.node().nanos());
-    load = new LoadMeter(term.node().nanos());
+  RangeLeader(ProposalPipeline pipeline) {
+    this.pipeline = pipeline;
+    intake = new Intake(pipeline, this::start);
+    escrow = new Escrow(pipeline);
+    keyCalls = new KeyCalls(pipeline, escrow);
+    homeCalls = new HomeCalls(pipeline, escrow);
+    started = new Rate(pipeline.node().nanos());
+    load = new RangeLoadMeter(pipeline.node().nanos());
   }
 
-  Term term() {
-    return term;
+  ProposalPipeline pipeline() {
+    return pipeline;
   }
 
-  void accept(Call call) {
-    if (term.node().nanos() < stalledUntilNanos) {
-      term.refuse(call, Status.MOVING, stalledUntilNanos, "moving");
+  void accept(RangeCall call) {
+    if (pipeline.node().nanos() < stalledUntilNanos) {
+      pipeline.refuse(call, Status.MOVING, stalledUntilNanos, "moving");
       return;
     }
     load.count(call);
-    if (term.isCongested()) {
-      term.refuseAsBusy(call, "busy: the range's log is behind");
+    if (pipeline.isCongested()) {
+      pipeline.refuseAsBusy(call, "busy: the range's log is behind");
     } else {
       intake.offer(call);
     }
   }
 
-  private void start(Call call) {
-    if (!term.knowsTime()) {
-      term.refuseAsBusy(call, Term.NO_TIME);
+  private void start(RangeCall call) {
+    if (!pipeline.knowsTime()) {
+      pipeline.refuseAsBusy(call, ProposalPipeline.NO_TIME);
       return;
     }
     started.count();
     keyCalls.sweep();
-    Ledger ledger = term.ledger();
+    Ledger ledger = pipeline.ledger();
     switch (call.request()) {
       case Request.Decide check when check.op() == Op.CHECK -> homeCalls.check(call, check);
       case Request.Decide _ -> keyCalls.accept(call);
@@ -74,16 +74,17 @@ final class RangeLeader implements LedRange {
           homeCalls.change(call, (Request.OnWorkspace) call.request());
       case Request.ListLimits list -> homeCalls.listLimits(call, list);
       case Request.FindGrants find -> homeCalls.findGrants(call, find);
-      case Request.ListHolds list -> term.read(call, () -> Listings.holds(ledger, list));
-      case Request.ListWorkspaces list -> term.read(call, () -> Listings.workspaces(ledger, list));
+      case Request.ListHolds list -> pipeline.read(call, () -> RangeListings.holds(ledger, list));
+      case Request.ListWorkspaces list ->
+          pipeline.read(call, () -> RangeListings.workspaces(ledger, list));
       case Request.ReadAllotments read ->
-          term.read(call, () -> Listings.allotments(ledger, term.range(), read));
+          pipeline.read(call, () -> RangeListings.allotments(ledger, pipeline.range(), read));
       case Request.FindRoutes routes -> throw new AssertionError(routes + " is for the node");
     }
   }
 
   void receive(Position to, byte[] letter) {
-    if (term.knowsTime()) {
+    if (pipeline.knowsTime()) {
       keyCalls.sweep();
       escrow.receive(to, letter);
     }
@@ -91,24 +92,24 @@ final class RangeLeader implements LedRange {
 
   /** True while something here waits on a timer. */
   boolean tick() {
-    load.tick(term.node().nanos());
-    started.tick(term.node().nanos());
+    load.tick(pipeline.node().nanos());
+    started.tick(pipeline.node().nanos());
     // Not the rate of arrivals: refused callers would then call each other back ever sooner.
-    term.returnTimes().setSpareRate(started.recentPeak());
+    pipeline.retrySchedule().setSpareRate(started.recentPeak());
     keyCalls.sweep();
     boolean escrowActive = escrow.tick();
     boolean callsWait = intake.tick();
-    return term.tick() || callsWait || escrowActive || keyCalls.isExpiring();
+    return pipeline.tick() || callsWait || escrowActive || keyCalls.isExpiring();
   }
 
   void narrowed() {
-    load = new LoadMeter(term.node().nanos());
+    load = new RangeLoadMeter(pipeline.node().nanos());
     intake.scatter();
     escrow.evictStrangers();
   }
 
   void resign() {
-    term.end();
+    pipeline.end();
     intake.scatter();
     escrow.evictStrangers();
   }
@@ -130,12 +131,12 @@ final class RangeLeader implements LedRange {
 
   @Override
   public Optional<Position> accountsMidpoint(long aboveBytes) {
-    Accounts accounts = term.ledger().accounts();
+    Accounts accounts = pipeline.ledger().accounts();
     return accounts.footprint().bytes() > aboveBytes ? accounts.midpoint() : Optional.empty();
   }
 
   @Override
   public void stall(long millis) {
-    stalledUntilNanos = term.node().nanos() + TimeUnit.MILLISECONDS.toNanos(millis);
+    stalledUntilNanos = pipeline.node().nanos() + TimeUnit.MILLISECONDS.toNanos(millis);
   }
 }

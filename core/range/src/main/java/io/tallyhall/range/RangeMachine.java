@@ -8,11 +8,11 @@ import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
-import io.tallyhall.ledger.budget.Figures;
+import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.Footprint;
-import io.tallyhall.ledger.budget.Link;
+import io.tallyhall.ledger.budget.TransferTotals;
 import io.tallyhall.ledger.plan.Limit;
-import io.tallyhall.range.leader.Batch;
+import io.tallyhall.range.leader.EntryBatch;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateMachine;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class RangeMachine implements StateMachine {
   /**
    * One holder's part of one budget. Over a workspace's holders, {@code free + held + used + sent -
-   * received} adds up to {@code minted}. {@code held} may be negative: see {@link Figures}.
+   * received} adds up to {@code minted}. {@code held} may be negative: see {@link BudgetCounters}.
    */
   public record Balance(
       String workspace,
@@ -51,10 +51,10 @@ public final class RangeMachine implements StateMachine {
 
   @Override
   public void apply(byte[] command, @Nullable Object proposal) {
-    if (proposal instanceof Batch batch) {
-      requireNonNull(leader).term().apply(batch);
+    if (proposal instanceof EntryBatch batch) {
+      requireNonNull(leader).pipeline().apply(batch);
     } else {
-      Batch.applyEncoded(command, ledger, service.version1());
+      EntryBatch.applyEncoded(command, ledger, service.version1());
     }
     service.noteStamp(ledger.timeMs());
   }
@@ -125,8 +125,8 @@ public final class RangeMachine implements StateMachine {
   }
 
   private static Balance balance(Account account, Limit limit, Allotment allotment) {
-    Figures figures = allotment.figures();
-    Collection<Link> links = allotment.links().values();
+    BudgetCounters figures = allotment.figures();
+    Collection<TransferTotals> links = allotment.links().values();
     return new Balance(
         account.name(),
         limit.name() + "#" + limit.id(),

@@ -15,11 +15,11 @@ import io.tallyhall.ledger.LedgerImage;
 import io.tallyhall.ledger.Version1;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
-import io.tallyhall.range.leader.Call;
 import io.tallyhall.range.leader.MemoryGuard;
-import io.tallyhall.range.leader.Term;
-import io.tallyhall.replication.Courier;
+import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.RangeCall;
 import io.tallyhall.replication.LedRange;
+import io.tallyhall.replication.RangeMessenger;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateBudget;
 import io.tallyhall.replication.StateMachine;
@@ -46,10 +46,10 @@ public final class RangeService {
 
   private final Environment environment;
   private final KeyRecords records;
-  private final Courier courier;
+  private final RangeMessenger messenger;
   private final Function<Position, @Nullable Route> routes;
   private final AtomicLong latestStampMs = new AtomicLong();
-  private final Node surroundings;
+  private final Node context;
   private final Version1 version1;
   private final TreeMap<Position, RangeLeader> byFirstPosition = new TreeMap<>();
   private final Map<Long, RangeLeader> byRange = new HashMap<>();
@@ -64,14 +64,14 @@ public final class RangeService {
       Environment environment,
       AgreedClock agreedClock,
       KeyRecords records,
-      Courier courier,
+      RangeMessenger messenger,
       Function<Position, @Nullable Route> routes) {
     this.environment = environment;
     this.records = records;
-    this.courier = courier;
+    this.messenger = messenger;
     this.routes = routes;
-    surroundings = new Node(agreedClock);
-    version1 = new Version1(surroundings.calendar(), () -> version1Uses++);
+    context = new Node(agreedClock);
+    version1 = new Version1(context.calendar(), () -> version1Uses++);
     environment.timers().every(IDLE_TICK_MS, this::tick);
   }
 
@@ -83,7 +83,7 @@ public final class RangeService {
 
   /** How many calls have been refused for want of memory. */
   public Map<MemoryGuard.Growth, Long> refusals() {
-    return surroundings.memory().refusals();
+    return context.memory().refusals();
   }
 
   public StateMachine.Factory machines() {
@@ -111,7 +111,7 @@ public final class RangeService {
   public void attempt(
       Request request, Position position, long deadlineNanos, Consumer<Answer> caller) {
     tickQuickly();
-    dispatch(new Call(request, position, deadlineNanos, caller));
+    dispatch(new RangeCall(request, position, deadlineNanos, caller));
   }
 
   /** False if this node does not lead that position. */
@@ -140,12 +140,12 @@ public final class RangeService {
 
   /** Whether a range has lately had more requests than it could decide. */
   public boolean isOverloaded() {
-    return surroundings.isOverloaded();
+    return context.isOverloaded();
   }
 
   /** Proposes what has gathered in this turn. */
   public void flush() {
-    surroundings.endTurn();
+    context.endTurn();
   }
 
   /** Snapshots are restored on other threads. */
@@ -158,7 +158,7 @@ public final class RangeService {
   }
 
   RangeLeader lead(Ledger ledger, Replica replica) {
-    RangeLeader leader = new RangeLeader(new Term(ledger, replica, surroundings));
+    RangeLeader leader = new RangeLeader(new ProposalPipeline(ledger, replica, context));
     byFirstPosition.put(ledger.bounds().first(), leader);
     byRange.put(replica.group(), leader);
     tickQuickly();
@@ -166,12 +166,12 @@ public final class RangeService {
   }
 
   void resign(RangeLeader leader) {
-    byFirstPosition.remove(leader.term().ledger().bounds().first(), leader);
-    byRange.remove(leader.term().range());
+    byFirstPosition.remove(leader.pipeline().ledger().bounds().first(), leader);
+    byRange.remove(leader.pipeline().range());
     leader.resign();
   }
 
-  private void dispatch(Call call) {
+  private void dispatch(RangeCall call) {
     RangeLeader leader = leaderOf(call.position());
     if (leader == null) {
       call.reply(new Answer.Retry(Status.MOVING, MOVING, 0, routes.apply(call.position())));
@@ -182,7 +182,9 @@ public final class RangeService {
 
   private @Nullable RangeLeader leaderOf(Position position) {
     Map.Entry<Position, RangeLeader> nearest = byFirstPosition.floorEntry(position);
-    return nearest != null && nearest.getValue().term().owns(position) ? nearest.getValue() : null;
+    return nearest != null && nearest.getValue().pipeline().owns(position)
+        ? nearest.getValue()
+        : null;
   }
 
   private void store(Position position, long endedAtMs, KeyRecord record) {
@@ -192,7 +194,7 @@ public final class RangeService {
   }
 
   private void tick() {
-    surroundings.forgetClocks();
+    context.forgetClocks();
     parkedTicksLeft = Math.max(0, parkedTicksLeft - 1);
     boolean active = false;
     for (RangeLeader leader : List.copyOf(byFirstPosition.values())) {
@@ -217,7 +219,7 @@ public final class RangeService {
     }
   }
 
-  private final class Node extends Turns {
+  private final class Node extends TurnScheduler {
     Node(AgreedClock agreedClock) {
       super(environment, agreedClock);
     }
@@ -248,8 +250,8 @@ public final class RangeService {
     }
 
     @Override
-    public Courier courier() {
-      return courier;
+    public RangeMessenger messenger() {
+      return messenger;
     }
 
     @Override
@@ -258,7 +260,7 @@ public final class RangeService {
     }
 
     @Override
-    public void aimAgain(Call call) {
+    public void aimAgain(RangeCall call) {
       soon(() -> dispatch(call));
     }
   }

@@ -46,7 +46,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     StateMachine machine;
     Bounds bounds;
     boolean frozen;
-    private int term;
+    private int pipeline;
 
     Range(Bounds bounds, StateMachine machine, StateMachine follower) {
       this.bounds = bounds;
@@ -68,11 +68,11 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
 
     @Override
     public void propose(byte[] command, Object proposal) {
-      int proposedIn = term;
+      int proposedIn = pipeline;
       entriesLogged++;
       log.add(
           () -> {
-            machine.apply(command, proposedIn == term ? proposal : null);
+            machine.apply(command, proposedIn == pipeline ? proposal : null);
             withoutZones(() -> follower.apply(command, null));
           });
     }
@@ -88,7 +88,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     /** A new leader takes over from a snapshot; what was proposed commits or is lost. */
     void changeLeader(boolean proposalsCommit) {
       machine.follow();
-      term++;
+      pipeline++;
       while (proposalsCommit && !log.isEmpty()) {
         log.remove().run();
       }

@@ -16,14 +16,14 @@ final class AppliedState {
   record Child(long group, long firstLeader, AppliedState state) {}
 
   private final StateMachine machine;
-  private Descriptor descriptor;
+  private GroupConfig descriptor;
 
-  AppliedState(Descriptor descriptor, StateMachine machine) {
+  AppliedState(GroupConfig descriptor, StateMachine machine) {
     this.descriptor = descriptor;
     this.machine = machine;
   }
 
-  Descriptor descriptor() {
+  GroupConfig descriptor() {
     return descriptor;
   }
 
@@ -61,7 +61,7 @@ final class AppliedState {
     List<StateMachine> machines = machine.split(bounds);
     List<Child> children = new ArrayList<>();
     for (int i = 0; i < bounds.size(); i++) {
-      var born = new Descriptor(bounds.get(i), descriptor.generation(), List.of());
+      var born = new GroupConfig(bounds.get(i), descriptor.generation(), List.of());
       var state = new AppliedState(born, machines.get(i));
       children.add(new Child(split.children().get(i).group(), split.firstLeader(), state));
     }

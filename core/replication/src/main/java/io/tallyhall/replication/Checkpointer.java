@@ -2,7 +2,7 @@ package io.tallyhall.replication;
 
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
-import io.tallyhall.replication.JournalRecord.StoreSaved;
+import io.tallyhall.replication.ReplicaLogRecord.StoreSaved;
 import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.FileWatch;
 import io.tallyhall.storage.log.LogPosition;
@@ -27,9 +27,9 @@ final class Checkpointer {
 
   private static final int MOST_EXTRA_INTERVALS = 3;
 
-  private final Host host;
+  private final HostContext host;
   private final SharedLog log;
-  private final Replicas replicas;
+  private final ReplicaRegistry replicas;
   private final StateMemory memory;
   private final SnapshotFiles snapshotFiles;
   private long dueAtBytes;
@@ -41,9 +41,9 @@ final class Checkpointer {
   private boolean filesVanished;
 
   Checkpointer(
-      Host host,
+      HostContext host,
       SharedLog log,
-      Replicas replicas,
+      ReplicaRegistry replicas,
       StateMemory memory,
       SnapshotFiles snapshotFiles,
       boolean hasFile) {
@@ -65,7 +65,7 @@ final class Checkpointer {
   }
 
   void tick() {
-    long grown = host.journal().bytesWritten() + snapshotFiles.bytesInUse();
+    long grown = host.replicaLog().bytesWritten() + snapshotFiles.bytesInUse();
     long now = host.environment().clock().nanos();
     long usual = host.settings().checkpointBytes();
     long due = dueAtBytes + (now < restedAtNanos ? MOST_EXTRA_INTERVALS * usual : 0);
@@ -97,17 +97,17 @@ final class Checkpointer {
     busy = true;
     if (filesVanished) {
       // An idle log moves on to a new file only with a write.
-      host.journal().write(new StoreSaved(host.records().version()));
+      host.replicaLog().write(new StoreSaved(host.records().version()));
       filesVanished = false;
     }
-    long bytesAtFreeze = host.journal().bytesWritten();
+    long bytesAtFreeze = host.replicaLog().bytesWritten();
     List<Long> replaced = snapshotFiles.inUse();
     Checkpoint checkpoint = replicas.freeze();
     LogPosition logStart = log.position();
     long oldData = oldDataRead();
     Runnable write = () -> write(checkpoint, logStart, bytesAtFreeze, oldData, replaced);
     // The log is the only copy of its records until they are in synced files.
-    host.records().flush(() -> host.journal().whenDurable(write));
+    host.records().flush(() -> host.replicaLog().whenDurable(write));
   }
 
   private void write(

@@ -18,11 +18,11 @@ final class EarlyMessages {
   /** The replica that seems about to split may be stale, and never will. */
   private static final long PATIENCE_MILLIS = 3_000;
 
-  private final Host host;
+  private final HostContext host;
   private final Map<Long, Waiting> byGroup = new LinkedHashMap<>();
   private int bytes;
 
-  EarlyMessages(Host host) {
+  EarlyMessages(HostContext host) {
     this.host = host;
   }
 

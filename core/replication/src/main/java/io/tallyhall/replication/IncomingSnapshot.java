@@ -33,7 +33,7 @@ final class IncomingSnapshot {
   private static final Logger LOG = LoggerFactory.getLogger(IncomingSnapshot.class);
   private static final long SILENCE_MILLIS = 10_000;
 
-  private final Host host;
+  private final HostContext host;
   private final SnapshotFiles files;
   private final Destination destination;
   private final long from;
@@ -53,7 +53,11 @@ final class IncomingSnapshot {
   private boolean over;
 
   IncomingSnapshot(
-      Host host, SnapshotFiles files, Destination destination, long from, SnapshotMessage offer) {
+      HostContext host,
+      SnapshotFiles files,
+      Destination destination,
+      long from,
+      SnapshotMessage offer) {
     this.host = host;
     this.files = files;
     this.destination = destination;
@@ -153,7 +157,7 @@ final class IncomingSnapshot {
   }
 
   private void saveImage() {
-    Descriptor descriptor = requireNonNull(header).descriptor();
+    GroupConfig descriptor = requireNonNull(header).descriptor();
     Workers.Job<AppliedState> job =
         () -> {
           files.write(fileId, image);
@@ -168,7 +172,7 @@ final class IncomingSnapshot {
     } else {
       files.delete(fileId);
     }
-    host.journal().whenDurable(this::close);
+    host.replicaLog().whenDurable(this::close);
   }
 
   private void failed(IOException failure) {

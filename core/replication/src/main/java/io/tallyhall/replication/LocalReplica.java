@@ -12,11 +12,11 @@ import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.RaftHost;
 import io.tallyhall.raft.RaftStart;
 import io.tallyhall.raft.Vote;
-import io.tallyhall.replication.JournalRecord.Appended;
-import io.tallyhall.replication.JournalRecord.Committed;
-import io.tallyhall.replication.JournalRecord.Started;
-import io.tallyhall.replication.JournalRecord.StoreSaved;
-import io.tallyhall.replication.JournalRecord.Voted;
+import io.tallyhall.replication.ReplicaLogRecord.Appended;
+import io.tallyhall.replication.ReplicaLogRecord.Committed;
+import io.tallyhall.replication.ReplicaLogRecord.Started;
+import io.tallyhall.replication.ReplicaLogRecord.StoreSaved;
+import io.tallyhall.replication.ReplicaLogRecord.Voted;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -42,7 +42,7 @@ final class LocalReplica implements Replica, RaftHost {
   private static final int APPLY_BYTES_PER_TURN = 64 << 10;
 
   private final long group;
-  private final Host host;
+  private final HostContext host;
   private final Owner owner;
   private final Raft raft;
   private final Queue<Proposal> proposals = new ArrayDeque<>();
@@ -58,7 +58,8 @@ final class LocalReplica implements Replica, RaftHost {
   private boolean installUnsynced;
   private boolean retired;
 
-  LocalReplica(long group, RaftStart start, @Nullable AppliedState state, Host host, Owner owner) {
+  LocalReplica(
+      long group, RaftStart start, @Nullable AppliedState state, HostContext host, Owner owner) {
     this.group = group;
     this.state = state;
     this.host = host;
@@ -115,7 +116,7 @@ final class LocalReplica implements Replica, RaftHost {
 
   @Override
   public boolean canPropose() {
-    return isServing() && raft.canPropose() && host.journal().hasRoom();
+    return isServing() && raft.canPropose() && host.replicaLog().hasRoom();
   }
 
   @Override
@@ -233,10 +234,10 @@ final class LocalReplica implements Replica, RaftHost {
     follow();
     state = restored;
     recordMarks.clear();
-    host.journal().write(new StoreSaved(host.records().version()));
-    host.journal().write(new Started(save(), snapshot));
+    host.replicaLog().write(new StoreSaved(host.records().version()));
+    host.replicaLog().write(new Started(save(), snapshot));
     installUnsynced = true;
-    host.journal().whenDurable(() -> installUnsynced = false);
+    host.replicaLog().whenDurable(() -> installUnsynced = false);
     return true;
   }
 
@@ -263,7 +264,7 @@ final class LocalReplica implements Replica, RaftHost {
   public void send(long node, Message message) {
     if (installUnsynced) {
       // Nothing may acknowledge a snapshot that a power cut could still take back.
-      host.journal().whenDurable(() -> transmit(node, message));
+      host.replicaLog().whenDurable(() -> transmit(node, message));
     } else {
       transmit(node, message);
     }
@@ -276,17 +277,17 @@ final class LocalReplica implements Replica, RaftHost {
 
   @Override
   public long write(Entry entry) {
-    return journal(new Appended(group, entry, Math.min(raft.committed(), entry.index() - 1)));
+    return replicaLog(new Appended(group, entry, Math.min(raft.committed(), entry.index() - 1)));
   }
 
   @Override
   public long write(Vote vote) {
-    return journal(new Voted(group, vote));
+    return replicaLog(new Voted(group, vote));
   }
 
   @Override
   public long writeCommitted(long index) {
-    return journal(new Committed(group, index));
+    return replicaLog(new Committed(group, index));
   }
 
   @Override
@@ -294,11 +295,11 @@ final class LocalReplica implements Replica, RaftHost {
     owner.snapshotNeeded(group, node);
   }
 
-  private long journal(JournalRecord record) {
-    lastTicket = host.journal().write(record);
+  private long replicaLog(ReplicaLogRecord record) {
+    lastTicket = host.replicaLog().write(record);
     if (!awaitsSync) {
       awaitsSync = true;
-      host.journal().onNextSync(this::synced);
+      host.replicaLog().onNextSync(this::synced);
     }
     return lastTicket;
   }
@@ -307,10 +308,10 @@ final class LocalReplica implements Replica, RaftHost {
     if (retired) {
       return;
     }
-    long durable = host.journal().durable();
+    long durable = host.replicaLog().durable();
     awaitsSync = lastTicket > durable;
     if (awaitsSync) {
-      host.journal().onNextSync(this::synced);
+      host.replicaLog().onNextSync(this::synced);
     }
     drive().persisted(durable);
   }

@@ -33,7 +33,7 @@ final class OutgoingSnapshot {
 
   private record ImageChunk(Kind kind, byte[] payload) {}
 
-  private final Host host;
+  private final HostContext host;
   private final LocalReplica replica;
   private final long node;
   private final long transfer;
@@ -51,7 +51,7 @@ final class OutgoingSnapshot {
   private boolean over;
 
   /** {@code onProgress} runs when a worker has made more to send. */
-  OutgoingSnapshot(Host host, LocalReplica replica, long node, Runnable onProgress) {
+  OutgoingSnapshot(HostContext host, LocalReplica replica, long node, Runnable onProgress) {
     this.host = host;
     this.replica = replica;
     this.node = node;

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands each Raft message to its replica, and decides what a message for no replica means. */
 final class RaftInbox implements Peers.Listener {
-  private final Host host;
-  private final Replicas replicas;
+  private final HostContext host;
+  private final ReplicaRegistry replicas;
 
-  RaftInbox(Host host, Replicas replicas) {
+  RaftInbox(HostContext host, ReplicaRegistry replicas) {
     this.host = host;
     this.replicas = replicas;
   }
@@ -20,7 +20,7 @@ final class RaftInbox implements Peers.Listener {
   public void receive(long from, byte[] bytes) {
     RaftEnvelope envelope = RaftEnvelope.decode(bytes);
     Message message = envelope.message();
-    if (!host.journal().hasRoom()
+    if (!host.replicaLog().hasRoom()
         && message instanceof Message.Append append
         && !append.entries().isEmpty()) {
       return;

@@ -10,13 +10,13 @@ import java.util.Map;
  * and meanwhile the store answers no miss in the damaged bounds.
  */
 final class RecordRepair {
-  private final Host host;
-  private final Replicas replicas;
+  private final HostContext host;
+  private final ReplicaRegistry replicas;
 
   /** By group: no lost record came from a later entry than this. */
   private final Map<Long, Long> lostThrough = new HashMap<>();
 
-  RecordRepair(Host host, Replicas replicas) {
+  RecordRepair(HostContext host, ReplicaRegistry replicas) {
     this.host = host;
     this.replicas = replicas;
   }

@@ -10,8 +10,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One replica during {@link Recovery}. It applies only as far as its last split, so that the later
- * entries are in Raft's memory afterwards, for any follower that lacks them.
+ * One replica during {@link StartupReplay}. It applies only as far as its last split, so that the
+ * later entries are in Raft's memory afterwards, for any follower that lacks them.
  */
 final class RecoveredReplica {
   private final long group;

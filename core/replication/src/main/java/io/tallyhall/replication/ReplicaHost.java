@@ -32,26 +32,27 @@ public final class ReplicaHost {
   /** After damage, the leaders of groups that the disk has forgotten have this long to call. */
   private static final long HEAR_LEADERS_MILLIS = 2_000;
 
-  private final Host host;
+  private final HostContext host;
   private final SharedLog log;
-  private final Views views;
-  private final Replicas replicas;
+  private final ReplicaViews views;
+  private final ReplicaRegistry replicas;
   private final Checkpointer checkpointer;
   private final RecordRepair repair;
   private final SnapshotSender sender;
   private final SnapshotReceiver receiver;
-  private final Upkeep upkeep;
+  private final ReplicaMaintenance maintenance;
   private final StateMemory memory;
   private final Vouches vouches;
   private long ticks;
   private long ticksToHearLeaders;
 
-  private ReplicaHost(Host host, SharedLog log, Recovery recovery, SnapshotFiles snapshotFiles) {
+  private ReplicaHost(
+      HostContext host, SharedLog log, StartupReplay recovery, SnapshotFiles snapshotFiles) {
     this.host = host;
     this.log = log;
     SnapshotRequests requests = new SnapshotRequests();
-    views = new Views(recovery.damage());
-    replicas = new Replicas(host, views, requests, recovery);
+    views = new ReplicaViews(recovery.damage());
+    replicas = new ReplicaRegistry(host, views, requests, recovery);
     memory = new StateMemory(replicas);
     checkpointer =
         new Checkpointer(host, log, replicas, memory, snapshotFiles, recovery.hasCheckpoint());
@@ -59,7 +60,7 @@ public final class ReplicaHost {
     repair = new RecordRepair(host, replicas);
     sender = new SnapshotSender(host, replicas, requests);
     receiver = new SnapshotReceiver(host, replicas, snapshotFiles, repair, memory);
-    upkeep = new Upkeep(host, replicas, repair);
+    maintenance = new ReplicaMaintenance(host, replicas, repair);
     vouches = new Vouches(host, replicas);
   }
 
@@ -74,18 +75,19 @@ public final class ReplicaHost {
       ReplicationSettings settings,
       PastRuns past)
       throws IOException {
-    Machines machines = new Machines(ranges, directory);
+    StateMachineFactories machines = new StateMachineFactories(ranges, directory);
     SnapshotFiles snapshotFiles = new SnapshotFiles(environment);
-    Recovery recovery = new Recovery(machines, snapshotFiles);
+    StartupReplay recovery = new StartupReplay(machines, snapshotFiles);
     SharedLog log = recovery.run(environment, storage, peers.self(), past, records.check());
-    Host host = new Host(environment, peers, records, new Journal(log), machines, settings);
+    HostContext host =
+        new HostContext(environment, peers, records, new ReplicaLog(log), machines, settings);
     ReplicaHost replicaHost = new ReplicaHost(host, log, recovery, snapshotFiles);
     replicaHost.start();
     return replicaHost;
   }
 
   private void start() {
-    host.journal().write(new JournalRecord.StoreSaved(host.records().version()));
+    host.replicaLog().write(new ReplicaLogRecord.StoreSaved(host.records().version()));
     replicas.applyCommitted();
     listenWhileSound(Peers.Topic.RAFT, new RaftInbox(host, replicas));
     listenWhileSound(Peers.Topic.SNAPSHOT, this::receiveSnapshot);
@@ -96,8 +98,8 @@ public final class ReplicaHost {
               receiver.recordsDamaged();
             });
     host.environment().timers().every(Raft.TICK_MILLIS, this::tick);
-    host.environment().timers().every(Upkeep.INTERVAL_MILLIS, upkeep::run);
-    host.environment().timers().every(Upkeep.INTERVAL_MILLIS, sender::releaseLogs);
+    host.environment().timers().every(ReplicaMaintenance.INTERVAL_MILLIS, maintenance::run);
+    host.environment().timers().every(ReplicaMaintenance.INTERVAL_MILLIS, sender::releaseLogs);
   }
 
   /** A node that hears nothing can promise nothing. */
@@ -280,7 +282,7 @@ public final class ReplicaHost {
             .filter(
                 replica ->
                     replica.raft().membership().isVoter(host.self()) || isRebuilding(replica))
-            .allMatch(upkeep::hasSettled);
+            .allMatch(maintenance::hasSettled);
   }
 
   /** Closes the log, once the workers have stopped. */

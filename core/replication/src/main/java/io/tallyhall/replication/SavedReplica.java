@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param descriptor null for an empty replica
  */
-record SavedReplica(long group, @Nullable Descriptor descriptor, RaftStart start) {
+record SavedReplica(long group, @Nullable GroupConfig descriptor, RaftStart start) {
   void write(ByteWriter out) {
     out.fixed64(group).bool(descriptor != null);
     if (descriptor != null) {
@@ -29,7 +29,7 @@ record SavedReplica(long group, @Nullable Descriptor descriptor, RaftStart start
   static SavedReplica read(ByteReader in) {
     return new SavedReplica(
         in.fixed64(),
-        in.bool() ? Descriptor.read(in) : null,
+        in.bool() ? GroupConfig.read(in) : null,
         RaftStart.restarted(
             Vote.read(in), LogId.read(in), Membership.read(in), in.list(Entry::read), in.varint()));
   }

@@ -12,7 +12,7 @@ import io.tallyhall.raft.Membership;
  * @param heapBytes what the state takes once it is restored
  */
 record SnapshotHeader(
-    LogId last, Membership membership, Descriptor descriptor, long recordsAfter, long heapBytes) {
+    LogId last, Membership membership, GroupConfig descriptor, long recordsAfter, long heapBytes) {
   byte[] encode() {
     ByteWriter out = new ByteWriter();
     last.write(out);
@@ -24,6 +24,6 @@ record SnapshotHeader(
   static SnapshotHeader decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     return new SnapshotHeader(
-        LogId.read(in), Membership.read(in), Descriptor.read(in), in.varint(), in.varint());
+        LogId.read(in), Membership.read(in), GroupConfig.read(in), in.varint(), in.varint());
   }
 }

@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
 final class SnapshotReceiver implements IncomingSnapshot.Destination {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
 
-  private final Host host;
-  private final Replicas replicas;
+  private final HostContext host;
+  private final ReplicaRegistry replicas;
   private final SnapshotFiles files;
   private final RecordRepair repair;
   private final StateMemory memory;
@@ -29,7 +29,11 @@ final class SnapshotReceiver implements IncomingSnapshot.Destination {
   private long refusedForMemory;
 
   SnapshotReceiver(
-      Host host, Replicas replicas, SnapshotFiles files, RecordRepair repair, StateMemory memory) {
+      HostContext host,
+      ReplicaRegistry replicas,
+      SnapshotFiles files,
+      RecordRepair repair,
+      StateMemory memory) {
     this.host = host;
     this.replicas = replicas;
     this.files = files;
@@ -70,7 +74,7 @@ final class SnapshotReceiver implements IncomingSnapshot.Destination {
     sweep();
     // A leader makes one attempt at a time, so it has given up the one before.
     closeIf((group, _) -> group == offer.group());
-    if (byGroup.size() >= host.settings().snapshotsAtOnce() || !host.journal().hasRoom()) {
+    if (byGroup.size() >= host.settings().snapshotsAtOnce() || !host.replicaLog().hasRoom()) {
       return null;
     }
     IncomingSnapshot snapshot = new IncomingSnapshot(host, files, this, from, offer);
@@ -135,7 +139,7 @@ final class SnapshotReceiver implements IncomingSnapshot.Destination {
   }
 
   /** Its import would claim to have made whole the records of positions that it no longer owns. */
-  private boolean predatesLocalReplica(long group, Descriptor offered) {
+  private boolean predatesLocalReplica(long group, GroupConfig offered) {
     if (group == ReplicaHost.DIRECTORY) {
       return false;
     }

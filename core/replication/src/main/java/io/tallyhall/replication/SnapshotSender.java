@@ -9,13 +9,13 @@ import java.util.List;
 
 /** Runs a node's outgoing snapshots, a few at a time and at a bounded rate. */
 final class SnapshotSender {
-  private final Host host;
-  private final Replicas replicas;
+  private final HostContext host;
+  private final ReplicaRegistry replicas;
   private final SnapshotRequests requests;
   private final List<OutgoingSnapshot> running = new ArrayList<>();
   private long allowance;
 
-  SnapshotSender(Host host, Replicas replicas, SnapshotRequests requests) {
+  SnapshotSender(HostContext host, ReplicaRegistry replicas, SnapshotRequests requests) {
     this.host = host;
     this.replicas = replicas;
     this.requests = requests;

@@ -29,14 +29,14 @@ public final class StateMemory implements StateBudget {
 
   private record Heard(Use use, long ownUsedBytes) {}
 
-  private final Replicas replicas;
+  private final ReplicaRegistry replicas;
   private final Map<Long, Heard> peers = new HashMap<>();
   private final Map<Long, Long> slicesByWorkspace = new HashMap<>();
   private long budgetBytes = UNBOUNDED;
   private long usedBytes;
   private boolean measured;
 
-  StateMemory(Replicas replicas) {
+  StateMemory(ReplicaRegistry replicas) {
     this.replicas = replicas;
   }
 

@@ -7,10 +7,10 @@ import java.util.function.Consumer;
 
 /** Passes an operator's word to one replica, unless that replica's disk was damaged. */
 final class Vouches {
-  private final Host host;
-  private final Replicas replicas;
+  private final HostContext host;
+  private final ReplicaRegistry replicas;
 
-  Vouches(Host host, Replicas replicas) {
+  Vouches(HostContext host, ReplicaRegistry replicas) {
     this.host = host;
     this.replicas = replicas;
   }
@@ -41,7 +41,7 @@ final class Vouches {
     if (outcome == VouchOutcome.ASKING) {
       host.environment().timers().after(Raft.TICK_MILLIS, () -> awaitOutcome(replica, done));
     } else {
-      host.journal().whenDurable(() -> done.accept(outcome));
+      host.replicaLog().whenDurable(() -> done.accept(outcome));
     }
   }
 }

@@ -113,8 +113,8 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** In a storm most requests are refused, and decoding them would leave no time for the rest. */
   @Override
-  public boolean answersUnread(long id, long budgetMs, ByteReader request) {
-    long leftMs = budgetMs - lag.millis();
+  public boolean answersUnread(long id, long timeoutMs, ByteReader request) {
+    long leftMs = timeoutMs - lag.millis();
     if (!node.isCrowded(leftMs) || !(access instanceof Access.Granted)) {
       return false;
     }
@@ -127,10 +127,10 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
-  public void request(long id, long budgetMs, Request request) {
+  public void request(long id, long timeoutMs, Request request) {
     Answer refusal = access.refuse(request);
     if (refusal == null) {
-      long leftMs = Math.max(0, budgetMs - lag.millis());
+      long leftMs = Math.max(0, timeoutMs - lag.millis());
       node.attempt(request, request.position(), leftMs, answer -> answer(id, answer));
     } else {
       answer(id, refusal);

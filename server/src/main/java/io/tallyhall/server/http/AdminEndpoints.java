@@ -39,7 +39,7 @@ final class AdminEndpoints {
         : Reply.ok(reply);
   }
 
-  private void read(String path, Function<Call, AdminRequest> parse) {
+  private void read(String path, Function<HttpCall, AdminRequest> parse) {
     routes.add(
         "GET /v1/admin/" + path,
         Routes.Guard.of(Scope.READ),
@@ -53,7 +53,7 @@ final class AdminEndpoints {
         call -> relay(call, parse.apply(call.body())));
   }
 
-  private void relay(Call call, AdminRequest request) {
+  private void relay(HttpCall call, AdminRequest request) {
     node.admin(request, call.thread(), reply -> call.reply(response(reply)));
   }
 

@@ -33,7 +33,7 @@ final class ConsoleEndpoints {
         call -> serve(call, call.variable("folder") + "/" + call.variable("file")));
   }
 
-  private static void redirect(Call call) {
+  private static void redirect(HttpCall call) {
     FullHttpResponse response =
         Reply.content(
             HttpResponseStatus.FOUND.code(), HttpHeaderValues.TEXT_PLAIN, Unpooled.EMPTY_BUFFER);
@@ -41,7 +41,7 @@ final class ConsoleEndpoints {
     call.reply(response);
   }
 
-  private static void serve(Call call, String name) {
+  private static void serve(HttpCall call, String name) {
     try (InputStream file =
         FILE.matcher(name).matches()
             ? ConsoleEndpoints.class.getResourceAsStream("/console/" + name)

@@ -66,7 +66,7 @@ final class DecisionEndpoints {
         .toList();
   }
 
-  private static void single(Op op, Call call) {
+  private static void single(Op op, HttpCall call) {
     JsonFields body = call.body();
     Request.Decide request;
     boolean includeUsage;
@@ -88,7 +88,7 @@ final class DecisionEndpoints {
         outcome -> call.reply(Reply.of(outcome.answer(), outcome::write)));
   }
 
-  private static void batch(Call call) {
+  private static void batch(HttpCall call) {
     JsonNode items = call.body().only("requests").list("requests");
     JsonFields.within("the length of requests", items.size(), 0, MAX_BATCH);
     Batch batch = new Batch(call, items.size());
@@ -100,7 +100,7 @@ final class DecisionEndpoints {
   }
 
   /** A bad item is answered {@code invalid} in its place, and does not spoil the others. */
-  private static void decideItem(Call call, JsonNode item, int index, Consumer<Outcome> done) {
+  private static void decideItem(HttpCall call, JsonNode item, int index, Consumer<Outcome> done) {
     Request.Decide request;
     boolean includeUsage;
     try {
@@ -139,7 +139,11 @@ final class DecisionEndpoints {
   }
 
   private static void decide(
-      Call call, Request.Decide request, int index, boolean includeUsage, Consumer<Outcome> done) {
+      HttpCall call,
+      Request.Decide request,
+      int index,
+      boolean includeUsage,
+      Consumer<Outcome> done) {
     Echo echo = new Echo(request.workspace(), request.key());
     call.ask(
         request,
@@ -158,12 +162,12 @@ final class DecisionEndpoints {
   }
 
   private static final class Batch {
-    private final Call call;
+    private final HttpCall call;
     private final Outcome[] outcomes;
     private int missing;
 
     /** Waits for one {@link #countDown} beyond the items, so an empty batch is answered too. */
-    Batch(Call call, int size) {
+    Batch(HttpCall call, int size) {
       this.call = call;
       this.outcomes = new Outcome[size];
       this.missing = size + 1;

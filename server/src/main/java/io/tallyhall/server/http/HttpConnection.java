@@ -54,8 +54,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final CallerMemory.Share memory;
   private final Forwarder forwarder;
   private final boolean admitted;
-  private final Queue<Exchange> unanswered = new ArrayDeque<>();
-  private @Nullable Exchange arriving;
+  private final Queue<HttpExchange> unanswered = new ArrayDeque<>();
+  private @Nullable HttpExchange arriving;
   private boolean takesRequests = true;
   private boolean hasAnswered;
   private boolean advancing;
@@ -98,7 +98,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     if (part instanceof HttpRequest head) {
       begin(head);
     }
-    Exchange exchange = arriving;
+    HttpExchange exchange = arriving;
     if (exchange == null) {
       return;
     }
@@ -154,7 +154,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     waitedSeconds = 0;
-    Exchange exchange = new Exchange(api, head, channel, memory, forwarder, this::advance);
+    HttpExchange exchange = new HttpExchange(api, head, channel, memory, forwarder, this::advance);
     arriving = exchange;
     unanswered.add(exchange);
     takesRequests = HttpUtil.isKeepAlive(head);
@@ -206,7 +206,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   /** Whether the request has its answer. */
-  private boolean proceed(Exchange oldest) {
+  private boolean proceed(HttpExchange oldest) {
     if (!oldest.equals(arriving)) {
       if (channel.isWritable()) {
         oldest.run();
@@ -234,7 +234,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Takes no more requests, and refuses the one that has not arrived whole, if any. */
   private void endRequests(FullHttpResponse refusal) {
-    Exchange unfinished = arriving;
+    HttpExchange unfinished = arriving;
     arriving = null;
     takesRequests = false;
     if (unfinished == null) {
@@ -249,7 +249,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     takesRequests = false;
     arriving = null;
     api.underWay.add(-unanswered.size());
-    unanswered.forEach(Exchange::abandon);
+    unanswered.forEach(HttpExchange::abandon);
     unanswered.clear();
   }
 

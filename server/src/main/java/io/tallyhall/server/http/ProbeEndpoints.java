@@ -15,9 +15,9 @@ final class ProbeEndpoints {
 
   static void addTo(Routes routes, RunningNode node, Metrics metrics) {
     // Both go through the decision thread, so a node that is stuck fails them.
-    Consumer<Call> live =
+    Consumer<HttpCall> live =
         call -> node.readState(call.thread(), _ -> call.reply(Reply.ok(Map.of())));
-    Consumer<Call> ready =
+    Consumer<HttpCall> ready =
         call ->
             node.readState(
                 call.thread(),

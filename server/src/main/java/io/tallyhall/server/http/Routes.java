@@ -34,7 +34,7 @@ final class Routes {
       List<String> segments,
       List<String> queryNames,
       Guard guard,
-      Consumer<Call> handler) {
+      Consumer<HttpCall> handler) {
     private boolean matches(List<String> path) {
       if (path.size() != segments.size()) {
         return false;
@@ -60,7 +60,7 @@ final class Routes {
   private final Map<String, Found> byPlainUrl = new HashMap<>();
 
   /** The pattern reads like {@code GET /v1/things/{name}?cursor&page_size}. */
-  void add(String pattern, Guard guard, Consumer<Call> handler) {
+  void add(String pattern, Guard guard, Consumer<HttpCall> handler) {
     String[] parts = pattern.split("[ ?&]", -1);
     List<String> queryNames = List.of(parts).subList(2, parts.length);
     var endpoint = new Endpoint(parts[0], segments(parts[1]), queryNames, guard, handler);

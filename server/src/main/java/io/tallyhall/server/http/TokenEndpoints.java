@@ -49,7 +49,7 @@ final class TokenEndpoints {
     routes.add("DELETE /v1/admin/tokens/{name}", admin, endpoints::revoke);
   }
 
-  private void make(Call call) {
+  private void make(HttpCall call) {
     JsonFields body = call.body().only("name", "scopes", "workspace");
     String name = body.text("name");
     Rules.checkName("name", name);
@@ -66,12 +66,12 @@ final class TokenEndpoints {
     }
   }
 
-  private void list(Call call) {
+  private void list(HttpCall call) {
     call.reply(Reply.ok(Map.of("tokens", tokens.list().stream().map(Listed::new).toList())));
   }
 
   /** Deletes even a token that this node has not heard of, since its copy may be behind. */
-  private void revoke(Call call) {
+  private void revoke(HttpCall call) {
     String name = call.variable("name");
     Rules.checkName("name", name);
     store(
@@ -85,7 +85,7 @@ final class TokenEndpoints {
     return tokens.list().stream().anyMatch(token -> token.name().equals(name));
   }
 
-  private void store(Call call, String name, @Nullable String value, Object success) {
+  private void store(HttpCall call, String name, @Nullable String value, Object success) {
     node.admin(
         new AdminRequest.PutSetting(StoredToken.settingKey(name), value),
         call.thread(),

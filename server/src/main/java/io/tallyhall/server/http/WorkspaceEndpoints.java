@@ -26,7 +26,7 @@ final class WorkspaceEndpoints {
   private WorkspaceEndpoints() {}
 
   static void addTo(Routes routes) {
-    BiConsumer<String, Function<Call, Request>> relay =
+    BiConsumer<String, Function<HttpCall, Request>> relay =
         (pattern, parse) ->
             routes.add(pattern, Routes.Guard.TOKEN, call -> call.relay(parse.apply(call)));
     relay.accept("PUT " + LIMIT, WorkspaceEndpoints::putLimit);
@@ -51,7 +51,7 @@ final class WorkspaceEndpoints {
                 workspace(call), cursor(call, Position.home(workspace(call)))));
   }
 
-  private static Request putLimit(Call call) {
+  private static Request putLimit(HttpCall call) {
     JsonFields body =
         call.body()
             .only("limit", "period", "meter", "time_zone", "anchor", "if_version", "replace");
@@ -83,7 +83,7 @@ final class WorkspaceEndpoints {
   }
 
   /** The condition may be in the query or, as with a PUT, in a body. */
-  private static Request deleteLimit(Call call) {
+  private static Request deleteLimit(HttpCall call) {
     Long ifVersion = call.wholeQuery("if_version");
     if (call.content().length > 0) {
       Long inBody = call.body().only("if_version").optionalWhole("if_version");
@@ -99,7 +99,7 @@ final class WorkspaceEndpoints {
     return key == null ? delete : delete.withKey(key);
   }
 
-  private static void grant(Call call) {
+  private static void grant(HttpCall call) {
     JsonFields body = call.body();
     Echo echo = Echo.ofReadable(() -> workspace(call), () -> call.key(body));
     Request grant;
@@ -114,7 +114,7 @@ final class WorkspaceEndpoints {
     call.ask(grant, answer -> call.reply(echo.reply(answer)));
   }
 
-  private static Request findGrants(Call call) {
+  private static Request findGrants(HttpCall call) {
     String key = call.query("key");
     if (key == null) {
       throw new InvalidRequestException("key is required");
@@ -122,12 +122,12 @@ final class WorkspaceEndpoints {
     return new Request.FindGrants(workspace(call), key);
   }
 
-  private static Request usage(Call call) {
+  private static Request usage(HttpCall call) {
     return new Request.ReadUsage(
         workspace(call), instant(call, "at"), call.flagQuery("include_deleted"), window(call));
   }
 
-  private static @Nullable UsageWindow window(Call call) {
+  private static @Nullable UsageWindow window(HttpCall call) {
     Long from = instant(call, "ended_from");
     Long before = instant(call, "ended_before");
     String name = call.query("name");
@@ -141,12 +141,12 @@ final class WorkspaceEndpoints {
   }
 
   /** An offset's plus sign is often sent unescaped, and then arrives as a space. */
-  private static @Nullable Long instant(Call call, String parameter) {
+  private static @Nullable Long instant(HttpCall call, String parameter) {
     String text = call.query(parameter);
     return text == null ? null : TextForms.parseInstant(parameter, text.replace(' ', '+'));
   }
 
-  private static void getLimit(Call call) {
+  private static void getLimit(HttpCall call) {
     String name = limitName(call);
     call.ask(
         new Request.ListLimits(workspace(call)),
@@ -163,12 +163,12 @@ final class WorkspaceEndpoints {
     return new Answer.Refused(Status.NOT_FOUND, "the workspace has no limit named " + name);
   }
 
-  private static void workspaces(Call call) {
+  private static void workspaces(HttpCall call) {
     fillWorkspaces(call, new ArrayList<>(), cursor(call, Position.MIN), pageSize(call));
   }
 
   /** A range lists only its own part, so a page is filled from as many as it takes. */
-  private static void fillWorkspaces(Call call, List<String> names, Position from, int size) {
+  private static void fillWorkspaces(HttpCall call, List<String> names, Position from, int size) {
     call.ask(
         new Request.ListWorkspaces(from, size - names.size()),
         answer -> {
@@ -185,12 +185,13 @@ final class WorkspaceEndpoints {
         });
   }
 
-  private static void holds(Call call) {
+  private static void holds(HttpCall call) {
     fillHolds(
         call, new ArrayList<>(), cursor(call, Position.home(workspace(call))), pageSize(call));
   }
 
-  private static void fillHolds(Call call, List<Answer.OpenHold> holds, Position from, int size) {
+  private static void fillHolds(
+      HttpCall call, List<Answer.OpenHold> holds, Position from, int size) {
     call.ask(
         new Request.ListHolds(workspace(call), from, size - holds.size()),
         answer -> {
@@ -207,22 +208,22 @@ final class WorkspaceEndpoints {
         });
   }
 
-  private static String workspace(Call call) {
+  private static String workspace(HttpCall call) {
     return call.variable("workspace");
   }
 
-  private static String limitName(Call call) {
+  private static String limitName(HttpCall call) {
     String name = call.variable("name");
     Rules.checkName("name", name);
     return name;
   }
 
-  private static Position cursor(Call call, Position start) {
+  private static Position cursor(HttpCall call, Position start) {
     String cursor = call.query("cursor");
     return cursor == null ? start : TextForms.parseCursor(cursor);
   }
 
-  private static int pageSize(Call call) {
+  private static int pageSize(HttpCall call) {
     Long size = call.wholeQuery("page_size");
     return size == null
         ? DEFAULT_PAGE

@@ -47,10 +47,10 @@ public final class DecisionThread implements Executor {
   record Batch(int requests, long sinceNanos, boolean flood, Runnable action) {}
 
   private final Clock clock;
-  private final Pace pace;
+  private final Linger linger;
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-  private final Vigil vigil =
-      new Vigil(Runtime.getRuntime().availableProcessors(), threads::getCurrentThreadCpuTime);
+  private final SpinPolicy spinPolicy =
+      new SpinPolicy(Runtime.getRuntime().availableProcessors(), threads::getCurrentThreadCpuTime);
   private final ManualIoEventLoop sockets = Sockets.manualLoop();
   private final Queue<Runnable> urgent = new MpscUnboundedArrayQueue<>(1_024);
   private final Queue<Batch> batches = new MpscUnboundedArrayQueue<>(1_024);
@@ -62,9 +62,9 @@ public final class DecisionThread implements Executor {
   private long spunNanos;
   private long busyNanos;
 
-  public DecisionThread(Clock clock, Pace pace) {
+  public DecisionThread(Clock clock, Linger linger) {
     this.clock = clock;
-    this.pace = pace;
+    this.linger = linger;
   }
 
   /** Serves sockets on this thread, once it is started. */
@@ -129,8 +129,8 @@ public final class DecisionThread implements Executor {
     return busyNanos;
   }
 
-  Pace pace() {
-    return pace;
+  Linger linger() {
+    return linger;
   }
 
   private void loop(LongSupplier turn, IntSupplier peers) {
@@ -145,9 +145,9 @@ public final class DecisionThread implements Executor {
         handovers.remove().run();
       }
       long endNanos = clock.nanos();
-      long nextNanos = pace.endTurn(startNanos, endNanos, peers.getAsInt());
-      if (vigil.endTurn(startNanos, endNanos, taken)) {
-        spin(endNanos, nextNanos, Math.min(dueNanos, vigil.endOfWindowNanos()));
+      long nextNanos = linger.endTurn(startNanos, endNanos, peers.getAsInt());
+      if (spinPolicy.endTurn(startNanos, endNanos, taken)) {
+        spin(endNanos, nextNanos, Math.min(dueNanos, spinPolicy.endOfWindowNanos()));
       } else {
         // Unannounced, so that nobody pays for a wake-up.
         LockSupport.parkNanos(nextNanos - endNanos);

@@ -5,10 +5,10 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
-import io.tallyhall.api.bytes.Warmth;
+import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.client.LocalNode;
 import io.tallyhall.platform.Clock;
-import io.tallyhall.range.leader.ReturnTimes;
+import io.tallyhall.range.leader.RetrySchedule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -41,8 +41,8 @@ public final class NodeLink implements LocalNode {
   private final Runnable sendAnswered = this::sendAnswered;
 
   // The I/O thread's.
-  private final Crowd crowd;
-  private final ReturnTimes returnTimes = new ReturnTimes();
+  private final ConcurrencyLimiter limiter;
+  private final RetrySchedule retrySchedule = new RetrySchedule();
   private final Outbox usual = new Outbox(false);
   private final Outbox flood = new Outbox(true);
   private List<Attempt> refused = new ArrayList<>();
@@ -56,9 +56,9 @@ public final class NodeLink implements LocalNode {
     this.node = node;
     this.ioThread = ioThread;
     this.clock = clock;
-    this.crowd = new Crowd(clock.nanos());
+    this.limiter = new ConcurrencyLimiter(clock.nanos());
     this.observer = observer;
-    returnTimes.setSpareRate(SPARE_RATE);
+    retrySchedule.setSpareRate(SPARE_RATE);
   }
 
   public Clock clock() {
@@ -67,28 +67,28 @@ public final class NodeLink implements LocalNode {
 
   /** Called, and answered later, on the I/O thread. */
   @Override
-  public void attempt(Request request, Position position, long budgetMs, Consumer<Answer> answer) {
+  public void attempt(Request request, Position position, long timeoutMs, Consumer<Answer> answer) {
     beginRound();
-    Attempt attempt = new Attempt(request, position, askedNanos, budgetMs, answer);
-    if (crowd.admits(
+    Attempt attempt = new Attempt(request, position, askedNanos, timeoutMs, answer);
+    if (limiter.admits(
         attempt.counter,
-        budgetMs,
+        timeoutMs,
         request instanceof Request.Decide decide && decide.op().settles())) {
-      crowd.enter(attempt.counter, attempt.weight);
-      (crowd.floods(attempt.counter) ? flood : usual).add(attempt);
+      limiter.enter(attempt.counter, attempt.weight);
+      (limiter.floods(attempt.counter) ? flood : usual).add(attempt);
     } else {
       refused.add(attempt);
     }
   }
 
   /** On the I/O thread: whether {@link #refuseUnread} is worth asking. */
-  public boolean isCrowded(long budgetMs) {
-    return crowd.isCrowded(budgetMs);
+  public boolean isCrowded(long timeoutMs) {
+    return limiter.isCrowded(timeoutMs);
   }
 
   /** On the I/O thread: the answer to a decision that there is no room for, or else null. */
-  public @Nullable Answer refuseUnread(Op op, String workspace, long budgetMs) {
-    if (crowd.admits(Crowd.counterOf(workspace), budgetMs, op.settles())) {
+  public @Nullable Answer refuseUnread(Op op, String workspace, long timeoutMs) {
+    if (limiter.admits(ConcurrencyLimiter.counterOf(workspace), timeoutMs, op.settles())) {
       return null;
     }
     beginRound();
@@ -100,13 +100,13 @@ public final class NodeLink implements LocalNode {
     if (!inRound) {
       inRound = true;
       askedNanos = clock.nanos();
-      crowd.adapt(askedNanos);
+      limiter.adapt(askedNanos);
       ioThread.execute(endRound);
     }
   }
 
   private Answer refusal(long nowNanos) {
-    return returnTimes.refusal(Status.BUSY, "busy", nowNanos, nowNanos);
+    return retrySchedule.refusal(Status.BUSY, "busy", nowNanos, nowNanos);
   }
 
   private void endRound() {
@@ -129,7 +129,7 @@ public final class NodeLink implements LocalNode {
     for (Attempt attempt : batch) {
       touched += attempt.position.keyLow() + (attempt.request instanceof Request.Decide ? 1 : 0);
     }
-    Warmth.keep(touched);
+    Prefetch.keep(touched);
     batch.forEach(Attempt::start);
   }
 
@@ -143,7 +143,7 @@ public final class NodeLink implements LocalNode {
     long now = clock.nanos();
     // In a short loop of its own, so that the cache misses on the other thread's answers overlap.
     for (Answered each : batch) {
-      crowd.leave(
+      limiter.leave(
           each.attempt().counter, each.attempt().weight, !(each.answer() instanceof Answer.Retry));
     }
     for (Answered each : batch) {
@@ -186,7 +186,7 @@ public final class NodeLink implements LocalNode {
     final int counter;
     final int weight;
     final long arrivedNanos;
-    final long budgetMs;
+    final long timeoutMs;
     final Consumer<Answer> caller;
     boolean delivered;
 
@@ -194,15 +194,16 @@ public final class NodeLink implements LocalNode {
         Request request,
         Position position,
         long arrivedNanos,
-        long budgetMs,
+        long timeoutMs,
         Consumer<Answer> caller) {
       this.request = request;
       this.position = position;
       this.counter =
-          Crowd.counterOf(request instanceof Request.OnWorkspace named ? named.workspace() : "");
-      this.weight = Crowd.weightOf(request);
+          ConcurrencyLimiter.counterOf(
+              request instanceof Request.OnWorkspace named ? named.workspace() : "");
+      this.weight = ConcurrencyLimiter.weightOf(request);
       this.arrivedNanos = arrivedNanos;
-      this.budgetMs = budgetMs;
+      this.timeoutMs = timeoutMs;
       this.caller = caller;
     }
 
@@ -218,14 +219,15 @@ public final class NodeLink implements LocalNode {
     }
 
     void start() {
-      node.thread().pace().requestStarted();
+      node.thread().linger().requestStarted();
       node.logic()
-          .attempt(request, position, arrivedNanos + TimeUnit.MILLISECONDS.toNanos(budgetMs), this);
+          .attempt(
+              request, position, arrivedNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMs), this);
     }
 
     @Override
     public void accept(Answer result) {
-      node.thread().pace().requestAnswered();
+      node.thread().linger().requestAnswered();
 
       if (answered.isEmpty()) {
         node.thread().afterTurn(sendAnswered);

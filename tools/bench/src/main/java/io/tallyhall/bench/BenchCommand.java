@@ -2,11 +2,11 @@ package io.tallyhall.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.bench.cluster.Cluster;
 import io.tallyhall.bench.cluster.ClusterOptions;
+import io.tallyhall.bench.cluster.TargetCluster;
 import io.tallyhall.bench.plan.Part;
-import io.tallyhall.bench.report.Merger;
-import io.tallyhall.bench.report.Outcome;
+import io.tallyhall.bench.report.PartResult;
+import io.tallyhall.bench.report.ReportMerger;
 import io.tallyhall.bench.run.Run;
 import io.tallyhall.bench.run.RunOptions;
 import io.tallyhall.bench.workload.Workload;
@@ -67,11 +67,11 @@ public final class BenchCommand implements Callable<Integer> {
     if (!whole && (reportOptions.json == null || reportOptions.html != null)) {
       throw new IllegalArgumentException("--part needs --report, and leaves --html to bench merge");
     }
-    try (Cluster cluster = Cluster.open(clusterOptions, Run.nodesFor(workload))) {
-      Outcome outcome =
+    try (TargetCluster cluster = TargetCluster.open(clusterOptions, Run.nodesFor(workload))) {
+      PartResult outcome =
           new Run(workload, runOptions, cluster, System.out).perform(Run.Sideshow.NONE);
       if (whole) {
-        return reportOptions.publish(new Merger(outcome).report(), cluster);
+        return reportOptions.publish(new ReportMerger(outcome).report(), cluster);
       }
       outcome.write(requireNonNull(reportOptions.json));
       outcome

@@ -1,9 +1,9 @@
 package io.tallyhall.bench;
 
-import io.tallyhall.bench.cluster.Cluster;
 import io.tallyhall.bench.cluster.ClusterOptions;
-import io.tallyhall.bench.report.Merger;
-import io.tallyhall.bench.report.Outcome;
+import io.tallyhall.bench.cluster.TargetCluster;
+import io.tallyhall.bench.report.PartResult;
+import io.tallyhall.bench.report.ReportMerger;
 import io.tallyhall.bench.run.RandomFaults;
 import io.tallyhall.bench.run.Run;
 import io.tallyhall.bench.run.RunOptions;
@@ -59,13 +59,13 @@ public final class ChaosCommand implements Callable<Integer> {
     reportOptions.check();
     System.out.println("seed " + seed);
     Workload workload = BuiltIn.workload("chaos").lasting(seconds, 0);
-    try (Cluster cluster = Cluster.open(clusterOptions, DEFAULT_NODES)) {
-      Outcome outcome =
+    try (TargetCluster cluster = TargetCluster.open(clusterOptions, DEFAULT_NODES)) {
+      PartResult outcome =
           new Run(workload, runOptions, cluster, System.out)
               .perform(
                   (plan, generator, happenings) ->
                       new RandomFaults(plan, cluster, generator, happenings, seed).run());
-      return reportOptions.publish(new Merger(outcome).report(), cluster);
+      return reportOptions.publish(new ReportMerger(outcome).report(), cluster);
     }
   }
 }

@@ -2,15 +2,15 @@ package io.tallyhall.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.bench.cluster.Cluster;
 import io.tallyhall.bench.cluster.ClusterOptions;
+import io.tallyhall.bench.cluster.TargetCluster;
 import io.tallyhall.bench.load.Generator;
-import io.tallyhall.bench.plan.Plan;
+import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.report.GroupReport;
-import io.tallyhall.bench.report.Merger;
-import io.tallyhall.bench.report.Outcome;
+import io.tallyhall.bench.report.PartResult;
 import io.tallyhall.bench.report.Report;
-import io.tallyhall.bench.run.Happenings;
+import io.tallyhall.bench.report.ReportMerger;
+import io.tallyhall.bench.run.EventLog;
 import io.tallyhall.bench.run.Run;
 import io.tallyhall.bench.run.RunOptions;
 import java.io.IOException;
@@ -63,17 +63,17 @@ public final class DemoCommand implements Callable<Integer> {
     runOptions.scale = scale;
     runOptions.check(clusterOptions);
     reportOptions.check();
-    try (Cluster cluster = Cluster.open(clusterOptions, 3)) {
-      Outcome outcome =
+    try (TargetCluster cluster = TargetCluster.open(clusterOptions, 3)) {
+      PartResult outcome =
           new Run(BuiltIn.workload("demo"), runOptions, cluster, System.out)
               .perform(DemoCommand::narrate);
-      Report report = new Merger(outcome).report();
+      Report report = new ReportMerger(outcome).report();
       sumUp(report);
       return reportOptions.publish(report, cluster);
     }
   }
 
-  private static void narrate(Plan plan, Generator generator, Happenings happenings)
+  private static void narrate(RunPlan plan, Generator generator, EventLog happenings)
       throws InterruptedException {
     for (Caption caption : CAPTIONS) {
       generator.sleepUntil(caption.atS());

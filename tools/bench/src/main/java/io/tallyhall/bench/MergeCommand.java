@@ -1,7 +1,7 @@
 package io.tallyhall.bench;
 
-import io.tallyhall.bench.report.Merger;
-import io.tallyhall.bench.report.Outcome;
+import io.tallyhall.bench.report.PartResult;
+import io.tallyhall.bench.report.ReportMerger;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -25,9 +25,9 @@ final class MergeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     reportOptions.check();
-    Merger merger = new Merger(Outcome.read(parts.getFirst()));
+    ReportMerger merger = new ReportMerger(PartResult.read(parts.getFirst()));
     for (Path part : parts.subList(1, parts.size())) {
-      merger.add(Outcome.read(part));
+      merger.add(PartResult.read(part));
     }
     return reportOptions.publish(merger.report());
   }

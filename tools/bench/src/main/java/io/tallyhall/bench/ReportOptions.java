@@ -1,7 +1,7 @@
 package io.tallyhall.bench;
 
-import io.tallyhall.bench.cluster.Cluster;
-import io.tallyhall.bench.json.Json;
+import io.tallyhall.bench.cluster.TargetCluster;
+import io.tallyhall.bench.json.StrictJson;
 import io.tallyhall.bench.report.HtmlPage;
 import io.tallyhall.bench.report.Report;
 import java.io.IOException;
@@ -48,7 +48,7 @@ final class ReportOptions {
   int publish(Report report) throws IOException {
     report.print(System.out);
     if (json != null) {
-      Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(json.toFile(), report);
+      StrictJson.MAPPER.writerWithDefaultPrettyPrinter().writeValue(json.toFile(), report);
     }
     if (html != null) {
       Files.writeString(html, HtmlPage.of(report));
@@ -68,7 +68,7 @@ final class ReportOptions {
   }
 
   /** The same, and keeps the nodes' data and logs if the run failed. */
-  int publish(Report report, Cluster cluster) throws IOException {
+  int publish(Report report, TargetCluster cluster) throws IOException {
     if (!report.sound() || !accepts(report.undecided())) {
       cluster
           .keepData()

@@ -6,7 +6,7 @@ import io.tallyhall.server.Server;
 import io.tallyhall.server.ServerSettings;
 import io.tallyhall.server.net.Address;
 import io.tallyhall.server.runtime.HeapTarget;
-import io.tallyhall.server.runtime.Pace;
+import io.tallyhall.server.runtime.Linger;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -229,7 +229,7 @@ final class NodeCommand implements Callable<Integer> {
         Duration.ofSeconds(warmUpSeconds),
         (long) indexMemoryMb << 20,
         ioThreads,
-        Objects.requireNonNullElse(turnMicros, Pace.AUTOMATIC),
+        Objects.requireNonNullElse(turnMicros, Linger.AUTOMATIC),
         maxConnections);
   }
 

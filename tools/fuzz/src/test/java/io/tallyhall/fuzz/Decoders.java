@@ -5,7 +5,7 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.cluster.net.Json;
+import io.tallyhall.cluster.net.RecordJson;
 import io.tallyhall.storage.records.DiskDecoders;
 import java.lang.reflect.AccessibleObject;
 import java.lang.reflect.Field;
@@ -97,9 +97,9 @@ final class Decoders {
     }
     for (Field field : type.getDeclaredFields()) {
       if (Modifier.isStatic(field.getModifiers())
-          && field.getType() == io.tallyhall.cluster.net.Method.class) {
+          && field.getType() == io.tallyhall.cluster.net.RpcMethod.class) {
         try {
-          var call = (io.tallyhall.cluster.net.Method<?, ?>) opened(field).get(null);
+          var call = (io.tallyhall.cluster.net.RpcMethod<?, ?>) opened(field).get(null);
           types.addAll(List.of(call.question(), call.reply()));
         } catch (IllegalAccessException e) {
           throw new LinkageError(field.toString(), e);
@@ -110,7 +110,8 @@ final class Decoders {
   }
 
   private static Decoder json(Class<?> type) {
-    return new Decoder(JSON_PREFIX + nameOf(type), bytes -> Json.read(bytes, type), Json::write);
+    return new Decoder(
+        JSON_PREFIX + nameOf(type), bytes -> RecordJson.read(bytes, type), RecordJson::write);
   }
 
   static byte[] written(Consumer<ByteWriter> write) {

@@ -18,7 +18,7 @@ final class IrregularDecoders {
   private static final Frames.RequestHandler IGNORE =
       new Frames.RequestHandler() {
         @Override
-        public void request(long id, long budgetMs, Request request) {}
+        public void request(long id, long timeoutMs, Request request) {}
 
         @Override
         public void invalid(long id, Answer answer) {}

@@ -3,7 +3,7 @@ package io.tallyhall.simulation;
 import static io.tallyhall.simulation.world.World.MICRO;
 
 import io.tallyhall.simulation.faults.Fault;
-import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.SeededRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +24,7 @@ record Scenario(int nodes, int replicas, long latencyNanos, int rounds, List<Fau
         || (replicas > 3 && faults.stream().anyMatch(Fault::losesData));
   }
 
-  static Scenario draw(Dice dice, Set<Fault> allowed) {
+  static Scenario draw(SeededRandom dice, Set<Fault> allowed) {
     int replicas = dice.chance(0.2) ? 5 : 3;
     List<Fault> faults =
         new ArrayList<>(dice.some(List.of(Fault.values()), dice.pickInt(10, 25, 50, 100) / 100.0));

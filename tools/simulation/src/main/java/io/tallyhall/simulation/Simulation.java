@@ -7,11 +7,11 @@ import io.tallyhall.simulation.faults.Fault;
 import io.tallyhall.simulation.faults.Nemesis;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.history.Violation;
-import io.tallyhall.simulation.load.Workload;
+import io.tallyhall.simulation.load.RandomWorkload;
 import io.tallyhall.simulation.watch.ReplicaWatch;
-import io.tallyhall.simulation.world.Cluster;
-import io.tallyhall.simulation.world.Dice;
 import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.World;
 import java.time.Instant;
 import java.util.Set;
@@ -36,11 +36,11 @@ final class Simulation {
   private static final int OUTAGE_KEYS = 40;
 
   private final World world;
-  private final Dice dice;
+  private final SeededRandom dice;
   private final Scenario scenario;
   private final History history = new History();
-  private final Cluster cluster;
-  private final Workload workload;
+  private final SimulatedCluster cluster;
+  private final RandomWorkload workload;
   private final Nemesis nemesis;
 
   private Simulation(World world, Set<Fault> allowed) {
@@ -49,17 +49,17 @@ final class Simulation {
     scenario = Scenario.draw(dice, allowed);
     world.trace(scenario::toString);
     cluster =
-        new Cluster(
+        new SimulatedCluster(
             world,
             scenario.nodes(),
             scenario.replicas(),
             scenario.latencyNanos(),
             new SmallSizes(world.newDice(), scenario, new ReplicaWatch(world, history.periods())));
-    workload = new Workload(world, cluster, history);
+    workload = new RandomWorkload(world, cluster, history);
     nemesis = new Nemesis(world, cluster, scenario.faults(), workload.workspaces());
   }
 
-  static Outcome run(long seed, Set<Fault> allowed, @Nullable Consumer<String> trace) {
+  static SeedResult run(long seed, Set<Fault> allowed, @Nullable Consumer<String> trace) {
     long startMs = START_MS + new SplittableRandom(seed).nextLong(24 * HOUR / MILLI);
     World world = new World(seed, startMs, MAX_EVENTS, trace);
     Violation found = null;
@@ -70,7 +70,7 @@ final class Simulation {
     } catch (RuntimeException | AssertionError e) {
       found = new Violation("crash", "outside any node: " + e, e);
     }
-    return new Outcome(seed, world.digest(), world.paths(), found);
+    return new SeedResult(seed, world.digest(), world.paths(), found);
   }
 
   private void run() {

@@ -5,13 +5,13 @@ import io.tallyhall.node.Tuning;
 import io.tallyhall.replication.ReplicaListener;
 import io.tallyhall.replication.ReplicationSettings;
 import io.tallyhall.simulation.watch.ReplicaWatch;
-import io.tallyhall.simulation.world.Cluster;
-import io.tallyhall.simulation.world.Dice;
 import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.storage.StorageSettings;
 
 /** Sizes so small that a few hundred requests reach seals, merges, checkpoints and snapshots. */
-final class SmallSizes implements Cluster.Tuner {
+final class SmallSizes implements SimulatedCluster.Tuner {
   /** A node that is given up for dead counts as lost, and only a minority may be lost at once. */
   private static final long LONGER_THAN_ANY_OUTAGE_MS = 12_000;
 
@@ -21,7 +21,7 @@ final class SmallSizes implements Cluster.Tuner {
   private final int expiringAtOnce;
   private final ReplicaWatch watch;
 
-  SmallSizes(Dice dice, Scenario scenario, ReplicaWatch watch) {
+  SmallSizes(SeededRandom dice, Scenario scenario, ReplicaWatch watch) {
     this.watch = watch;
     StorageSettings tiny = StorageSettings.TINY;
     storage =

@@ -21,7 +21,7 @@ final class Summary {
     this.out = out;
   }
 
-  synchronized void add(Outcome outcome, boolean inFull) {
+  synchronized void add(SeedResult outcome, boolean inFull) {
     digest += outcome.digest();
     outcome
         .paths()

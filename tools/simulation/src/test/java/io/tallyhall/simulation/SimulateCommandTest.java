@@ -3,7 +3,7 @@ package io.tallyhall.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.simulation.faults.Fault;
-import io.tallyhall.simulation.world.Moment;
+import io.tallyhall.simulation.world.FaultPoint;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -21,7 +21,7 @@ class SimulateCommandTest {
     assertThat(simulate("--seeds", "200")).as(output::toString).isZero();
     assertThat(output.toString())
         .contains(Stream.of(Fault.values()).map(fault -> "fault " + fault + " ").toList())
-        .contains(Stream.of(Moment.values()).map(moment -> "aimed at " + moment + " ").toList())
+        .contains(Stream.of(FaultPoint.values()).map(moment -> "aimed at " + moment + " ").toList())
         .contains("COMMIT with a shortfall", "RECORD with a shortfall", "RESERVE CONFLICT")
         .contains("limit replaced", "PutLimit MISMATCH", "DeleteLimit MISMATCH")
         .contains("so it can open no hold", "expired holds are being")

@@ -20,7 +20,7 @@ abstract class Peer implements AutoCloseable {
   /** One connection. */
   interface Session extends AutoCloseable {
     /** Returns once the batch is synced on a majority; false if anything was refused. */
-    boolean charge(List<Load.Charge> batch) throws SQLException;
+    boolean charge(List<TrafficKind.Charge> batch) throws SQLException;
 
     long[] used(int limits) throws SQLException;
 

@@ -27,7 +27,7 @@ final class PeerDriver {
   private static final long IDLE_NANOS = 50_000;
 
   private final Peer peer;
-  private final Load load;
+  private final TrafficKind load;
   private final int connections;
   private final long rate;
   private final long warmupNanos;
@@ -36,7 +36,7 @@ final class PeerDriver {
   private final long origin = System.nanoTime() + TimeUnit.SECONDS.toNanos(1);
 
   /** A rate of 0 is a closed loop. */
-  PeerDriver(Peer peer, Load load, int connections, long rate, int warmupS, int seconds) {
+  PeerDriver(Peer peer, TrafficKind load, int connections, long rate, int warmupS, int seconds) {
     this.peer = peer;
     this.load = load;
     this.connections = connections;
@@ -107,7 +107,7 @@ final class PeerDriver {
 
     private final int index;
     private final AtomicInteger next = peer.needsRouting() ? new AtomicInteger() : sharedNext;
-    private final List<Load.Charge> batch = new ArrayList<>();
+    private final List<TrafficKind.Charge> batch = new ArrayList<>();
     private final LongArrayList starts = new LongArrayList();
 
     Caller(int index) {
@@ -140,8 +140,8 @@ final class PeerDriver {
           number < due && batch.size() < peer.largestBatch();
           number = next.get()) {
         if (next.compareAndSet(number, number + 1)) {
-          Load.Charge charge = load.charge(number);
-          int route = load == Load.HOT ? charge.id() : charge.limit();
+          TrafficKind.Charge charge = load.charge(number);
+          int route = load == TrafficKind.HOT ? charge.id() : charge.limit();
           if (!peer.needsRouting() || route % connections == index) {
             batch.add(charge);
             starts.add(rate == 0 ? now : number * 1_000_000_000L / rate);

@@ -123,11 +123,11 @@ final class Postgres extends Peer {
 
   record Connection(java.sql.Connection jdbc) implements Session {
     @Override
-    public boolean charge(List<Load.Charge> batch) throws SQLException {
+    public boolean charge(List<TrafficKind.Charge> batch) throws SQLException {
       try (PreparedStatement call = jdbc.prepareStatement("select * from charge_batch(?, ?, ?)")) {
-        call.setObject(1, batch.stream().map(Load.Charge::key).toArray(UUID[]::new));
-        call.setObject(2, batch.stream().mapToInt(Load.Charge::limit).toArray());
-        call.setObject(3, batch.stream().mapToLong(Load.Charge::amount).toArray());
+        call.setObject(1, batch.stream().map(TrafficKind.Charge::key).toArray(UUID[]::new));
+        call.setObject(2, batch.stream().mapToInt(TrafficKind.Charge::limit).toArray());
+        call.setObject(3, batch.stream().mapToLong(TrafficKind.Charge::amount).toArray());
         try (ResultSet refused = call.executeQuery()) {
           return !refused.next();
         }

@@ -2,7 +2,7 @@ package io.tallyhall.yardstick;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.bench.cluster.Folders;
-import io.tallyhall.bench.json.Json;
+import io.tallyhall.bench.json.StrictJson;
 import io.tallyhall.bench.stats.Waits;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +19,7 @@ final class TallyhallDriver {
 
   private TallyhallDriver() {}
 
-  static Trial run(Load load, long rate, int seconds, List<String> options)
+  static Trial run(TrafficKind load, long rate, int seconds, List<String> options)
       throws IOException, InterruptedException {
     Path root = Path.of(System.getProperty("yardstick.root"));
     Path folder = Files.createTempDirectory("yardstick");
@@ -49,7 +49,7 @@ final class TallyhallDriver {
     if (bench.start().waitFor() != 0) {
       throw new IOException("bench failed; see " + log);
     }
-    JsonNode json = Json.MAPPER.readTree(report.toFile());
+    JsonNode json = StrictJson.MAPPER.readTree(report.toFile());
     Folders.delete(folder);
     JsonNode group = json.required("groups").required(load.toString());
     return new Trial(

@@ -12,7 +12,7 @@ import java.util.Locale;
  */
 record Trial(
     String system,
-    Load load,
+    TrafficKind load,
     int connections,
     long offeredPerS,
     long decisionsPerS,

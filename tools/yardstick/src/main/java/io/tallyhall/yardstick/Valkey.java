@@ -52,7 +52,7 @@ final class Valkey extends Peer {
           "for i = 0, ARGV[1] - 1 do"
               + " server.call('HSET', 'used', i, 0) server.call('HSET', 'cap', i, ARGV[2]) end",
           0,
-          "" + Load.FLEET.limits,
+          "" + TrafficKind.FLEET.limits,
           "1000000000000000");
       await(
           "both replicas",
@@ -89,10 +89,10 @@ final class Valkey extends Peer {
 
   private record Connection(Jedis jedis) implements Session {
     @Override
-    public boolean charge(List<Load.Charge> batch) {
+    public boolean charge(List<TrafficKind.Charge> batch) {
       List<byte[]> keys = new ArrayList<>();
       List<byte[]> arguments = new ArrayList<>();
-      for (Load.Charge charge : batch) {
+      for (TrafficKind.Charge charge : batch) {
         keys.add(
             ByteBuffer.allocate(16)
                 .putLong(charge.key().getMostSignificantBits())

@@ -1,6 +1,6 @@
 package io.tallyhall.yardstick;
 
-import io.tallyhall.bench.json.Json;
+import io.tallyhall.bench.json.StrictJson;
 import io.tallyhall.bench.report.Report;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -45,7 +45,7 @@ public final class Yardstick implements Callable<Integer> {
   private List<Contender> systems = List.of(Contender.values());
 
   @Option(names = "--loads", split = ",", description = "Of ${COMPLETION-CANDIDATES}.")
-  private List<Load> loads = List.of(Load.values());
+  private List<TrafficKind> loads = List.of(TrafficKind.values());
 
   @Option(names = "--seconds", description = "The timed part of each run.")
   private int seconds = 10;
@@ -87,7 +87,7 @@ public final class Yardstick implements Callable<Integer> {
           "--seconds, --first-rate and --connections must be positive, and --probes not negative");
       return CommandLine.ExitCode.USAGE;
     }
-    for (Load load : loads) {
+    for (TrafficKind load : loads) {
       for (Contender system : systems) {
         if (system == Contender.TALLYHALL) {
           measureTallyhall(load);
@@ -98,13 +98,13 @@ public final class Yardstick implements Callable<Integer> {
     }
     printSummary();
     if (report != null) {
-      Json.MAPPER.writerWithDefaultPrettyPrinter().writeValue(report.toFile(), trials);
+      StrictJson.MAPPER.writerWithDefaultPrettyPrinter().writeValue(report.toFile(), trials);
     }
     return 0;
   }
 
   /** The most that it keeps up with, then the rate that it holds. */
-  private void measureTallyhall(Load load) throws Exception {
+  private void measureTallyhall(TrafficKind load) throws Exception {
     RateSearch held = new RateSearch();
     new RateSearch()
         .highest(
@@ -118,12 +118,12 @@ public final class Yardstick implements Callable<Integer> {
     held.highest(firstRate, probes, rate -> runTallyhall(load, rate).held());
   }
 
-  private Trial runTallyhall(Load load, long rate) throws Exception {
+  private Trial runTallyhall(TrafficKind load, long rate) throws Exception {
     return note(TallyhallDriver.run(load, rate, seconds, benchOptions));
   }
 
   /** Its peak in a closed loop, then the rate that it holds. */
-  private void measurePeer(Contender system, Load load) throws Exception {
+  private void measurePeer(Contender system, TrafficKind load) throws Exception {
     List<Trial> closedLoops = new ArrayList<>();
     for (int count : connections) {
       closedLoops.add(runPeer(system, load, count, 0));
@@ -145,7 +145,7 @@ public final class Yardstick implements Callable<Integer> {
             });
   }
 
-  private Trial runPeer(Contender system, Load load, int count, long rate) throws Exception {
+  private Trial runPeer(Contender system, TrafficKind load, int count, long rate) throws Exception {
     boolean valkey = system == Contender.VALKEY;
     try (Peer peer = valkey ? new Valkey(port) : new Postgres(port)) {
       peer.start(valkey ? valkeySettings : postgresSettings);
@@ -170,7 +170,7 @@ public final class Yardstick implements Callable<Integer> {
         "its p99 ms",
         "held at p99 <= 10 ms",
         "least CPU us");
-    for (Load load : loads) {
+    for (TrafficKind load : loads) {
       for (Contender system : systems) {
         List<Trial> own =
             trials.stream()

@@ -1,12 +1,12 @@
 package io.tallyhall.cluster.directory;
 
 import io.tallyhall.cluster.net.AddressBook;
-import io.tallyhall.cluster.net.Calls;
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.Method;
 import io.tallyhall.cluster.net.Millis;
-import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.net.RpcEndpoint;
+import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Environment;
@@ -33,8 +33,8 @@ public final class DirectoryClient {
   /** A node whose relays are all silent waits one to two times this before each try without. */
   private static final long DETOUR_GAP_MILLIS = 20_000;
 
-  private static final Method<RangePage, Method.Nothing> REMIND =
-      new Method<>("directory.remind", RangePage.class, Method.Nothing.class);
+  private static final RpcMethod<RangePage, RpcMethod.Nothing> REMIND =
+      new RpcMethod<>("directory.remind", RangePage.class, RpcMethod.Nothing.class);
 
   /** Who may answer. */
   enum From {
@@ -48,7 +48,7 @@ public final class DirectoryClient {
     void pass(Q question, int hops, Consumer<@Nullable R> reply);
   }
 
-  private final Calls calls;
+  private final RpcEndpoint calls;
   private final AddressBook book;
   private final RouteCache routes;
   private final LocalReplicas replicas;
@@ -57,7 +57,7 @@ public final class DirectoryClient {
   private long detourMillis;
 
   public DirectoryClient(
-      Calls calls,
+      RpcEndpoint calls,
       AddressBook book,
       RouteCache routes,
       LocalReplicas replicas,
@@ -71,12 +71,12 @@ public final class DirectoryClient {
         REMIND,
         page -> {
           routes.learn(page);
-          return Method.NOTHING;
+          return RpcMethod.NOTHING;
         });
   }
 
   /** Tries once; null means that no replica answered. */
-  public <Q, R> void call(Method<Q, R> method, Q question, Consumer<@Nullable R> done) {
+  public <Q, R> void call(RpcMethod<Q, R> method, Q question, Consumer<@Nullable R> done) {
     long first = hasReplica() || isRelay() ? book.self().id() : firstHop();
     calls.call(
         first,
@@ -107,7 +107,7 @@ public final class DirectoryClient {
 
   /** Tries again until a replica answers or the patience runs out. */
   public <Q, R> void insist(
-      Method<Q, R> method, Q question, long patienceMillis, Consumer<@Nullable R> done) {
+      RpcMethod<Q, R> method, Q question, long patienceMillis, Consumer<@Nullable R> done) {
     long deadline = Millis.now(environment.clock()) + patienceMillis;
     call(
         method,
@@ -155,12 +155,13 @@ public final class DirectoryClient {
   }
 
   /** Answers with the handler where that is allowed, and passes the call on everywhere else. */
-  <Q, R> void serve(Method<Q, R> method, From from, BiConsumer<Q, Consumer<@Nullable R>> handler) {
+  <Q, R> void serve(
+      RpcMethod<Q, R> method, From from, BiConsumer<Q, Consumer<@Nullable R>> handler) {
     serve(method, from, handler, (question, hops, reply) -> passOn(method, question, hops, reply));
   }
 
   <Q, R> void serve(
-      Method<Q, R> method,
+      RpcMethod<Q, R> method,
       From from,
       BiConsumer<Q, Consumer<@Nullable R>> handler,
       Passer<Q, R> passer) {
@@ -179,7 +180,7 @@ public final class DirectoryClient {
         });
   }
 
-  <Q, R> void passOn(Method<Q, R> method, Q question, int hops, Consumer<@Nullable R> reply) {
+  <Q, R> void passOn(RpcMethod<Q, R> method, Q question, int hops, Consumer<@Nullable R> reply) {
     if (hops >= MAX_HOPS) {
       reply.accept(null);
     } else {
@@ -216,12 +217,12 @@ public final class DirectoryClient {
 
   private long nextHop() {
     RandomGenerator random = environment.random();
-    Descriptor directory = routes.get(ReplicaHost.DIRECTORY);
+    RangeDescriptor directory = routes.get(ReplicaHost.DIRECTORY);
     long node = directory == null ? Peers.NOBODY : directory.contact(book, random);
     boolean promising = book.isReachable(node) && node != book.self().id();
-    List<Long> companions = List.copyOf(replicas.companions());
-    return promising || isRelay() || companions.isEmpty() || random.nextBoolean()
+    List<Long> peers = List.copyOf(replicas.peers());
+    return promising || isRelay() || peers.isEmpty() || random.nextBoolean()
         ? node
-        : companions.get(random.nextInt(companions.size()));
+        : peers.get(random.nextInt(peers.size()));
   }
 }

@@ -3,11 +3,11 @@ package io.tallyhall.cluster.directory;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.load.Load;
-import io.tallyhall.cluster.load.Neighbourhood;
+import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.RangeLoad;
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.Method;
-import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
@@ -21,26 +21,26 @@ public final class DirectoryProtocol {
   /** In a larger cluster, each this many nodes call the directory through one of them. */
   public static final int NODES_PER_RELAY = 64;
 
-  public static final Method<Report, Bulletin> REPORT =
-      new Method<>("directory.report", Report.class, Bulletin.class);
-  public static final Method<Proposal, Outcome> CHANGE =
-      new Method<>("directory.change", Proposal.class, Outcome.class);
-  public static final Method<Bounds, RangePage> FIND_RANGES =
-      new Method<>("directory.find-ranges", Bounds.class, RangePage.class);
-  public static final Method<Group, RangePage> FIND_GROUP =
-      new Method<>("directory.find-group", Group.class, RangePage.class);
-  public static final Method<Ids, RangePage> FIND_MEMBERS =
-      new Method<>("directory.find-members", Ids.class, RangePage.class);
-  public static final Method<Bounds, RangeListing> LIST_RANGES =
-      new Method<>("directory.list-ranges", Bounds.class, RangeListing.class);
-  public static final Method<NodesFrom, NodeListing> LIST_NODES =
-      new Method<>("directory.list-nodes", NodesFrom.class, NodeListing.class);
-  public static final Method<Method.Nothing, AdminReply.Health> HEALTH =
-      new Method<>("directory.health", Method.Nothing.class, AdminReply.Health.class);
+  public static final RpcMethod<Report, Bulletin> REPORT =
+      new RpcMethod<>("directory.report", Report.class, Bulletin.class);
+  public static final RpcMethod<Proposal, Outcome> CHANGE =
+      new RpcMethod<>("directory.change", Proposal.class, Outcome.class);
+  public static final RpcMethod<Bounds, RangePage> FIND_RANGES =
+      new RpcMethod<>("directory.find-ranges", Bounds.class, RangePage.class);
+  public static final RpcMethod<Group, RangePage> FIND_GROUP =
+      new RpcMethod<>("directory.find-group", Group.class, RangePage.class);
+  public static final RpcMethod<Ids, RangePage> FIND_MEMBERS =
+      new RpcMethod<>("directory.find-members", Ids.class, RangePage.class);
+  public static final RpcMethod<Bounds, RangeListing> LIST_RANGES =
+      new RpcMethod<>("directory.list-ranges", Bounds.class, RangeListing.class);
+  public static final RpcMethod<NodesFrom, NodeListing> LIST_NODES =
+      new RpcMethod<>("directory.list-nodes", NodesFrom.class, NodeListing.class);
+  public static final RpcMethod<RpcMethod.Nothing, AdminReply.Health> HEALTH =
+      new RpcMethod<>("directory.health", RpcMethod.Nothing.class, AdminReply.Health.class);
 
   /** Asked of one replica or relay, and never passed on. */
-  public static final Method<Cursor, News> NEWS =
-      new Method<>("directory.news", Cursor.class, News.class);
+  public static final RpcMethod<Cursor, News> NEWS =
+      new RpcMethod<>("directory.news", Cursor.class, News.class);
 
   private DirectoryProtocol() {}
 
@@ -68,7 +68,7 @@ public final class DirectoryProtocol {
       ReplicaView.Wait waitsFor,
       List<Long> unheard,
       boolean damaged,
-      @Nullable Descriptor descriptor) {}
+      @Nullable RangeDescriptor descriptor) {}
 
   /** A node's place in the cluster. */
   public enum Standing {
@@ -93,7 +93,7 @@ public final class DirectoryProtocol {
   public record Bulletin(
       Standing standing,
       int inherited,
-      Neighbourhood.Overview overview,
+      PeerLoads.Overview overview,
       RangePage page,
       int ranges,
       boolean whole,
@@ -110,8 +110,8 @@ public final class DirectoryProtocol {
   public record News(RangePage page, Cursor next, boolean more) {}
 
   /** {@code members} are those that it names, for a relay that may not know them. */
-  public record Proposal(Change change, List<Member> members) {
-    public Proposal(Change change) {
+  public record Proposal(DirectoryCommand change, List<Member> members) {
+    public Proposal(DirectoryCommand change) {
       this(change, List.of());
     }
   }

@@ -8,8 +8,8 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.Standing;
 import io.tallyhall.cluster.directory.DirectoryState.Listed;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.Method;
-import io.tallyhall.cluster.routes.Replicas;
+import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Peers;
@@ -30,7 +30,7 @@ public final class DirectoryService {
   private final RouteCache routes;
   private final SettingsCopy settings;
   private final DirectoryClient client;
-  private final Attendance attendance;
+  private final NodeLiveness liveness;
   private final int replicasWanted;
   private long leader = Peers.NOBODY;
   private boolean wasWhole;
@@ -43,7 +43,7 @@ public final class DirectoryService {
     this.client = node.directory();
     this.replicasWanted = replicasWanted;
     RandomGenerator random = node.environment().random();
-    this.attendance = new Attendance(node.environment().clock(), random);
+    this.liveness = new NodeLiveness(node.environment().clock(), random);
     Relay relay = new Relay(node);
     client.serve(DirectoryProtocol.REPORT, From.LEADER, this::receive);
     client.serve(
@@ -72,23 +72,24 @@ public final class DirectoryService {
                       : state.feed().after(cursor, random, listings(state)::page));
             });
     read(DirectoryProtocol.FIND_GROUP, (view, asked) -> view.page(List.of(asked.group())));
-    read(DirectoryProtocol.LIST_RANGES, Listings::ranges);
-    read(DirectoryProtocol.LIST_NODES, Listings::nodes);
+    read(DirectoryProtocol.LIST_RANGES, DirectoryQueries::ranges);
+    read(DirectoryProtocol.LIST_NODES, DirectoryQueries::nodes);
     read(DirectoryProtocol.HEALTH, (view, _) -> view.health(replicasWanted));
   }
 
   public void changed(ReplicaView view) {
     if (view.group() == ReplicaHost.DIRECTORY && view.leader() != leader) {
       leader = view.leader();
-      attendance.restart();
+      liveness.restart();
     }
   }
 
-  private <Q, R> void read(Method<Q, R> method, BiFunction<Listings, Q, R> answer) {
+  private <Q, R> void read(RpcMethod<Q, R> method, BiFunction<DirectoryQueries, Q, R> answer) {
     client.serve(method, From.LEADER, reading(answer));
   }
 
-  private <Q, R> BiConsumer<Q, Consumer<@Nullable R>> reading(BiFunction<Listings, Q, R> answer) {
+  private <Q, R> BiConsumer<Q, Consumer<@Nullable R>> reading(
+      BiFunction<DirectoryQueries, Q, R> answer) {
     return (question, reply) -> {
       DirectoryState state = state();
       reply.accept(state == null ? null : answer.apply(listings(state), question));
@@ -99,8 +100,8 @@ public final class DirectoryService {
     return host.machine(ReplicaHost.DIRECTORY) instanceof DirectoryState state ? state : null;
   }
 
-  private Listings listings(DirectoryState state) {
-    return new Listings(state, attendance, book, routes.get(ReplicaHost.DIRECTORY));
+  private DirectoryQueries listings(DirectoryState state) {
+    return new DirectoryQueries(state, liveness, book, routes.get(ReplicaHost.DIRECTORY));
   }
 
   private void receive(Report report, Consumer<@Nullable Bulletin> reply) {
@@ -115,7 +116,7 @@ public final class DirectoryService {
             && !state.wasRemoved(member.id())
             && !isNameTaken(state, member)
             && state.propose(
-                new Change.Register(member), () -> reply.accept(bulletin(state, report)));
+                new DirectoryCommand.Register(member), () -> reply.accept(bulletin(state, report)));
     if (!registering) {
       reply.accept(bulletin(state, report));
     }
@@ -127,15 +128,15 @@ public final class DirectoryService {
     return holder != null
         && holder.member().id() != member.id()
         && !holder.member().peer().equals(member.peer())
-        && attendance.isUp(holder.member().id());
+        && liveness.isUp(holder.member().id());
   }
 
   private Bulletin bulletin(DirectoryState state, Report report) {
     long node = report.member().id();
     Listed listed = state.listed(node);
     if (listed != null) {
-      attendance.receive(report, state);
-      attendance.pickAbsentee().ifPresent(client::remind);
+      liveness.receive(report, state);
+      liveness.pickAbsentee().ifPresent(client::remind);
     }
     settings.adopt(state.settings());
     List<Long> groups = new ArrayList<>(List.of(ReplicaHost.DIRECTORY));
@@ -144,13 +145,13 @@ public final class DirectoryService {
     return new Bulletin(
         standing(state, report.member()),
         listed == null ? 0 : state.replicasOn(listed.predecessor()),
-        attendance.overview(report.silent().stream().filter(state::isGone).toList()),
+        liveness.overview(report.silent().stream().filter(state::isGone).toList()),
         listings(state).page(groups),
         state.ranges().size(),
         wasWhole,
-        listed == null ? null : attendance.relaysFor(node),
+        listed == null ? null : liveness.relaysFor(node),
         state.settings().version(),
-        attendance.reportIntervalMillis());
+        liveness.reportIntervalMillis());
   }
 
   private Standing standing(DirectoryState state, Member member) {
@@ -164,7 +165,7 @@ public final class DirectoryService {
     return isNameTaken(state, member) ? Standing.NAME_TAKEN : Standing.UNLISTED;
   }
 
-  private void change(Change change, Consumer<@Nullable Outcome> reply) {
+  private void change(DirectoryCommand change, Consumer<@Nullable Outcome> reply) {
     DirectoryState state = state();
     if (state == null || !state.isLeading()) {
       reply.accept(null);
@@ -183,16 +184,16 @@ public final class DirectoryService {
     }
   }
 
-  private @Nullable String refusal(DirectoryState state, Change change) {
+  private @Nullable String refusal(DirectoryState state, DirectoryCommand change) {
     return switch (change) {
-      case Change.Register _, Change.Publish _ -> null;
-      case Change.SetDraining(long node, boolean draining) ->
+      case DirectoryCommand.Register _, DirectoryCommand.Publish _ -> null;
+      case DirectoryCommand.SetDraining(long node, boolean draining) ->
           draining ? refusalToDrain(state, node) : null;
-      case Change.Remove(long node) ->
-          attendance.isUp(node) && state.listed(node) != null && !listings(state).isDrained(node)
+      case DirectoryCommand.Remove(long node) ->
+          liveness.isUp(node) && state.listed(node) != null && !listings(state).isDrained(node)
               ? "the node is running and not drained; drain or stop it first"
               : null;
-      case Change.SetSetting set ->
+      case DirectoryCommand.SetSetting set ->
           set.value() != null
                   && state.settings().values().size() >= Settings.MAX_ENTRIES
                   && !state.settings().values().containsKey(set.key())
@@ -205,9 +206,9 @@ public final class DirectoryService {
     long staying =
         state.members().stream()
             .filter(other -> other.member().id() != node && !other.draining())
-            .filter(other -> attendance.isUp(other.member().id()))
+            .filter(other -> liveness.isUp(other.member().id()))
             .count();
-    int needed = Replicas.wanted(state.members().size(), replicasWanted);
+    int needed = ReplicationPolicy.wanted(state.members().size(), replicasWanted);
     return staying >= needed
         ? null
         : "only %d nodes would be left for %d replicas; add a node first"

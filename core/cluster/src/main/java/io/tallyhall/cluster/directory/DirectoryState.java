@@ -2,9 +2,9 @@ package io.tallyhall.cluster.directory;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.MalformedException;
-import io.tallyhall.cluster.net.Json;
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.net.RecordJson;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangeIndex;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.Replica;
@@ -32,7 +32,7 @@ public final class DirectoryState implements StateMachine {
       int format,
       List<Listed> members,
       List<Former> former,
-      List<Descriptor> ranges,
+      List<RangeDescriptor> ranges,
       @Nullable Settings settings) {}
 
   private record Proposal(Runnable applied) {}
@@ -50,8 +50,8 @@ public final class DirectoryState implements StateMachine {
   private @Nullable Replica leading;
 
   public static Factory factory() {
-    Json.prepare(Change.class, Piece.class);
-    Json.prepare(Change.class.getPermittedSubclasses());
+    RecordJson.prepare(DirectoryCommand.class, Piece.class);
+    RecordJson.prepare(DirectoryCommand.class.getPermittedSubclasses());
     return new Factory() {
       @Override
       public StateMachine empty(Bounds bounds) {
@@ -61,7 +61,7 @@ public final class DirectoryState implements StateMachine {
       @Override
       public StateMachine restore(Bounds bounds, Iterator<byte[]> pieces) {
         DirectoryState state = new DirectoryState();
-        pieces.forEachRemaining(piece -> state.load(Json.read(piece, Piece.class)));
+        pieces.forEachRemaining(piece -> state.load(RecordJson.read(piece, Piece.class)));
         return state;
       }
     };
@@ -115,33 +115,34 @@ public final class DirectoryState implements StateMachine {
   }
 
   /** False if nothing was proposed. After a change of leader, {@code applied} may never run. */
-  boolean propose(Change change, Runnable applied) {
+  boolean propose(DirectoryCommand change, Runnable applied) {
     if (leading == null || !leading.canPropose()) {
       return false;
     }
-    leading.propose(Json.write(change), new Proposal(applied));
+    leading.propose(RecordJson.write(change), new Proposal(applied));
     return true;
   }
 
   @Override
   public void apply(byte[] command, @Nullable Object proposal) {
-    switch (Json.read(command, Change.class)) {
-      case Change.Register(Member member) -> {
+    switch (RecordJson.read(command, DirectoryCommand.class)) {
+      case DirectoryCommand.Register(Member member) -> {
         register(member);
         agreeOnSettings();
       }
-      case Change.Publish(List<Descriptor> published) -> published.forEach(this::publish);
-      case Change.SetDraining(long node, boolean draining) -> {
+      case DirectoryCommand.Publish(List<RangeDescriptor> published) ->
+          published.forEach(this::publish);
+      case DirectoryCommand.SetDraining(long node, boolean draining) -> {
         Listed listed = members.get(node);
         if (listed != null) {
           list(new Listed(listed.member(), draining, listed.predecessor()));
         }
       }
-      case Change.Remove(long node) -> {
+      case DirectoryCommand.Remove(long node) -> {
         unlist(node, true);
         agreeOnSettings();
       }
-      case Change.SetSetting set -> settings = settings.with(set.key(), set.value());
+      case DirectoryCommand.SetSetting set -> settings = settings.with(set.key(), set.value());
     }
     if (proposal instanceof Proposal(Runnable applied)) {
       applied.run();
@@ -156,15 +157,15 @@ public final class DirectoryState implements StateMachine {
   @Override
   public Image freeze() {
     List<Listed> frozenMembers = List.copyOf(members.values());
-    List<Descriptor> frozenRanges = List.copyOf(ranges.all());
+    List<RangeDescriptor> frozenRanges = List.copyOf(ranges.all());
     Piece head = new Piece(FORMAT, List.of(), List.copyOf(former.values()), List.of(), settings);
     return pieces -> {
-      pieces.accept(Json.write(head));
+      pieces.accept(RecordJson.write(head));
       for (int at = 0;
           at < Math.max(frozenMembers.size(), frozenRanges.size());
           at += PIECE_ITEMS) {
         pieces.accept(
-            Json.write(
+            RecordJson.write(
                 new Piece(
                     FORMAT, part(frozenMembers, at), List.of(), part(frozenRanges, at), null)));
       }
@@ -234,8 +235,8 @@ public final class DirectoryState implements StateMachine {
     }
   }
 
-  private void publish(Descriptor range) {
-    Descriptor before = ranges.get(range.group());
+  private void publish(RangeDescriptor range) {
+    RangeDescriptor before = ranges.get(range.group());
     if (range.isNewerThan(before)) {
       if (before != null) {
         before.nodes().forEach(node -> replicaCounts.merge(node, -1, Integer::sum));

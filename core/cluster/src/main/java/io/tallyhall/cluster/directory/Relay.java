@@ -6,8 +6,8 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.Ids;
 import io.tallyhall.cluster.directory.DirectoryProtocol.News;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Outcome;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Proposal;
-import io.tallyhall.cluster.net.Method;
-import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Peers;
@@ -22,9 +22,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node does while it is a relay: it answers look-ups from an {@link Atlas}, and passes on
- * publications in batches. The atlas follows a replica of the directory, other relays and those
- * publications, so it stays current while the directory does not answer.
+ * What a node does while it is a relay: it answers look-ups from an {@link RelayRouteCache}, and
+ * passes on publications in batches. The atlas follows a replica of the directory, other relays and
+ * those publications, so it stays current while the directory does not answer.
  */
 final class Relay {
   private static final long FOLLOW_MILLIS = 1_000;
@@ -33,12 +33,12 @@ final class Relay {
   private static final long GATHER_MILLIS = 150;
   private static final int MISSES_AT_ONCE = 2;
 
-  private record Batch(List<Descriptor> ranges, List<Consumer<@Nullable Outcome>> replies) {}
+  private record Batch(List<RangeDescriptor> ranges, List<Consumer<@Nullable Outcome>> replies) {}
 
   private final Wiring node;
   private final Map<Long, Cursor> cursors = new HashMap<>();
   private final Set<Long> reading = new HashSet<>();
-  private @Nullable Atlas atlas;
+  private @Nullable RelayRouteCache routeCache;
   private @Nullable Batch batch;
   private long replica = Peers.NOBODY;
   private int misses;
@@ -49,25 +49,26 @@ final class Relay {
   }
 
   @Nullable News news(Cursor cursor) {
-    return atlas == null ? null : atlas.after(cursor, node.environment().random());
+    return routeCache == null ? null : routeCache.after(cursor, node.environment().random());
   }
 
   void findRanges(Bounds bounds, int hops, Consumer<@Nullable RangePage> reply) {
-    RangePage known = atlas == null ? null : atlas.within(bounds);
+    RangePage known = routeCache == null ? null : routeCache.within(bounds);
     lookUp(known, DirectoryProtocol.FIND_RANGES, bounds, hops, reply);
   }
 
   void findMembers(Ids ids, int hops, Consumer<@Nullable RangePage> reply) {
-    RangePage known = atlas == null ? null : atlas.members(ids.ids());
+    RangePage known = routeCache == null ? null : routeCache.members(ids.ids());
     lookUp(known, DirectoryProtocol.FIND_MEMBERS, ids, hops, reply);
   }
 
   void change(Proposal proposal, int hops, Consumer<@Nullable Outcome> reply) {
-    if (atlas == null || !(proposal.change() instanceof Change.Publish(List<Descriptor> ranges))) {
+    if (routeCache == null
+        || !(proposal.change() instanceof DirectoryCommand.Publish(List<RangeDescriptor> ranges))) {
       node.directory().passOn(DirectoryProtocol.CHANGE, proposal, hops, reply);
       return;
     }
-    atlas.learn(new RangePage(ranges, proposal.members()));
+    routeCache.learn(new RangePage(ranges, proposal.members()));
     if (batch == null) {
       Batch next = new Batch(new ArrayList<>(), new ArrayList<>());
       batch = next;
@@ -86,7 +87,7 @@ final class Relay {
     node.directory()
         .passOn(
             DirectoryProtocol.CHANGE,
-            new Proposal(new Change.Publish(gathered.ranges())),
+            new Proposal(new DirectoryCommand.Publish(gathered.ranges())),
             0,
             outcome -> gathered.replies().forEach(reply -> reply.accept(outcome)));
   }
@@ -94,7 +95,7 @@ final class Relay {
   /** Few misses reach the directory, since the atlas is about to have their answers. */
   private <Q> void lookUp(
       @Nullable RangePage known,
-      Method<Q, RangePage> method,
+      RpcMethod<Q, RangePage> method,
       Q question,
       int hops,
       Consumer<@Nullable RangePage> reply) {
@@ -106,8 +107,8 @@ final class Relay {
     Consumer<@Nullable RangePage> done =
         page -> {
           misses--;
-          if (page != null && atlas != null) {
-            atlas.learn(page);
+          if (page != null && routeCache != null) {
+            routeCache.learn(page);
           }
           reply.accept(page);
         };
@@ -116,25 +117,25 @@ final class Relay {
 
   private void follow() {
     if (!node.directory().isRelay()) {
-      atlas = null;
+      routeCache = null;
       cursors.clear();
       return;
     }
-    atlas = atlas == null ? new Atlas() : atlas;
+    routeCache = routeCache == null ? new RelayRouteCache() : routeCache;
     List<Long> sources = new ArrayList<>(node.directory().relays());
     sources.add(chooseReplica());
     sources.removeAll(List.of(node.self(), Peers.NOBODY));
     cursors.keySet().retainAll(sources);
     for (long source : sources) {
       if (reading.add(source)) {
-        read(source, atlas);
+        read(source, routeCache);
       }
     }
   }
 
   /** A follower, to spare the leader; and the same one, since another would start again. */
   private long chooseReplica() {
-    Descriptor directory = node.routes().get(ReplicaHost.DIRECTORY);
+    RangeDescriptor directory = node.routes().get(ReplicaHost.DIRECTORY);
     if (directory == null) {
       return Peers.NOBODY;
     }
@@ -147,7 +148,7 @@ final class Relay {
     return replica;
   }
 
-  private void read(long source, Atlas into) {
+  private void read(long source, RelayRouteCache into) {
     node.calls()
         .call(
             source,
@@ -155,7 +156,7 @@ final class Relay {
             cursors.getOrDefault(source, Cursor.START),
             TIMEOUT_MILLIS,
             news -> {
-              if (news != null && into.equals(atlas)) {
+              if (news != null && into.equals(routeCache)) {
                 into.learn(news.page());
                 node.routes().learn(into.directory());
                 cursors.put(source, news.next());

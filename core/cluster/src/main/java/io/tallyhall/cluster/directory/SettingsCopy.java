@@ -2,8 +2,8 @@ package io.tallyhall.cluster.directory;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
-import io.tallyhall.cluster.net.Calls;
-import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.net.RpcEndpoint;
+import io.tallyhall.cluster.net.RpcMethod;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -15,18 +15,18 @@ import java.util.function.Consumer;
  * hears of a newer fetches it from the speaker, so changes spread without loading the directory.
  */
 public final class SettingsCopy {
-  private static final Method<Method.Nothing, Settings> FETCH =
-      new Method<>("settings", Method.Nothing.class, Settings.class);
+  private static final RpcMethod<RpcMethod.Nothing, Settings> FETCH =
+      new RpcMethod<>("settings", RpcMethod.Nothing.class, Settings.class);
   private static final String PIN = "pin/";
   private static final long TIMEOUT_MILLIS = 1_000;
 
-  private final Calls calls;
+  private final RpcEndpoint calls;
   private final List<Consumer<Settings>> listeners = new ArrayList<>();
   private Settings current;
   private long newestHeard;
   private boolean fetching;
 
-  public SettingsCopy(Calls calls, Settings saved) {
+  public SettingsCopy(RpcEndpoint calls, Settings saved) {
     this.calls = calls;
     this.current = saved;
     calls.serve(FETCH, _ -> current);
@@ -63,7 +63,7 @@ public final class SettingsCopy {
       calls.call(
           node,
           FETCH,
-          Method.NOTHING,
+          RpcMethod.NOTHING,
           TIMEOUT_MILLIS,
           fetched -> {
             fetching = false;

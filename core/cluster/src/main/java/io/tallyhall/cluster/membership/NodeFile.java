@@ -1,8 +1,8 @@
 package io.tallyhall.cluster.membership;
 
 import io.tallyhall.cluster.directory.Settings;
-import io.tallyhall.cluster.net.Json;
 import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.RecordJson;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
@@ -37,7 +37,7 @@ public final class NodeFile {
   public record Content(
       int format,
       Member self,
-      @Nullable Admission admission,
+      @Nullable JoinResponse admission,
       boolean settled,
       boolean alone,
       Settings settings) {
@@ -103,7 +103,7 @@ public final class NodeFile {
 
   /** Does nothing if the content is unchanged or a write is under way, so call it again. */
   public void save(
-      Admission admission, boolean settled, boolean alone, Settings settings, Runnable done) {
+      JoinResponse admission, boolean settled, boolean alone, Settings settings, Runnable done) {
     Content next = new Content(FORMAT, content.self(), admission, settled, alone, settings);
     if (writing || (next.equals(content) && !vanished)) {
       return;
@@ -131,7 +131,7 @@ public final class NodeFile {
     for (String copy : COPIES) {
       try {
         for (byte[] piece : PieceFile.read(disk, copy).orElse(List.of())) {
-          intact.add(Json.read(piece, Content.class));
+          intact.add(RecordJson.read(piece, Content.class));
         }
       } catch (DamagedException e) {
         LOG.warn("A copy of this node's identity is damaged: {}", e.getMessage());
@@ -142,7 +142,7 @@ public final class NodeFile {
 
   private static Content write(Disk disk, Content content) throws IOException {
     for (String copy : COPIES) {
-      PieceFile.write(disk, copy, Json.write(content));
+      PieceFile.write(disk, copy, RecordJson.write(content));
     }
     return content;
   }

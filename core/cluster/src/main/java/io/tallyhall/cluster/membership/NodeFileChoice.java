@@ -54,7 +54,7 @@ final class NodeFileChoice {
   }
 
   private static boolean knowsNoOtherNode(Content copy) {
-    Admission admission = copy.admission();
+    JoinResponse admission = copy.admission();
     return admission == null
         || (copy.pastRuns().alone()
             && admission.contacts().members().stream().allMatch(m -> m.id() == copy.self().id()));

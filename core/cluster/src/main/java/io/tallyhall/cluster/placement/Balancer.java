@@ -2,7 +2,7 @@ package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
-import io.tallyhall.cluster.load.Neighbourhood.Neighbour;
+import io.tallyhall.cluster.load.PeerLoads.Neighbour;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
@@ -49,7 +49,7 @@ final class Balancer {
   private record Plan(long taker, Offers.Offer offer, double gain) {}
 
   private final Wiring node;
-  private final Tools tools;
+  private final PlacementContext context;
   private final LocalRanges ranges;
   private final Set<Long> handedOver = new HashSet<>();
   private double peakMeanLed;
@@ -60,48 +60,48 @@ final class Balancer {
   private long nextCopyMillis = Long.MIN_VALUE;
   private boolean active;
 
-  Balancer(Wiring node, Tools tools, LocalRanges ranges) {
+  Balancer(Wiring node, PlacementContext context, LocalRanges ranges) {
     this.ranges = ranges;
     this.node = node;
-    this.tools = tools;
+    this.context = context;
     this.tickedMillis = node.nowMillis();
   }
 
   /** Returns whether this node carries far more than its share. */
   boolean tick(boolean enabled) {
     long now = node.nowMillis();
-    Load own = tools.meter().expected();
+    Load own = context.meter().expected();
     double decay = StrictMath.pow(0.5, (now - tickedMillis) / PEAK_HALF_LIFE_MILLIS);
-    int members = Math.max(1, tools.neighbourhood().overview().members());
+    int members = Math.max(1, context.peerLoads().overview().members());
     decay *= Math.min(1.0, (double) knownMembers / members);
     knownMembers = members;
-    peakMeanLed = Math.max(peakMeanLed * decay, tools.neighbourhood().meanLed(own));
+    peakMeanLed = Math.max(peakMeanLed * decay, context.peerLoads().meanLed(own));
     tickedMillis = now;
     active = enabled;
     if (choose().isPresent()) {
       unevenSinceMillis = Math.min(unevenSinceMillis, now);
       step();
-    } else if (tools.underWay() == 0) {
+    } else if (context.underWay() == 0) {
       unevenSinceMillis = EVEN;
     }
-    return own.led() > 2 * tools.neighbourhood().overview().meanLed() + threshold(1, 1);
+    return own.led() > 2 * context.peerLoads().overview().meanLed() + threshold(1, 1);
   }
 
   private void step() {
-    if (unevenSinceMillis <= node.nowMillis() - PATIENCE_MILLIS && tools.offers().count() == 0) {
+    if (unevenSinceMillis <= node.nowMillis() - PATIENCE_MILLIS && context.offers().count() == 0) {
       choose().ifPresent(this::carryOut);
     }
   }
 
   private Optional<Plan> choose() {
-    if (!active || !tools.meter().isSteady()) {
+    if (!active || !context.meter().isSteady()) {
       return Optional.empty();
     }
-    Load own = tools.meter().expected();
-    List<Neighbour> takers = tools.offers().takers();
+    Load own = context.meter().expected();
+    List<Neighbour> takers = context.offers().takers();
     List<ReplicaView> movable = node.replicas().all().stream().filter(this::isMovable).toList();
     Optional<Plan> handover = best(movable, takers, own, true, false);
-    if (handover.isPresent() || tools.mover().count() >= MOVES_AT_ONCE) {
+    if (handover.isPresent() || context.mover().count() >= MOVES_AT_ONCE) {
       return handover;
     }
     return best(movable, takers, own, true, true).or(() -> best(movable, takers, own, false, true));
@@ -110,25 +110,25 @@ final class Balancer {
   private boolean isMovable(ReplicaView view) {
     return view.group() != ReplicaHost.DIRECTORY
         && view.waitsFor() == ReplicaView.Wait.NOTHING
-        && tools.meter().isSteady(view.group())
+        && context.meter().isSteady(view.group())
         && !handedOver.contains(view.group())
-        && !tools.isBusy(view.group());
+        && !context.isBusy(view.group());
   }
 
   private Optional<Plan> best(
       List<ReplicaView> movable, List<Neighbour> takers, Load own, boolean lead, boolean replica) {
     Plan best = null;
     for (ReplicaView view : movable) {
-      if (view.serving() != lead || (replica && !tools.isSound(view))) {
+      if (view.serving() != lead || (replica && !context.isSound(view))) {
         continue;
       }
       double threshold = threshold(lead ? 1 : view.voters().size(), replica ? COPY_FACTOR : 1);
-      double rate = tools.meter().rate(view.group());
-      long bytes = tools.host().memory().bytesOf(view.group());
+      double rate = context.meter().rate(view.group());
+      long bytes = context.host().memory().bytesOf(view.group());
       Offers.Offer offer =
           new Offers.Offer(view.group(), rate, bytes, lead, replica, false, own, threshold);
       for (Neighbour taker : takers) {
-        boolean stranger = !node.replicas().companions().contains(taker.member().id());
+        boolean stranger = !node.replicas().peers().contains(taker.member().id());
         double gain = offer.gain(taker.load()) / (stranger ? STRANGER_FACTOR : 1);
         if (gain > (best == null ? 0 : best.gain()) && suits(view, offer, taker)) {
           best = new Plan(taker.member().id(), offer, gain);
@@ -141,17 +141,17 @@ final class Balancer {
   private boolean suits(ReplicaView view, Offers.Offer offer, Neighbour taker) {
     long id = taker.member().id();
     if (!offer.replica()) {
-      return view.voters().contains(id) && tools.host().hasCaughtUp(view.group(), id);
+      return view.voters().contains(id) && context.host().hasCaughtUp(view.group(), id);
     }
     // A node that follows much and leads little has just restarted, and will get leadership back.
     double share =
-        Math.max(tools.neighbourhood().overview().meanApplied(), offer.giver().applied() / 2);
+        Math.max(context.peerLoads().overview().meanApplied(), offer.giver().applied() / 2);
     return !view.voters().contains(id)
         && (!offer.lead() || taker.load().applied() <= share * (1 + TOLERANCE) + Load.IDLE_WEIGHT)
         && (!offer.lead()
             || taker.load().appliedWeight() < offer.giver().appliedWeight() + offer.threshold())
-        && tools.overlap(taker.member(), view, node.self())
-            <= tools.overlap(node.book().self(), view, node.self());
+        && context.overlap(taker.member(), view, node.self())
+            <= context.overlap(node.book().self(), view, node.self());
   }
 
   /** For a load that counts each request this many times. */
@@ -169,18 +169,18 @@ final class Balancer {
     if (offer.replica()) {
       if (node.nowMillis() >= nextCopyMillis || ranges.isOverloaded()) {
         nextCopyMillis = node.nowMillis() + COPY_GAP_MILLIS;
-        tools.moveAway(plan.taker(), offer, next);
+        context.moveAway(plan.taker(), offer, next);
       }
       return;
     }
-    tools
+    context
         .offers()
         .make(
             plan.taker(),
             offer,
             () -> {
-              if (tools.host().transferLeadership(offer.group(), plan.taker())) {
-                tools.meter().expect(offer.group(), offer.rate(), false, true, HANDOVER_MILLIS);
+              if (context.host().transferLeadership(offer.group(), plan.taker())) {
+                context.meter().expect(offer.group(), offer.rate(), false, true, HANDOVER_MILLIS);
                 handedOver.add(offer.group());
                 node.after(HANDOVER_MILLIS, () -> handedOver.remove(offer.group()));
                 next.run();

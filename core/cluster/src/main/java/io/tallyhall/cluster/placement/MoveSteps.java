@@ -3,7 +3,7 @@ package io.tallyhall.cluster.placement;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.load.LocalRanges;
-import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.LedRange;
@@ -17,16 +17,16 @@ import java.util.Map;
  * leadership, remove the old voter. Each repetition of the move takes at most one step.
  */
 final class MoveSteps {
-  static final Method<Move.Order, Move.Progress> STEP =
-      new Method<>("move", Move.Order.class, Move.Progress.class);
+  static final RpcMethod<Move.Order, Move.Progress> STEP =
+      new RpcMethod<>("move", Move.Order.class, Move.Progress.class);
 
   /** A move that is not repeated for this long has lost the node that wanted it. */
   static final long CLAIM_MILLIS = 1_500;
 
   private record Copy(boolean complete) {}
 
-  private static final Method<Move, Copy> HAS_COPY =
-      new Method<>("has-copy", Move.class, Copy.class);
+  private static final RpcMethod<Move, Copy> HAS_COPY =
+      new RpcMethod<>("has-copy", Move.class, Copy.class);
 
   private static final class Claim {
     final long move;
@@ -41,8 +41,8 @@ final class MoveSteps {
   private final Wiring node;
   private final ReplicaHost host;
   private final LocalRanges ranges;
-  private final Liveness liveness;
-  private final Handover handover;
+  private final FailureDetector liveness;
+  private final LeadershipTransfer handover;
   private final int configuredReplicas;
   private final Map<Long, Claim> claims = new HashMap<>();
 
@@ -50,8 +50,8 @@ final class MoveSteps {
       Wiring node,
       ReplicaHost host,
       LocalRanges ranges,
-      Liveness liveness,
-      Handover handover,
+      FailureDetector liveness,
+      LeadershipTransfer handover,
       int configuredReplicas) {
     this.node = node;
     this.host = host;

@@ -1,6 +1,6 @@
 package io.tallyhall.cluster.placement;
 
-import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaHost;
@@ -76,7 +76,7 @@ public final class Mover {
   }
 
   private void run(Move move, boolean waitsItsTurn, Consumer<Move.State> done) {
-    Descriptor range = node.routes().get(move.group());
+    RangeDescriptor range = node.routes().get(move.group());
     int voters = range == null ? configuredReplicas : range.voters().size();
     int votersToKeep = Math.min(configuredReplicas, voters % 2 == 0 ? voters + 1 : voters);
     Job job = new Job(move, waitsItsTurn, votersToKeep, node.nowMillis(), done);
@@ -86,7 +86,7 @@ public final class Mover {
 
   private void repeat(Job job) {
     Move move = job.move;
-    Descriptor range = node.routes().get(move.group());
+    RangeDescriptor range = node.routes().get(move.group());
     long age = node.nowMillis() - job.startedMillis;
     boolean deserted = false;
     if (move.to() != Peers.NOBODY) {
@@ -129,7 +129,7 @@ public final class Mover {
             });
   }
 
-  private void refreshIfStale(Descriptor range, long ageMillis) {
+  private void refreshIfStale(RangeDescriptor range, long ageMillis) {
     if (ageMillis > CALL_TIMEOUT_MILLIS && range.group() != ReplicaHost.DIRECTORY) {
       node.finder().route(range.bounds().first());
     }

@@ -1,9 +1,9 @@
 package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.Load;
-import io.tallyhall.cluster.load.LoadMeter;
-import io.tallyhall.cluster.load.Neighbourhood;
-import io.tallyhall.cluster.net.Method;
+import io.tallyhall.cluster.load.NodeLoadMeter;
+import io.tallyhall.cluster.load.PeerLoads;
+import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.replication.StateMemory;
 import java.util.HashSet;
@@ -50,8 +50,8 @@ final class Offers {
   private static final double MOST_OF_GAP = 0.8;
 
   private static final double LEAST_OF_THRESHOLD = 0.1;
-  private static final Method<Offer, Verdict> OFFER =
-      new Method<>("offer", Offer.class, Verdict.class);
+  private static final RpcMethod<Offer, Verdict> OFFER =
+      new RpcMethod<>("offer", Offer.class, Verdict.class);
   private static final int ARRIVALS_AT_ONCE = 3;
   private static final int MOST_COMPANIONS = 48;
   private static final long LEADERSHIP_PROMISE_MILLIS = 1_000;
@@ -60,17 +60,17 @@ final class Offers {
   private static final long SNUB_MILLIS = 200;
 
   private final Wiring node;
-  private final LoadMeter meter;
+  private final NodeLoadMeter meter;
   private final StateMemory memory;
-  private final Neighbourhood neighbourhood;
+  private final PeerLoads peerLoads;
   private final Set<Long> refusers = new HashSet<>();
   private final Set<Long> offered = new HashSet<>();
 
-  Offers(Wiring node, LoadMeter meter, StateMemory memory, Neighbourhood neighbourhood) {
+  Offers(Wiring node, NodeLoadMeter meter, StateMemory memory, PeerLoads peerLoads) {
     this.node = node;
     this.meter = meter;
     this.memory = memory;
-    this.neighbourhood = neighbourhood;
+    this.peerLoads = peerLoads;
     node.calls()
         .serve(
             OFFER,
@@ -79,8 +79,8 @@ final class Offers {
   }
 
   /** The neighbours that take load and have not just refused some. */
-  List<Neighbourhood.Neighbour> takers() {
-    return neighbourhood.all().values().stream()
+  List<PeerLoads.Neighbour> takers() {
+    return peerLoads.all().values().stream()
         .filter(taker -> taker.load().open() && !refusers.contains(taker.member().id()))
         .toList();
   }
@@ -104,7 +104,7 @@ final class Offers {
             verdict -> {
               offered.remove(offer.group());
               if (verdict != null) {
-                neighbourhood.hear(taker, verdict.load());
+                peerLoads.hear(taker, verdict.load());
               }
               if (verdict != null && verdict.accepted()) {
                 accepted.run();
@@ -124,8 +124,8 @@ final class Offers {
     if (offer.replica() && growth > 0 && !memory.fitsReplica(growth, offer.needed())) {
       return false;
     }
-    Set<Long> companions = node.replicas().companions();
-    boolean crowded = companions.size() >= MOST_COMPANIONS && !companions.contains(giver);
+    Set<Long> peers = node.replicas().peers();
+    boolean crowded = peers.size() >= MOST_COMPANIONS && !peers.contains(giver);
     if (!offer.needed() && (crowded || offer.gain(load) <= 0)) {
       return false;
     }

@@ -1,8 +1,8 @@
 package io.tallyhall.cluster.placement;
 
-import io.tallyhall.cluster.load.LoadMeter;
 import io.tallyhall.cluster.load.LocalRanges;
-import io.tallyhall.cluster.load.Neighbourhood;
+import io.tallyhall.cluster.load.NodeLoadMeter;
+import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
@@ -17,8 +17,8 @@ public final class Placement {
   private final Wiring node;
   private final PlacementSettings settings;
   private final LocalRanges ranges;
-  private final Tools tools;
-  private final Handover handover;
+  private final PlacementContext context;
+  private final LeadershipTransfer handover;
   private final Repairer repairer;
   private final Balancer balancer;
   private final SplitPolicy splitPolicy;
@@ -29,50 +29,50 @@ public final class Placement {
       Wiring node,
       ReplicaHost host,
       LocalRanges ranges,
-      LoadMeter meter,
-      Neighbourhood neighbourhood,
+      NodeLoadMeter meter,
+      PeerLoads peerLoads,
       PlacementSettings settings,
       int replicas) {
     this.node = node;
     this.stirredMillis = node.nowMillis();
     this.settings = settings;
     this.ranges = ranges;
-    this.handover = new Handover(node, host, neighbourhood);
-    Liveness liveness = new Liveness(node, neighbourhood, settings.deadAfterMillis());
-    this.tools =
-        new Tools(
+    this.handover = new LeadershipTransfer(node, host, peerLoads);
+    FailureDetector liveness = new FailureDetector(node, peerLoads, settings.deadAfterMillis());
+    this.context =
+        new PlacementContext(
             node,
             host,
             meter,
-            neighbourhood,
+            peerLoads,
             liveness,
-            new Offers(node, meter, host.memory(), neighbourhood),
+            new Offers(node, meter, host.memory(), peerLoads),
             new Mover(node, replicas),
             new MoveSteps(node, host, ranges, liveness, handover, replicas),
             new Splitter(node, host, ranges, handover));
-    this.repairer = new Repairer(node, tools, replicas);
-    this.balancer = new Balancer(node, tools, ranges);
-    this.splitPolicy = new SplitPolicy(node, tools, ranges, settings);
+    this.repairer = new Repairer(node, context, replicas);
+    this.balancer = new Balancer(node, context, ranges);
+    this.splitPolicy = new SplitPolicy(node, context, ranges, settings);
   }
 
   public Mover mover() {
-    return tools.mover();
+    return context.mover();
   }
 
   public void changed(ReplicaView view) {
     stirredMillis = node.nowMillis();
-    tools.splitter().changed(view);
+    context.splitter().changed(view);
   }
 
   /** Call a few times a second. Returns whether this node needs more places for its replicas. */
   public boolean tick(boolean draining, boolean stopping) {
-    tools.liveness().tick();
+    context.liveness().tick();
     handover.stepAsideUnless(node.clock().isKnown() && ranges.hasRoom());
     long now = node.nowMillis();
     if (draining
-        || tools.meter().actual().applied() >= 1
-        || tools.underWay() > 0
-        || !tools.neighbourhood().overview().gone().isEmpty()) {
+        || context.meter().actual().applied() >= 1
+        || context.underWay() > 0
+        || !context.peerLoads().overview().gone().isEmpty()) {
       stirredMillis = now;
     }
     if (now - stirredMillis > DROWSY_MILLIS && now - lookedMillis < IDLE_GAP_MILLIS) {

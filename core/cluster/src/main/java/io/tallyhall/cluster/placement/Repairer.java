@@ -1,8 +1,8 @@
 package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.Load;
-import io.tallyhall.cluster.load.Neighbourhood.Neighbour;
-import io.tallyhall.cluster.routes.Replicas;
+import io.tallyhall.cluster.load.PeerLoads.Neighbour;
+import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaView;
@@ -27,7 +27,7 @@ final class Repairer {
   private static final long OVERLAP_CHECK_MILLIS = 5_000;
 
   private final Wiring node;
-  private final Tools tools;
+  private final PlacementContext context;
   private final int configuredReplicas;
 
   /** When each led group was first seen untidy with no move claiming it. */
@@ -35,9 +35,9 @@ final class Repairer {
 
   private long nextOverlapCheckMillis = Long.MIN_VALUE;
 
-  Repairer(Wiring node, Tools tools, int configuredReplicas) {
+  Repairer(Wiring node, PlacementContext context, int configuredReplicas) {
     this.node = node;
-    this.tools = tools;
+    this.context = context;
     this.configuredReplicas = configuredReplicas;
   }
 
@@ -53,11 +53,11 @@ final class Repairer {
       if (!view.serving() && !mayLeave) {
         continue;
       }
-      if (tools.isBusy(view.group()) || view.leader() == Peers.NOBODY) {
+      if (context.isBusy(view.group()) || view.leader() == Peers.NOBODY) {
         untidySinceMillis.remove(view.group());
-      } else if (tools.underWay() < MOVES_AT_ONCE) {
+      } else if (context.underWay() < MOVES_AT_ONCE) {
         wanting |= view.serving() && mend(view);
-        if (mayLeave && !tools.isBusy(view.group()) && tools.isSound(view)) {
+        if (mayLeave && !context.isBusy(view.group()) && context.isSound(view)) {
           wanting |= leave(view, draining);
         }
       }
@@ -67,8 +67,9 @@ final class Repairer {
 
   private boolean mend(ReplicaView view) {
     int voters = view.voters().size();
-    int wanted = Replicas.wanted(tools.neighbourhood().overview().members(), configuredReplicas);
-    Optional<Long> dead = view.voters().stream().filter(tools.liveness()::isDead).findFirst();
+    int wanted =
+        ReplicationPolicy.wanted(context.peerLoads().overview().members(), configuredReplicas);
+    Optional<Long> dead = view.voters().stream().filter(context.liveness()::isDead).findFirst();
     boolean untidy = voters % 2 == 0 || !view.learners().isEmpty();
     if (!untidy) {
       untidySinceMillis.remove(view.group());
@@ -77,14 +78,14 @@ final class Repairer {
     }
     // The count of members may be stale or unknown, so it can add voters but never remove one.
     if (voters > configuredReplicas) {
-      tools
+      context
           .mover()
           .start(
               view.group(), dead.orElseGet(() -> leastUseful(view)), Peers.NOBODY, false, _ -> {});
     } else if (dead.isPresent() || voters < wanted || voters % 2 == 0) {
       return replace(view, dead.orElse(Peers.NOBODY));
     } else if (untidy) {
-      tools.host().remove(view.group(), view.learners().getFirst());
+      context.host().remove(view.group(), view.learners().getFirst());
     }
     return false;
   }
@@ -97,7 +98,7 @@ final class Repairer {
   private boolean replace(ReplicaView view, long dead) {
     Optional<Neighbour> best = bestPlace(view, dead);
     if (best.isEmpty() && !view.learners().isEmpty()) {
-      tools.host().remove(view.group(), view.learners().getFirst());
+      context.host().remove(view.group(), view.learners().getFirst());
     }
     best.ifPresent(
         taker -> {
@@ -107,25 +108,25 @@ final class Repairer {
                     "Copying range {} to {}, which lacks a replica",
                     view.group(),
                     taker.member().name());
-                tools.mover().start(view.group(), dead, taker.member().id(), false, _ -> {});
+                context.mover().start(view.group(), dead, taker.member().id(), false, _ -> {});
               };
-          tools.offers().make(taker.member().id(), needed(view, false), start);
+          context.offers().make(taker.member().id(), needed(view, false), start);
         });
     return best.isEmpty();
   }
 
   private boolean leave(ReplicaView view, boolean draining) {
-    int overlap = tools.overlap(node.book().self(), view, node.self());
+    int overlap = context.overlap(node.book().self(), view, node.self());
     if (!draining && overlap == 0) {
       return false;
     }
     Optional<Neighbour> best =
         bestPlace(view, node.self())
             .filter(
-                taker -> draining || tools.overlap(taker.member(), view, node.self()) < overlap);
+                taker -> draining || context.overlap(taker.member(), view, node.self()) < overlap);
     best.ifPresent(
         taker ->
-            tools.moveAway(
+            context.moveAway(
                 taker.member().id(),
                 needed(view, view.serving()),
                 () -> nextOverlapCheckMillis = node.nowMillis()));
@@ -133,32 +134,34 @@ final class Repairer {
   }
 
   private Offers.Offer needed(ReplicaView view, boolean lead) {
-    double rate = tools.meter().rate(view.group());
-    long bytes = tools.host().memory().bytesOf(view.group());
+    double rate = context.meter().rate(view.group());
+    long bytes = context.host().memory().bytesOf(view.group());
     return new Offers.Offer(view.group(), rate, bytes, lead, true, true, Load.NONE, 0);
   }
 
   /** The least overlap with the voters that stay; then a copy already begun; then the lightest. */
   private Optional<Neighbour> bestPlace(ReplicaView view, long leaving) {
-    return tools.offers().takers().stream()
+    return context.offers().takers().stream()
         .filter(taker -> !view.voters().contains(taker.member().id()))
         .min(
             Comparator.<Neighbour>comparingInt(
-                    taker -> tools.overlap(taker.member(), view, leaving))
+                    taker -> context.overlap(taker.member(), view, leaving))
                 .thenComparing(taker -> !view.learners().contains(taker.member().id()))
                 .thenComparingDouble(taker -> taker.load().appliedWeight()));
   }
 
   /** One that takes no load, or else overlaps most; never this leader, if there is a choice. */
   private long leastUseful(ReplicaView view) {
-    Map<Long, Neighbour> neighbours = tools.neighbourhood().all();
+    Map<Long, Neighbour> neighbours = context.peerLoads().all();
     ToLongFunction<Long> uselessness =
         id -> {
           Neighbour voter = neighbours.get(id);
           if (voter == null) {
             return Long.MAX_VALUE;
           }
-          return voter.load().open() ? tools.overlap(voter.member(), view, id) : Integer.MAX_VALUE;
+          return voter.load().open()
+              ? context.overlap(voter.member(), view, id)
+              : Integer.MAX_VALUE;
         };
     return view.voters().stream()
         .filter(id -> id != node.self())

@@ -4,7 +4,7 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
-import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.replication.LedRange;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ final class SplitPolicy {
   private static final double THREATENING_RATE = 20_000;
 
   private final Wiring node;
-  private final Tools tools;
+  private final PlacementContext context;
   private final LocalRanges ranges;
   private final PlacementSettings settings;
   private final Map<Long, Long> hotSinceMillis = new HashMap<>();
@@ -56,9 +56,10 @@ final class SplitPolicy {
   private double calmMean;
   private long risingUntilMillis = Long.MIN_VALUE;
 
-  SplitPolicy(Wiring node, Tools tools, LocalRanges ranges, PlacementSettings settings) {
+  SplitPolicy(
+      Wiring node, PlacementContext context, LocalRanges ranges, PlacementSettings settings) {
     this.node = node;
-    this.tools = tools;
+    this.context = context;
     this.ranges = ranges;
     this.settings = settings;
     this.nextSizeCheckMillis = node.nowMillis();
@@ -68,32 +69,32 @@ final class SplitPolicy {
     long now = node.nowMillis();
     boolean checkSize = now >= nextSizeCheckMillis;
     nextSizeCheckMillis = checkSize ? now + SIZE_CHECK_MILLIS : nextSizeCheckMillis;
-    Load own = tools.meter().actual();
-    double mean = tools.neighbourhood().meanLed(own);
+    Load own = context.meter().actual();
+    double mean = context.peerLoads().meanLed(own);
     if (mean > RISE * calmMean) {
       risingUntilMillis = now + RISE_MILLIS;
     }
     calmMean = mean > RISE * calmMean ? mean : Math.min(calmMean, mean);
     hotSinceMillis.keySet().removeIf(group -> !node.replicas().leads(group));
-    for (Descriptor range : node.replicas().led()) {
+    for (RangeDescriptor range : node.replicas().led()) {
       LedRange led = ranges.led(range.group());
       if (led != null
-          && !tools.splitter().isSplitting(range.group())
+          && !context.splitter().isSplitting(range.group())
           && !node.settings().isPinned(range.bounds())) {
         checkLoad(range, led, own, mean);
         if (checkSize && ranges.bytesWithin(range.bounds()) > settings.maxRangeBytes()) {
           split(range, bySize(range.bounds()), "size");
         } else if (checkSize) {
-          long most = tools.host().memory().use().budgetBytes() / RANGES_PER_STATE_BUDGET;
+          long most = context.host().memory().use().budgetBytes() / RANGES_PER_STATE_BUDGET;
           led.accountsMidpoint(most).ifPresent(home -> split(range, List.of(home), "accounts"));
         }
       }
     }
   }
 
-  private void checkLoad(Descriptor range, LedRange led, Load own, double mean) {
+  private void checkLoad(RangeDescriptor range, LedRange led, Load own, double mean) {
     long now = node.nowMillis();
-    double rate = Math.min(led.requestsPerSecond(), tools.meter().rate(range.group()));
+    double rate = Math.min(led.requestsPerSecond(), context.meter().rate(range.group()));
     boolean rising = now < risingUntilMillis;
     // While load sets in, the mean lags behind; this node's other ranges are a fresher measure.
     double share = rising ? Math.max(mean, own.led() - rate) : mean;
@@ -102,8 +103,8 @@ final class SplitPolicy {
     // Callers that resend inflate a rate for a second or two, and a split is for ever.
     boolean over =
         rate > UNMISTAKABLE * limit
-            || (!rising && rate > limit && !tools.meter().isSurging(range.group()));
-    if (!over || tools.neighbourhood().overview().members() == 1) {
+            || (!rising && rate > limit && !context.meter().isSurging(range.group()));
+    if (!over || context.peerLoads().overview().members() == 1) {
       hotSinceMillis.remove(range.group());
     } else if (now - hotSinceMillis.computeIfAbsent(range.group(), _ -> now) >= PATIENCE_MILLIS) {
       boolean inTheWay = own.led() > OVERLOAD * mean || rate > 2 * limit;
@@ -111,8 +112,8 @@ final class SplitPolicy {
     }
   }
 
-  private void split(Descriptor range, List<Position> points, String cause) {
-    if (tools.splitter().split(range, points)) {
+  private void split(RangeDescriptor range, List<Position> points, String cause) {
+    if (context.splitter().split(range, points)) {
       hotSinceMillis.remove(range.group());
       LOG.debug("Splitting range {} for its {}, at {} points", range.group(), cause, points.size());
     }
@@ -121,14 +122,14 @@ final class SplitPolicy {
   /** A hot workspace is always isolated; other cuts are made only where they can help balance. */
   private static List<Position> byLoad(
       Bounds bounds, LedRange led, double limit, boolean inTheWay) {
-    if (Cuts.isSlice(bounds)) {
-      return Cuts.evenly(
-          bounds, inTheWay ? ways(led.requestsPerSecond(), limit, Cuts.width(bounds)) : 1);
+    if (SplitPoints.isSlice(bounds)) {
+      return SplitPoints.evenly(
+          bounds, inTheWay ? ways(led.requestsPerSecond(), limit, SplitPoints.width(bounds)) : 1);
     }
     List<Position> points = new ArrayList<>();
     for (LedRange.HotWorkspace hot : led.hotWorkspaces()) {
       if (hot.requestsPerSecond() > limit / 2 && bounds.contains(hot.home())) {
-        points.addAll(Cuts.spread(hot.home(), ways(hot.requestsPerSecond(), limit, 1)));
+        points.addAll(SplitPoints.spread(hot.home(), ways(hot.requestsPerSecond(), limit, 1)));
       }
     }
     return points.isEmpty() && inTheWay ? led.loadMidpoint().stream().toList() : points;
@@ -146,8 +147,8 @@ final class SplitPolicy {
   }
 
   private List<Position> bySize(Bounds bounds) {
-    if (Cuts.isSlice(bounds)) {
-      return Cuts.evenly(bounds, 2);
+    if (SplitPoints.isSlice(bounds)) {
+      return SplitPoints.evenly(bounds, 2);
     }
     return ranges
         .midpoint(bounds)
@@ -157,7 +158,7 @@ final class SplitPolicy {
                 home.equals(bounds.first())
                         || ranges.bytesWithin(Bounds.ofWorkspace(home))
                             > settings.maxRangeBytes() / 4
-                    ? Cuts.spread(home, 1)
+                    ? SplitPoints.spread(home, 1)
                     : List.of(home))
         .orElse(List.of());
   }

@@ -3,8 +3,8 @@ package io.tallyhall.cluster.placement;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.load.LocalRanges;
-import io.tallyhall.cluster.net.Method;
-import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.replication.LedRange;
@@ -29,8 +29,8 @@ public final class Splitter {
   /** The answer to an order; {@code noMemory} if the range's nodes cannot take more replicas. */
   public record Receipt(RangePage page, boolean noMemory) {}
 
-  public static final Method<Order, Receipt> SPLIT =
-      new Method<>("split", Order.class, Receipt.class);
+  public static final RpcMethod<Order, Receipt> SPLIT =
+      new RpcMethod<>("split", Order.class, Receipt.class);
 
   private static final long PATIENCE_MILLIS = 5_000;
 
@@ -39,14 +39,14 @@ public final class Splitter {
   private final Wiring node;
   private final ReplicaHost host;
   private final LocalRanges ranges;
-  private final Handover handover;
+  private final LeadershipTransfer handover;
 
   /** By the first position of each range that a proposed split will make or narrow. */
   private final Map<Position, Proposed> proposed = new TreeMap<>();
 
   private final Set<Long> stalled = new HashSet<>();
 
-  Splitter(Wiring node, ReplicaHost host, LocalRanges ranges, Handover handover) {
+  Splitter(Wiring node, ReplicaHost host, LocalRanges ranges, LeadershipTransfer handover) {
     this.node = node;
     this.host = host;
     this.ranges = ranges;
@@ -64,7 +64,7 @@ public final class Splitter {
             });
   }
 
-  boolean split(Descriptor range, List<Position> points) {
+  boolean split(RangeDescriptor range, List<Position> points) {
     return propose(new Order(range.group(), range.bounds(), points, Position.MIN, 0));
   }
 
@@ -86,7 +86,7 @@ public final class Splitter {
     proposed.remove(bounds.first());
     Order order = split.order();
     LedRange led = ranges.led(view.group());
-    if (!Cuts.isSlice(bounds) || led == null) {
+    if (!SplitPoints.isSlice(bounds) || led == null) {
       return;
     }
     boolean whole = bounds.equals(Bounds.ofWorkspace(bounds.first()));
@@ -108,14 +108,14 @@ public final class Splitter {
   private boolean lacksMemory(Order order) {
     ReplicaView view = host.view(order.group());
     Bounds bounds = view == null || !view.serving() ? null : view.bounds();
-    int children = bounds == null ? 0 : Cuts.inside(bounds, order.points()).size();
+    int children = bounds == null ? 0 : SplitPoints.inside(bounds, order.points()).size();
     return children > 0 && !host.memory().fitsSplit(order.group(), children);
   }
 
   private boolean propose(Order order) {
     ReplicaView view = host.view(order.group());
     Bounds bounds = view == null ? null : view.bounds();
-    List<Position> points = bounds == null ? List.of() : Cuts.inside(bounds, order.points());
+    List<Position> points = bounds == null ? List.of() : SplitPoints.inside(bounds, order.points());
     if (bounds == null || points.isEmpty() || !host.split(order.group(), points)) {
       return false;
     }

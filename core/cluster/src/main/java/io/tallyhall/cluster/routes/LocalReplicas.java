@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class LocalReplicas {
   private final long self;
   private final Map<Long, ReplicaView> views = new LinkedHashMap<>();
-  private @Nullable Set<Long> companions;
+  private @Nullable Set<Long> peers;
 
   public LocalReplicas(long self) {
     this.self = self;
@@ -22,12 +22,12 @@ public final class LocalReplicas {
 
   public void changed(ReplicaView view) {
     views.put(view.group(), view);
-    companions = null;
+    peers = null;
   }
 
   public void dropped(long group) {
     views.remove(group);
-    companions = null;
+    peers = null;
   }
 
   public @Nullable ReplicaView view(long group) {
@@ -45,24 +45,24 @@ public final class LocalReplicas {
   }
 
   /** The groups that this node serves, the directory included. */
-  public List<Descriptor> led() {
+  public List<RangeDescriptor> led() {
     return views.values().stream()
         .filter(ReplicaView::serving)
-        .map(Descriptor::of)
+        .map(RangeDescriptor::of)
         .filter(Objects::nonNull)
         .toList();
   }
 
-  public Set<Long> companions() {
-    if (companions == null) {
+  public Set<Long> peers() {
+    if (peers == null) {
       Set<Long> nodes = new TreeSet<>();
       for (ReplicaView view : views.values()) {
         nodes.addAll(view.voters());
         nodes.addAll(view.learners());
       }
       nodes.remove(self);
-      companions = Collections.unmodifiableSet(nodes);
+      peers = Collections.unmodifiableSet(nodes);
     }
-    return companions;
+    return peers;
   }
 }

@@ -16,19 +16,19 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest descriptor seen of each range, in key order. There may be gaps and overlaps. */
 public final class RangeIndex {
-  private final NavigableMap<Position, Descriptor> byFirst = new TreeMap<>();
-  private final Map<Long, Descriptor> byGroup = new LinkedHashMap<>();
+  private final NavigableMap<Position, RangeDescriptor> byFirst = new TreeMap<>();
+  private final Map<Long, RangeDescriptor> byGroup = new LinkedHashMap<>();
 
   public int size() {
     return byFirst.size();
   }
 
-  public @Nullable Descriptor get(long group) {
+  public @Nullable RangeDescriptor get(long group) {
     return byGroup.get(group);
   }
 
   /** The directory's descriptor is kept too, but owns no position. */
-  public void put(Descriptor range) {
+  public void put(RangeDescriptor range) {
     byGroup.put(range.group(), range);
     if (range.group() != ReplicaHost.DIRECTORY) {
       byFirst.put(range.bounds().first(), range);
@@ -36,26 +36,26 @@ public final class RangeIndex {
   }
 
   public void remove(long group) {
-    Descriptor range = byGroup.remove(group);
+    RangeDescriptor range = byGroup.remove(group);
     if (range != null && group != ReplicaHost.DIRECTORY) {
       byFirst.remove(range.bounds().first());
     }
   }
 
   /** The last range that starts at or before the position: its owner, or else a relative. */
-  public @Nullable Descriptor nearest(Position position) {
-    Map.Entry<Position, Descriptor> entry = byFirst.floorEntry(position);
+  public @Nullable RangeDescriptor nearest(Position position) {
+    Map.Entry<Position, RangeDescriptor> entry = byFirst.floorEntry(position);
     return entry == null ? null : entry.getValue();
   }
 
-  public @Nullable Descriptor owner(Position position) {
-    Descriptor range = nearest(position);
+  public @Nullable RangeDescriptor owner(Position position) {
+    RangeDescriptor range = nearest(position);
     return range != null && range.bounds().contains(position) ? range : null;
   }
 
   /** Whether every position has an owner. */
   public boolean isWhole() {
-    Descriptor range = owner(Position.MIN);
+    RangeDescriptor range = owner(Position.MIN);
     while (range != null && !range.bounds().last().equals(Position.MAX)) {
       range = owner(range.bounds().last().next());
     }
@@ -63,11 +63,12 @@ public final class RangeIndex {
   }
 
   /** Up to {@code max} ranges that overlap the bounds. */
-  public List<Descriptor> within(Bounds bounds, int max) {
-    Descriptor owner = owner(bounds.first());
+  public List<RangeDescriptor> within(Bounds bounds, int max) {
+    RangeDescriptor owner = owner(bounds.first());
     Position from = owner == null ? bounds.first() : owner.bounds().first();
-    List<Descriptor> ranges = new ArrayList<>();
-    Iterator<Descriptor> rest = byFirst.subMap(from, true, bounds.last(), true).values().iterator();
+    List<RangeDescriptor> ranges = new ArrayList<>();
+    Iterator<RangeDescriptor> rest =
+        byFirst.subMap(from, true, bounds.last(), true).values().iterator();
     while (ranges.size() < max && rest.hasNext()) {
       ranges.add(rest.next());
     }
@@ -75,7 +76,7 @@ public final class RangeIndex {
   }
 
   /** With the directory's, in the order first seen. */
-  public Collection<Descriptor> all() {
+  public Collection<RangeDescriptor> all() {
     return Collections.unmodifiableCollection(byGroup.values());
   }
 }

@@ -7,8 +7,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Some descriptors, with the members that they name. */
-public record RangePage(List<Descriptor> ranges, List<Member> members) {
-  public static RangePage of(List<Descriptor> ranges, Function<Long, @Nullable Member> members) {
+public record RangePage(List<RangeDescriptor> ranges, List<Member> members) {
+  public static RangePage of(
+      List<RangeDescriptor> ranges, Function<Long, @Nullable Member> members) {
     return new RangePage(
         ranges,
         ranges.stream()

@@ -46,9 +46,9 @@ public final class RouteCache {
 
   /** A replica here has the last word on its own term's leader, even if that is nobody. */
   public void observe(ReplicaView view) {
-    Descriptor range = Descriptor.of(view);
+    RangeDescriptor range = RangeDescriptor.of(view);
     if (range != null) {
-      Descriptor known = index.get(range.group());
+      RangeDescriptor known = index.get(range.group());
       boolean behind =
           known != null && (known.generation() > range.generation() || known.term() > range.term());
       confirm(range, !behind || range.isNewerThan(known));
@@ -57,28 +57,28 @@ public final class RouteCache {
 
   public void learn(RangePage page) {
     book.learn(page.members());
-    for (Descriptor range : page.ranges()) {
+    for (RangeDescriptor range : page.ranges()) {
       confirm(range, range.isNewerThan(index.get(range.group())));
     }
   }
 
-  public @Nullable Descriptor get(long group) {
+  public @Nullable RangeDescriptor get(long group) {
     return index.get(group);
   }
 
-  public @Nullable Descriptor owner(Position position) {
+  public @Nullable RangeDescriptor owner(Position position) {
     return index.owner(position);
   }
 
-  public @Nullable Descriptor nearest(Position position) {
+  public @Nullable RangeDescriptor nearest(Position position) {
     return index.nearest(position);
   }
 
-  public List<Descriptor> within(Bounds bounds, int max) {
+  public List<RangeDescriptor> within(Bounds bounds, int max) {
     return index.within(bounds, max);
   }
 
-  public RangePage page(List<Descriptor> ranges) {
+  public RangePage page(List<RangeDescriptor> ranges) {
     return RangePage.of(ranges, book::member);
   }
 
@@ -89,7 +89,7 @@ public final class RouteCache {
 
   /** Whether the owner is a replica here that has a leader, or was confirmed at or after then. */
   public boolean isConfirmedSince(Position position, long sinceMillis) {
-    Descriptor range = index.owner(position);
+    RangeDescriptor range = index.owner(position);
     if (range == null) {
       return false;
     }
@@ -99,7 +99,7 @@ public final class RouteCache {
   }
 
   /** A descriptor from this cache, with addresses for clients. */
-  public Route route(Descriptor range) {
+  public Route route(RangeDescriptor range) {
     Hint hint = requireNonNull(hints.get(range.group()));
     if (hint.route != null && hint.routeBookChanges == book.changes()) {
       return hint.route;
@@ -119,7 +119,7 @@ public final class RouteCache {
     return route;
   }
 
-  private void confirm(Descriptor range, boolean replace) {
+  private void confirm(RangeDescriptor range, boolean replace) {
     Hint hint = Objects.requireNonNullElseGet(hints.remove(range.group()), Hint::new);
     hints.put(range.group(), hint);
     hint.confirmedMillis = Millis.now(clock);

@@ -1,16 +1,16 @@
 package io.tallyhall.cluster.wiring;
 
 import io.tallyhall.cluster.clock.MajorityClock;
-import io.tallyhall.cluster.courier.LetterCarrier;
-import io.tallyhall.cluster.courier.RouteFinder;
 import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.Settings;
 import io.tallyhall.cluster.directory.SettingsCopy;
+import io.tallyhall.cluster.messaging.RangeMessageRouter;
+import io.tallyhall.cluster.messaging.RouteFinder;
 import io.tallyhall.cluster.net.AddressBook;
-import io.tallyhall.cluster.net.Calls;
-import io.tallyhall.cluster.net.Links;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.Millis;
+import io.tallyhall.cluster.net.PeerTransport;
+import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Environment;
@@ -19,20 +19,20 @@ import io.tallyhall.platform.Environment;
 public record Wiring(
     Environment environment,
     AddressBook book,
-    Links links,
-    Calls calls,
+    PeerTransport links,
+    RpcEndpoint calls,
     MajorityClock clock,
     LocalReplicas replicas,
     RouteCache routes,
     DirectoryClient directory,
     RouteFinder finder,
-    LetterCarrier courier,
+    RangeMessageRouter messenger,
     SettingsCopy settings) {
 
   public static Wiring connect(Environment environment, Member self, Settings saved) {
     AddressBook book = new AddressBook(environment.clock(), self);
-    Links links = new Links(environment.network(), book);
-    Calls calls = new Calls(environment, links, book);
+    PeerTransport links = new PeerTransport(environment.network(), book);
+    RpcEndpoint calls = new RpcEndpoint(environment, links, book);
     LocalReplicas replicas = new LocalReplicas(self.id());
     RouteCache routes = new RouteCache(environment.clock(), book, replicas);
     DirectoryClient directory = new DirectoryClient(calls, book, routes, replicas, environment);
@@ -50,7 +50,7 @@ public record Wiring(
         routes,
         directory,
         finder,
-        new LetterCarrier(environment, links, calls, book, routes, finder),
+        new RangeMessageRouter(environment, links, calls, book, routes, finder),
         settings);
   }
 

@@ -10,7 +10,7 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Stuck;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.routes.Descriptor;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,7 +21,7 @@ class DiagnosisTest {
   private static final Stuck LEADERLESS = stuck(ReplicaView.Wait.LEADER, false);
   private static final Stuck WAITS_FOR_1 = stuck(ReplicaView.Wait.PEERS, false, 1L);
 
-  private final Diagnosis diagnosis = new Diagnosis(node -> "n" + node);
+  private final HealthCheck healthCheck = new HealthCheck(node -> "n" + node);
 
   @Test
   void aLearnerIsAdvisedWhenTheVotersElectNobody() {
@@ -37,7 +37,7 @@ class DiagnosisTest {
   @Test
   void aRestartedVoterIsNamedThoughItsRangeDecides() {
     up(2, WAITS_FOR_1);
-    List.of(3, 4, 5).forEach(node -> diagnosis.up(node, null));
+    List.of(3, 4, 5).forEach(node -> healthCheck.up(node, null));
 
     Health health = health(List.of(1L, 2L, 3L, 4L, 5L), List.of());
 
@@ -72,11 +72,11 @@ class DiagnosisTest {
 
   private void up(long node, Stuck stuck) {
     var member = new Member(node, 1, "n" + node, "", "", "", "", "", 0, 0);
-    diagnosis.up(node, new Report(member, Load.NONE, List.of(), List.of(stuck), List.of(), true));
+    healthCheck.up(node, new Report(member, Load.NONE, List.of(), List.of(stuck), List.of(), true));
   }
 
   private Health health(List<Long> voters, List<Long> learners) {
-    var range = new Descriptor(RANGE, Bounds.ALL, 1, 1, 0, voters, learners);
-    return diagnosis.health(5, List.of(range), 3, "n2");
+    var range = new RangeDescriptor(RANGE, Bounds.ALL, 1, 1, 0, voters, learners);
+    return healthCheck.health(5, List.of(range), 3, "n2");
   }
 }

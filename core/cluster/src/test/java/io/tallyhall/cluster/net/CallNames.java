@@ -9,7 +9,7 @@ public final class CallNames {
   private CallNames() {}
 
   public static List<String> in(byte[] frame) {
-    return Frame.decode(frame).parts().stream()
+    return PeerFrame.decode(frame).parts().stream()
         .filter(part -> part.topic() == Peers.Topic.CLUSTER)
         .map(part -> name(new ByteReader(part.message())))
         .filter(name -> !name.isEmpty())

@@ -9,8 +9,8 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.LimitSet;
 import io.tallyhall.ledger.plan.Period;
-import io.tallyhall.ledger.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -30,7 +30,7 @@ public final class Account {
   private final Position holder;
   private final List<Periods> periodsByLimit = new ArrayList<>(1);
   private final List<PastChange> changes = new ArrayList<>(1);
-  private Plan plan = Plan.EMPTY;
+  private LimitSet plan = LimitSet.EMPTY;
   private long settledVersion;
   private Footprint footprint = Footprint.NONE;
   private boolean shared;
@@ -78,7 +78,7 @@ public final class Account {
     return shared;
   }
 
-  public Plan plan() {
+  public LimitSet plan() {
     return plan;
   }
 
@@ -181,7 +181,7 @@ public final class Account {
     return Allotment.unspent(period, pool, pool.cap());
   }
 
-  public void adopt(Plan newer) {
+  public void adopt(LimitSet newer) {
     if (newer.version() > plan.version()) {
       plan = newer;
       while (periodsByLimit.size() < plan.limits().size()) {
@@ -279,8 +279,8 @@ public final class Account {
     ByteReader in = pieces.get();
     Account account = new Account(in.string(), Position.read(in), Position.read(in), in.bool());
     account.settledVersion = in.varint();
-    account.plan = Plan.read(in);
-    for (int left = in.upTo(Plan.MAX_LIMITS_EVER); left > 0; left--) {
+    account.plan = LimitSet.read(in);
+    for (int left = in.upTo(LimitSet.MAX_LIMITS_EVER); left > 0; left--) {
       account.periodsByLimit.add(Periods.read(pieces, readAllotment, nowMs));
     }
     if (account.periodsByLimit.size() != account.plan.limits().size()) {

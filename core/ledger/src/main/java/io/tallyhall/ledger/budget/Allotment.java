@@ -13,7 +13,7 @@ import java.util.function.Function;
 /** One holder's share of one budget. Its methods are the only ways in which budget moves. */
 public final class Allotment {
   private final Period period;
-  private final TreeMap<Position, Link> links = new TreeMap<>();
+  private final TreeMap<Position, TransferTotals> links = new TreeMap<>();
   private Pool pool;
   private long free;
   private long used;
@@ -22,7 +22,7 @@ public final class Allotment {
   private long openHolds;
   private long overage;
 
-  Allotment(Period period, Pool pool, Figures figures) {
+  Allotment(Period period, Pool pool, BudgetCounters figures) {
     this.period = period;
     this.pool = pool;
     free = figures.free();
@@ -34,7 +34,7 @@ public final class Allotment {
   }
 
   static Allotment unspent(Period period, Pool pool, long free) {
-    return new Allotment(period, pool, new Figures(free, 0, 0, 0, 0, 0));
+    return new Allotment(period, pool, new BudgetCounters(free, 0, 0, 0, 0, 0));
   }
 
   public Period period() {
@@ -49,16 +49,16 @@ public final class Allotment {
     return free;
   }
 
-  public Figures figures() {
-    return new Figures(free, used, admitted, freed, openHolds, overage);
+  public BudgetCounters figures() {
+    return new BudgetCounters(free, used, admitted, freed, openHolds, overage);
   }
 
-  public Link link(Position peer) {
-    return links.getOrDefault(peer, Link.UNUSED);
+  public TransferTotals link(Position peer) {
+    return links.getOrDefault(peer, TransferTotals.UNUSED);
   }
 
   /** By the peer's lowest position in the workspace. */
-  public Map<Position, Link> links() {
+  public Map<Position, TransferTotals> links() {
     return Collections.unmodifiableMap(links);
   }
 
@@ -69,7 +69,7 @@ public final class Allotment {
   }
 
   public void addOverage(long amount) {
-    overage = Figures.addOverage(overage, amount);
+    overage = BudgetCounters.addOverage(overage, amount);
   }
 
   public void hold(long amount) {
@@ -93,17 +93,18 @@ public final class Allotment {
     long given = Math.min(amount, free);
     if (given > 0) {
       take(given);
-      Link link = link(peer);
-      links.put(peer, new Link(link.given().add(BigInteger.valueOf(given)), link.received()));
+      TransferTotals link = link(peer);
+      links.put(
+          peer, new TransferTotals(link.given().add(BigInteger.valueOf(given)), link.received()));
     }
   }
 
   public void receive(Position peer, BigInteger peerGiven) {
-    Link link = link(peer);
+    TransferTotals link = link(peer);
     long due = link.dueFrom(peerGiven);
     if (due > 0) {
       free += due;
-      links.put(peer, new Link(link.given(), peerGiven));
+      links.put(peer, new TransferTotals(link.given(), peerGiven));
       payCut();
     }
   }
@@ -172,17 +173,17 @@ public final class Allotment {
   }
 
   static Allotment read(ByteReader in) {
-    return read(in, Figures::read);
+    return read(in, BudgetCounters::read);
   }
 
   static Allotment readVersion1(ByteReader in) {
-    return read(in, Figures::readVersion1);
+    return read(in, BudgetCounters::readVersion1);
   }
 
-  private static Allotment read(ByteReader in, Function<ByteReader, Figures> figures) {
+  private static Allotment read(ByteReader in, Function<ByteReader, BudgetCounters> figures) {
     Allotment allotment = new Allotment(Period.read(in), Pool.read(in), figures.apply(in));
     for (int left = in.count(); left > 0; left--) {
-      allotment.links.put(Position.read(in), Link.read(in));
+      allotment.links.put(Position.read(in), TransferTotals.read(in));
     }
     return allotment;
   }

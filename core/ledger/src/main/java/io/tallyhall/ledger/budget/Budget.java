@@ -2,7 +2,7 @@ package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.ledger.plan.Plan;
+import io.tallyhall.ledger.plan.LimitSet;
 
 /** Names one limit's budget for one period. */
 public record Budget(int limit, long periodStartMs) {
@@ -11,6 +11,6 @@ public record Budget(int limit, long periodStartMs) {
   }
 
   public static Budget read(ByteReader in) {
-    return new Budget(in.upTo(Plan.MAX_LIMITS_EVER), in.varint());
+    return new Budget(in.upTo(LimitSet.MAX_LIMITS_EVER), in.varint());
   }
 }

@@ -2,7 +2,7 @@ package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.ledger.plan.Plan;
+import io.tallyhall.ledger.plan.LimitSet;
 import java.util.List;
 
 /**
@@ -19,7 +19,7 @@ public record Proof(long planVersion, List<Units> rooms) {
   public static final Proof WITHHELD = new Proof(Long.MAX_VALUE, List.of());
 
   /** The most that can fit, or {@link Long#MAX_VALUE} if this proves nothing about that budget. */
-  public long room(Plan plan, Budget budget) {
+  public long room(LimitSet plan, Budget budget) {
     if (plan.version() == planVersion) {
       for (Units room : rooms) {
         if (room.budget().equals(budget)) {

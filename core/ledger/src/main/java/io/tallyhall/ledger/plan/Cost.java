@@ -7,7 +7,7 @@ import io.tallyhall.api.bytes.MalformedException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Amounts with each meter named by its index in the {@link Plan}; never empty. */
+/** Amounts with each meter named by its index in the {@link LimitSet}; never empty. */
 public final class Cost {
   private static final int AMOUNT_BITS = 53;
 
@@ -73,7 +73,7 @@ public final class Cost {
   public static Cost read(ByteReader in) {
     long[] parts = new long[1];
     while (parts.length <= Rules.MAX_METERS_PER_REQUEST) {
-      int head = in.upTo(2 * Plan.MAX_LIMITS_EVER);
+      int head = in.upTo(2 * LimitSet.MAX_LIMITS_EVER);
       parts[parts.length - 1] = part(head >> 1, in.varint() & Rules.MAX_AMOUNT);
       if ((head & 1) == 0) {
         return new Cost(parts);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A limit's definition. A deleted one stays, so that its usage and its keys' records keep meaning.
  *
- * @param id its index in the {@link Plan}, for good
+ * @param id its index in the {@link LimitSet}, for good
  * @param meter its meter's index in the plan
  */
 public record Limit(
@@ -47,9 +47,9 @@ public record Limit(
 
   public static Limit read(ByteReader in) {
     return new Limit(
-        in.upTo(Plan.MAX_LIMITS_EVER),
+        in.upTo(LimitSet.MAX_LIMITS_EVER),
         in.string(),
-        in.upTo(Plan.MAX_LIMITS_EVER),
+        in.upTo(LimitSet.MAX_LIMITS_EVER),
         LimitSpec.read(in),
         in.varint(),
         in.varint(),

@@ -2,7 +2,7 @@ package io.tallyhall.ledger.table;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
-import io.tallyhall.api.bytes.Warmth;
+import io.tallyhall.api.bytes.Prefetch;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -119,7 +119,7 @@ public final class PagedMap<V> {
       V value = pages.value(at[i]).guess(keys[i]);
       touched += value == null ? 0 : warmValue.applyAsLong(value);
     }
-    Warmth.keep(touched);
+    Prefetch.keep(touched);
   }
 
   /** Visits values in order from {@code first}, for as long as the visitor returns true. */

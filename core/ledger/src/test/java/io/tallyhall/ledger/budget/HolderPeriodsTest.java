@@ -6,8 +6,8 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.LimitSet;
 import io.tallyhall.ledger.plan.Period;
-import io.tallyhall.ledger.plan.Plan;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -24,7 +24,8 @@ class HolderPeriodsTest {
   void itKeepsItsFigures(long ownStart, long ownEnd, long start, long end) {
     Account holder = new Account("w", Position.MIN, new Position(0, 1, 0), true);
     holder.adopt(
-        Plan.EMPTY.with(new Limit(0, "t", 0, LimitSpec.of("t", PeriodKind.DAY), 0, 1, 1, true)));
+        LimitSet.EMPTY.with(
+            new Limit(0, "t", 0, LimitSpec.of("t", PeriodKind.DAY), 0, 1, 1, true)));
     holder.open(0, new Period(ownStart, ownEnd), 0);
     holder.touch(0, ownStart).hold(0);
 

@@ -22,10 +22,10 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits, moves, floods and exhausts limits under load, on a {@link Stage}. Code that runs for the
- * first time must be loaded and linked, and makes the JVM throw away compiled code that never
- * expected it. On a busy decision thread that is a stall of tens of milliseconds, just when a range
- * splits.
+ * Splits, moves, floods and exhausts limits under load, on a {@link RehearsalCluster}. Code that
+ * runs for the first time must be loaded and linked, and makes the JVM throw away compiled code
+ * that never expected it. On a busy decision thread that is a stall of tens of milliseconds, just
+ * when a range splits.
  */
 public final class Rehearsal {
   private static final int STEP_MILLIS = 4;
@@ -47,7 +47,7 @@ public final class Rehearsal {
   /** What was reached: how often each status was answered, and each admin call's reply. */
   public record Outcome(Map<Status, Integer> answers, List<AdminReply> replies) {}
 
-  private final Stage stage;
+  private final RehearsalCluster stage;
   private final RandomGenerator random;
   private final BooleanSupplier hasTime;
   private final Outcome outcome = new Outcome(new TreeMap<>(), new ArrayList<>());
@@ -55,7 +55,7 @@ public final class Rehearsal {
   private int keys;
   private long timeoutMs = TIMEOUT_MS;
 
-  private Rehearsal(Stage stage, RandomGenerator random, BooleanSupplier hasTime) {
+  private Rehearsal(RehearsalCluster stage, RandomGenerator random, BooleanSupplier hasTime) {
     this.stage = stage;
     this.random = random;
     this.hasTime = hasTime;
@@ -64,7 +64,7 @@ public final class Rehearsal {
   /** Always the same run, which ends early once {@code hasTime} is false. */
   public static Outcome run(BooleanSupplier hasTime) throws IOException {
     RandomGenerator random = new SplittableRandom(1);
-    try (Stage stage = new Stage(random)) {
+    try (RehearsalCluster stage = new RehearsalCluster(random)) {
       return new Rehearsal(stage, random, hasTime).play();
     }
   }
@@ -101,7 +101,7 @@ public final class Rehearsal {
 
   private void moveLeader(AdminReply.RangeInfo range) {
     String from = Objects.requireNonNullElse(range.leader(), range.replicas().getFirst());
-    Stage.NAMES.stream()
+    RehearsalCluster.NAMES.stream()
         .filter(name -> !range.replicas().contains(name))
         .findFirst()
         .ifPresent(to -> admin(new AdminRequest.Move(range.id(), from, to, 0)));
@@ -109,7 +109,7 @@ public final class Rehearsal {
 
   private @Nullable AdminReply admin(AdminRequest request) {
     List<AdminReply> replies = new ArrayList<>();
-    stage.node(Stage.NAMES.getFirst()).admin(request, replies::add);
+    stage.node(RehearsalCluster.NAMES.getFirst()).admin(request, replies::add);
     while (replies.isEmpty() && goesOn()) {
       stepUnderLoad();
     }

@@ -22,7 +22,7 @@ class UnequalHeapsTest {
 
   @Test
   void everyLeaderKeepsToTheBudgetOfTheSmallestFollower() throws IOException {
-    try (Stage stage = new Stage(new SplittableRandom(1))) {
+    try (RehearsalCluster stage = new RehearsalCluster(new SplittableRandom(1))) {
       Node small = stage.node("d");
       small.limitState(BUDGET);
       await(stage, stage::isReady);
@@ -53,7 +53,7 @@ class UnequalHeapsTest {
     }
   }
 
-  private static void await(Stage stage, BooleanSupplier condition) {
+  private static void await(RehearsalCluster stage, BooleanSupplier condition) {
     for (int steps = 0; !condition.getAsBoolean(); steps++) {
       assertThat(steps).isLessThan(10_000);
       stage.step(2);

@@ -13,13 +13,13 @@ import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.ledger.plan.Period;
 import io.tallyhall.range.escrow.Census;
+import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.escrow.Escrow;
-import io.tallyhall.range.escrow.Reader;
-import io.tallyhall.range.leader.Call;
 import io.tallyhall.range.leader.CallStep;
 import io.tallyhall.range.leader.MemoryGuard;
 import io.tallyhall.range.leader.PeriodOpener;
-import io.tallyhall.range.leader.Term;
+import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.RangeCall;
 import io.tallyhall.storage.KeyRecords;
 import java.util.List;
 import java.util.Set;
@@ -39,8 +39,12 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
 
   /** A change is {@code inFlight} from look-up to apply, so two copies cannot both find it new. */
   ChangeAttempt(
-      Term term, Escrow escrow, Set<Position> inFlight, Call call, Request.OnWorkspace request) {
-    super(term, call, true);
+      ProposalPipeline pipeline,
+      Escrow escrow,
+      Set<Position> inFlight,
+      RangeCall call,
+      Request.OnWorkspace request) {
+    super(pipeline, call, true);
     this.escrow = escrow;
     this.inFlight = inFlight;
     this.request = request;
@@ -51,9 +55,9 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     if (recordAt == null) {
       propose();
     } else if (inFlight.add(recordAt)) {
-      term.node().records().find(recordAt, this);
+      pipeline.node().records().find(recordAt, this);
     } else {
-      term.refuseAsBusy(call, "busy: a copy of this change is under way");
+      pipeline.refuseAsBusy(call, "busy: a copy of this change is under way");
     }
   }
 
@@ -78,8 +82,8 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     Position byId = PastChange.positionById(request);
     if (byId != null && !lookedById && !byId.equals(recordAt)) {
       lookedById = true;
-      term.node().records().find(byId, this);
-    } else if (term.node().records().hasRoomFor(call.position())) {
+      pipeline.node().records().find(byId, this);
+    } else if (pipeline.node().records().hasRoomFor(call.position())) {
       propose();
     } else {
       refuse("busy: no room for more key records");
@@ -96,13 +100,13 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     release();
     Account account = account();
     if (outcome == Outcome.Plain.NO_PERIOD && unknownZone != null) {
-      term.refuseAsBusy(call, unknownZone);
+      pipeline.refuseAsBusy(call, unknownZone);
     } else if (!(outcome instanceof Outcome.Changed changed)) {
-      term.node().aimAgain(call);
+      pipeline.node().aimAgain(call);
     } else if (account == null || account.settledVersion() >= changed.planVersion()) {
       call.reply(changed.answer());
     } else {
-      escrow.home(account).await(new Acknowledgement(term, call, changed));
+      escrow.home(account).await(new Acknowledgement(pipeline, call, changed));
     }
   }
 
@@ -123,8 +127,8 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     // A cut would stop above what expired holds still take.
     if (request instanceof Request.PutLimit
         && account != null
-        && term.mayMeetOverdueHolds(call.position())) {
-      refuse(Term.EXPIRING);
+        && pipeline.mayMeetOverdueHolds(call.position())) {
+      refuse(ProposalPipeline.EXPIRING);
       return;
     }
     Answer noMemory = admit(account);
@@ -135,41 +139,41 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     }
     Period period = null;
     if (request instanceof Request.PutLimit put) {
-      period = term.periods().find(account, put);
+      period = pipeline.periods().find(account, put);
       unknownZone = period == null ? PeriodOpener.unknownZone(put.spec()) : null;
     } else if (request instanceof Request.Grant grant && account != null) {
       Limit live = account.plan().live(grant.name());
       unknownZone =
           live == null
               ? null
-              : term.periods().openCurrent(account, live.id(), PeriodOpener.AHEAD_MS);
+              : pipeline.periods().openCurrent(account, live.id(), PeriodOpener.AHEAD_MS);
     }
-    term.submit(new Command.Change(call.position(), request, period, false), this);
+    pipeline.submit(new Command.Change(call.position(), request, period, false), this);
   }
 
   /** Null if there is memory for what the change may add, and otherwise the refusal. */
   private @Nullable Answer admit(@Nullable Account account) {
-    MemoryGuard memory = term.node().memory();
+    MemoryGuard memory = pipeline.node().memory();
     if (request instanceof Request.PutLimit put) {
       if (account == null) {
-        return memory.admitWorkspace(term, put.workspace());
+        return memory.admitWorkspace(pipeline, put.workspace());
       }
       Limit live = account.plan().live(put.name());
       boolean same = live != null && live.spec().equals(put.spec()) && live.size() == put.size();
-      return same ? null : memory.admitLimit(term, account);
+      return same ? null : memory.admitLimit(pipeline, account);
     }
     return account != null && request instanceof Request.Grant
-        ? memory.admitGrant(term, account)
+        ? memory.admitGrant(pipeline, account)
         : null;
   }
 
   private @Nullable Account account() {
-    return term.ledger().accounts().find(call.position(), request.workspace());
+    return pipeline.ledger().accounts().find(call.position(), request.workspace());
   }
 
   /** A look-up is good for one range and one term. */
   private boolean stillOwned() {
-    boolean owned = term.owns(call.position());
+    boolean owned = pipeline.owns(call.position());
     if (!owned) {
       abandoned(false);
     }
@@ -178,7 +182,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
 
   private void refuse(String reason) {
     release();
-    term.refuseAsBusy(call, reason);
+    pipeline.refuseAsBusy(call, reason);
   }
 
   private void release() {
@@ -188,11 +192,11 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
   }
 
   /** Holds back the answer to a change that is made, until every holder obeys it. */
-  private static final class Acknowledgement extends Reader {
+  private static final class Acknowledgement extends CensusWaiter {
     private final Outcome.Changed changed;
 
-    Acknowledgement(Term term, Call call, Outcome.Changed changed) {
-      super(term, call);
+    Acknowledgement(ProposalPipeline pipeline, RangeCall call, Outcome.Changed changed) {
+      super(pipeline, call);
       this.changed = changed;
     }
 

@@ -10,25 +10,25 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.plan.Cost;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.range.escrow.Census;
-import io.tallyhall.range.escrow.Reader;
-import io.tallyhall.range.leader.Call;
-import io.tallyhall.range.leader.Term;
+import io.tallyhall.range.escrow.CensusWaiter;
+import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.RangeCall;
 import java.util.Arrays;
 import java.util.List;
 
 /** Answers whether amounts would fit now, from a census. */
-final class CheckReader extends Reader {
+final class CheckReader extends CensusWaiter {
   private final Amounts amounts;
 
-  CheckReader(Term term, Call call, Amounts amounts) {
-    super(term, call);
+  CheckReader(ProposalPipeline pipeline, RangeCall call, Amounts amounts) {
+    super(pipeline, call);
     this.amounts = amounts;
   }
 
   /** What is free at home certainly fits, so most checks of a split workspace need no census. */
   boolean fitsInPool(Account account) {
     Cost cost = account.plan().costOf(amounts);
-    return cost != null && Ledger.hasFree(account, cost, term.ledger().timeMs());
+    return cost != null && Ledger.hasFree(account, cost, pipeline.ledger().timeMs());
   }
 
   @Override

@@ -9,7 +9,7 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.ledger.plan.Period;
-import io.tallyhall.range.escrow.Reader.Moment;
+import io.tallyhall.range.escrow.CensusWaiter.Moment;
 import io.tallyhall.range.leader.PeriodOpener;
 import java.util.ArrayList;
 import java.util.List;

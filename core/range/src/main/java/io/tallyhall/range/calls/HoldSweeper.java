@@ -3,7 +3,7 @@ package io.tallyhall.range.calls;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Hold;
-import io.tallyhall.range.leader.Term;
+import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -17,25 +17,26 @@ final class HoldSweeper {
 
   private static final long LONGEST_REST_MS = 200;
 
-  private final Term term;
+  private final ProposalPipeline pipeline;
   private final Predicate<Position> isCommitting;
   private final Set<Position> expiring = new HashSet<>();
   private long nextSweepMs;
   private boolean behind;
 
   /** A hold whose commit is under way is left to it, since the commit may have come in time. */
-  HoldSweeper(Term term, Predicate<Position> isCommitting) {
-    this.term = term;
+  HoldSweeper(ProposalPipeline pipeline, Predicate<Position> isCommitting) {
+    this.pipeline = pipeline;
     this.isCommitting = isCommitting;
   }
 
   void sweep() {
-    long nowMs = term.nowMs();
-    if (behind || nowMs < nextSweepMs || !term.owns(term.ledger().bounds().first())) {
+    long nowMs = pipeline.nowMs();
+    if (behind || nowMs < nextSweepMs || !pipeline.owns(pipeline.ledger().bounds().first())) {
       return;
     }
-    term.ledger().holds().scanDue(nowMs, this::expire);
-    long restMs = Math.min(LONGEST_REST_MS, term.ledger().holds().size() / HOLDS_PER_MS_OF_REST);
+    pipeline.ledger().holds().scanDue(nowMs, this::expire);
+    long restMs =
+        Math.min(LONGEST_REST_MS, pipeline.ledger().holds().size() / HOLDS_PER_MS_OF_REST);
     nextSweepMs = behind ? 0 : nowMs + SWEEP_EVERY_MS + restMs;
   }
 
@@ -47,17 +48,17 @@ final class HoldSweeper {
   private boolean expire(Hold hold) {
     Position position = hold.position();
     if (!isCommitting.test(position) && expiring.add(position)) {
-      term.submit(new Command.Review(position), _ -> expired(position));
+      pipeline.submit(new Command.Review(position), _ -> expired(position));
     }
-    behind = expiring.size() >= term.node().expiringAtOnce();
+    behind = expiring.size() >= pipeline.node().expiringAtOnce();
     return !behind;
   }
 
   private void expired(Position position) {
     expiring.remove(position);
-    if (behind && expiring.size() <= term.node().expiringAtOnce() / 2) {
+    if (behind && expiring.size() <= pipeline.node().expiringAtOnce() / 2) {
       behind = false;
-      term.node().soon(this::sweep);
+      pipeline.node().soon(this::sweep);
     }
   }
 }

@@ -7,10 +7,10 @@ import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.escrow.Escrow;
-import io.tallyhall.range.escrow.Reader;
-import io.tallyhall.range.leader.Call;
-import io.tallyhall.range.leader.Term;
+import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.RangeCall;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -19,22 +19,22 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls without a key, which go to the workspace's home: checks, usage and limits. */
 public final class HomeCalls {
-  private final Term term;
+  private final ProposalPipeline pipeline;
   private final Escrow escrow;
   private final Set<Position> changesInFlight = new HashSet<>();
 
-  public HomeCalls(Term term, Escrow escrow) {
-    this.term = term;
+  public HomeCalls(ProposalPipeline pipeline, Escrow escrow) {
+    this.pipeline = pipeline;
     this.escrow = escrow;
   }
 
-  public void check(Call call, Request.Decide request) {
-    CheckReader reader = new CheckReader(term, call, request.amounts());
+  public void check(RangeCall call, Request.Decide request) {
+    CheckReader reader = new CheckReader(pipeline, call, request.amounts());
     Account known = account(call, request);
     if (known != null && !reader.openPeriods(known)) {
       return;
     }
-    term.read(
+    pipeline.read(
         call,
         () -> {
           Account account = account(call, request);
@@ -42,14 +42,14 @@ public final class HomeCalls {
             return Replies.noLimit(request.amounts().meter(0));
           } else if (reader.fitsInPool(account)
               && account.plan().uncappedMeter(request.amounts()) == null) {
-            return new Answer.Allowed(term.ledger().timeMs(), null, false);
+            return new Answer.Allowed(pipeline.ledger().timeMs(), null, false);
           }
           return count(account, reader);
         });
   }
 
-  public void usage(Call call, Request.ReadUsage request) {
-    UsageReader reader = new UsageReader(term, call, request);
+  public void usage(RangeCall call, Request.ReadUsage request) {
+    UsageReader reader = new UsageReader(pipeline, call, request);
     Account known = account(call, request);
     if (known != null && !reader.openPeriods(known)) {
       return;
@@ -59,7 +59,7 @@ public final class HomeCalls {
       escrow.home(known).await(reader);
       return;
     }
-    term.read(
+    pipeline.read(
         call,
         () -> {
           Account account = account(call, request);
@@ -67,8 +67,8 @@ public final class HomeCalls {
         });
   }
 
-  public void listLimits(Call call, Request.ListLimits request) {
-    term.read(
+  public void listLimits(RangeCall call, Request.ListLimits request) {
+    pipeline.read(
         call,
         () -> {
           Account account = account(call, request);
@@ -78,8 +78,8 @@ public final class HomeCalls {
         });
   }
 
-  public void findGrants(Call call, Request.FindGrants request) {
-    term.read(
+  public void findGrants(RangeCall call, Request.FindGrants request) {
+    pipeline.read(
         call,
         () -> {
           Account account = account(call, request);
@@ -87,8 +87,8 @@ public final class HomeCalls {
         });
   }
 
-  public void change(Call call, Request.OnWorkspace request) {
-    new ChangeAttempt(term, escrow, changesInFlight, call, request).start();
+  public void change(RangeCall call, Request.OnWorkspace request) {
+    new ChangeAttempt(pipeline, escrow, changesInFlight, call, request).start();
   }
 
   static Answer noSuchWorkspace() {
@@ -108,7 +108,7 @@ public final class HomeCalls {
     return new Answer.Grants(grants);
   }
 
-  private @Nullable Answer count(Account account, Reader reader) {
+  private @Nullable Answer count(Account account, CensusWaiter reader) {
     if (!account.isShared()) {
       return reader.answerLocally(account);
     }
@@ -116,8 +116,8 @@ public final class HomeCalls {
     return null;
   }
 
-  private @Nullable Account account(Call call, Request.OnWorkspace request) {
-    Account account = term.ledger().accounts().find(call.position(), request.workspace());
+  private @Nullable Account account(RangeCall call, Request.OnWorkspace request) {
+    Account account = pipeline.ledger().accounts().find(call.position(), request.workspace());
     return account != null && account.hasHadLimits() ? account : null;
   }
 }

@@ -17,13 +17,13 @@ import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.LimitSet;
 import io.tallyhall.ledger.plan.Period;
-import io.tallyhall.ledger.plan.Plan;
-import io.tallyhall.range.escrow.Parked;
-import io.tallyhall.range.leader.Call;
+import io.tallyhall.range.escrow.ParkedRequest;
 import io.tallyhall.range.leader.CallStep;
 import io.tallyhall.range.leader.PeriodOpener;
-import io.tallyhall.range.leader.Term;
+import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.RangeCall;
 import io.tallyhall.storage.KeyRecords;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -36,18 +36,18 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
 
   private final KeyCalls keys;
   private final Request.Decide request;
-  private List<Call> duplicates = List.of();
+  private List<RangeCall> duplicates = List.of();
   private @Nullable Command command;
-  private @Nullable Parked parked;
+  private @Nullable ParkedRequest parked;
   private boolean tooOld;
 
-  KeyAttempt(KeyCalls keys, Call call) {
-    super(keys.term, call, true);
+  KeyAttempt(KeyCalls keys, RangeCall call) {
+    super(keys.pipeline, call, true);
     this.keys = keys;
     this.request = (Request.Decide) call.request();
   }
 
-  boolean keepWaiting(Call duplicate, int max) {
+  boolean keepWaiting(RangeCall duplicate, int max) {
     if (duplicates.isEmpty()) {
       duplicates = new ArrayList<>(2);
     }
@@ -59,9 +59,9 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   }
 
   void lookUp() {
-    Hold hold = term.ledger().holds().get(call.position());
+    Hold hold = pipeline.ledger().holds().get(call.position());
     if (hold == null) {
-      term.node().records().find(call.position(), this);
+      pipeline.node().records().find(call.position(), this);
     } else {
       propose(commandFor(hold));
     }
@@ -77,7 +77,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     if (record instanceof KeyRecord.Denied denied
         && denied.resetsAtMs() == KeyRecord.Denied.NOT_RECORDED) {
       Period period =
-          term.periods().find(requireNonNull(account()), denied.limit(), denied.decidedAtMs());
+          pipeline.periods().find(requireNonNull(account()), denied.limit(), denied.decidedAtMs());
       if (period == null) {
         refuse(PeriodOpener.unknownZone(plan().limit(denied.limit()).spec()));
         return;
@@ -92,8 +92,8 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     if (!stillOwned()) {
       return;
     }
-    if (!term.knowsTime()) {
-      refuse(Term.NO_TIME);
+    if (!pipeline.knowsTime()) {
+      refuse(ProposalPipeline.NO_TIME);
     } else if (mayBeForgotten()) {
       tooOld = true;
       propose(null);
@@ -147,7 +147,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
             ? null
             : request.amounts().isEmpty() ? hold.cost() : plan().costOf(request.amounts());
     if (asked != null && asked.hasMetersOf(hold.cost())) {
-      return new Command.Commit(position, asked, false, term.initialProof(position));
+      return new Command.Commit(position, asked, false, pipeline.initialProof(position));
     }
     return switch (request.op()) {
       case RELEASE -> new Command.Release(position);
@@ -168,7 +168,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
       reply(noMemory);
       return;
     }
-    String unknownZone = account.isHome() ? term.periods().openCurrent(account, cost) : null;
+    String unknownZone = account.isHome() ? pipeline.periods().openCurrent(account, cost) : null;
     if (unknownZone != null) {
       refuse(unknownZone);
       return;
@@ -186,7 +186,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   private Command.OnNewKey commandFor(Account account, Cost cost) {
     Position position = call.position();
     int rank = (int) account.slot().keyLow();
-    Proof proof = term.initialProof(position);
+    Proof proof = pipeline.initialProof(position);
     if (request.op() == Op.RECORD) {
       return new Command.RecordWork(position, rank, cost, proof);
     }
@@ -227,15 +227,15 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   private @Nullable Answer admitHold(Account account, Cost cost) {
     int textLength = request.key().length() + request.owner().length();
     int bytes = Holds.heapBytesFor(textLength, account.plan().limitsOn(cost).length);
-    return term.node().memory().admitHold(term, account, bytes);
+    return pipeline.node().memory().admitHold(pipeline, account, bytes);
   }
 
   /** A sole holder is short only because its proof was withheld. */
   private void fellShort(Command.Spending spending) {
     if (requireNonNull(account()).isShared()) {
       park(spending);
-    } else if (term.mayMeetOverdueHolds(call.position())) {
-      refuse(Term.EXPIRING);
+    } else if (pipeline.mayMeetOverdueHolds(call.position())) {
+      refuse(ProposalPipeline.EXPIRING);
     } else {
       startOver();
     }
@@ -244,8 +244,8 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   private void park(Command.Spending spending) {
     if (parked == null) {
       parked =
-          new Parked(
-              term,
+          new ParkedRequest(
+              pipeline,
               spending instanceof Command.Commit ? spending.with(Proof.NONE) : spending,
               call.deadlineNanos()) {
             @Override
@@ -269,7 +269,8 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
 
   /** Settlements skip this check: they free budget and memory. */
   private void proposeNew(Command newCommand) {
-    if (term.node().records().hasRoomFor(call.position()) || newCommand instanceof Command.Commit) {
+    if (pipeline.node().records().hasRoomFor(call.position())
+        || newCommand instanceof Command.Commit) {
       propose(newCommand);
     } else {
       refuse("busy: no room for more key records");
@@ -278,17 +279,18 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
 
   private void propose(@Nullable Command next) {
     command = next;
-    term.submit(next, this);
+    pipeline.submit(next, this);
   }
 
   private boolean mayBeForgotten() {
     return request.firstSentAtMs() != 0
-        && request.firstSentAtMs() < term.node().records().remembersSinceMs(term.node().millis());
+        && request.firstSentAtMs()
+            < pipeline.node().records().remembersSinceMs(pipeline.node().millis());
   }
 
   /** A look-up is good for one range and one term. */
   private boolean stillOwned() {
-    boolean owned = term.owns(call.position());
+    boolean owned = pipeline.owns(call.position());
     if (!owned) {
       startOver();
     }
@@ -296,13 +298,13 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   }
 
   private void startOver() {
-    term.node().aimAgain(call);
+    pipeline.node().aimAgain(call);
     release();
   }
 
   private void refuse(String reason) {
     release();
-    term.refuseAsBusy(call, reason);
+    pipeline.refuseAsBusy(call, reason);
   }
 
   private void reply(Answer answer) {
@@ -315,11 +317,11 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   }
 
   private @Nullable Account account() {
-    return term.ledger().accounts().find(call.position(), request.workspace());
+    return pipeline.ledger().accounts().find(call.position(), request.workspace());
   }
 
-  private Plan plan() {
+  private LimitSet plan() {
     Account account = account();
-    return account == null ? Plan.EMPTY : account.plan();
+    return account == null ? LimitSet.EMPTY : account.plan();
   }
 }

@@ -2,8 +2,8 @@ package io.tallyhall.range.calls;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.range.escrow.Escrow;
-import io.tallyhall.range.leader.Call;
-import io.tallyhall.range.leader.Term;
+import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.RangeCall;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
 
@@ -14,7 +14,7 @@ import java.util.List;
 public final class KeyCalls {
   private static final int MAX_DUPLICATES = 1_000;
 
-  final Term term;
+  final ProposalPipeline pipeline;
   final Escrow escrow;
 
   /** By 64 bits of position: two keys that share them would merely take turns. */
@@ -22,19 +22,19 @@ public final class KeyCalls {
 
   private final HoldSweeper sweeper;
 
-  public KeyCalls(Term term, Escrow escrow) {
-    this.term = term;
+  public KeyCalls(ProposalPipeline pipeline, Escrow escrow) {
+    this.pipeline = pipeline;
     this.escrow = escrow;
-    sweeper = new HoldSweeper(term, this::isCommitting);
+    sweeper = new HoldSweeper(pipeline, this::isCommitting);
   }
 
-  public void accept(Call call) {
+  public void accept(RangeCall call) {
     KeyAttempt attempt = new KeyAttempt(this, call);
     KeyAttempt earlier = inFlight.putIfAbsent(call.position().keyLow(), attempt);
     if (earlier == null) {
       attempt.lookUp();
     } else if (!earlier.keepWaiting(call, MAX_DUPLICATES)) {
-      term.refuseAsBusy(call, "busy: too many copies of this key are waiting");
+      pipeline.refuseAsBusy(call, "busy: too many copies of this key are waiting");
     }
   }
 
@@ -47,10 +47,10 @@ public final class KeyCalls {
   }
 
   /** Lets the copies that waited for an attempt start over, now that its outcome can be found. */
-  void release(Position position, List<Call> duplicates) {
+  void release(Position position, List<RangeCall> duplicates) {
     inFlight.remove(position.keyLow());
     for (int i = 0; i < duplicates.size(); i++) {
-      term.node().aimAgain(duplicates.get(i));
+      pipeline.node().aimAgain(duplicates.get(i));
     }
   }
 

@@ -10,7 +10,7 @@ import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
 import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.Plan;
+import io.tallyhall.ledger.plan.LimitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +22,7 @@ final class Replies {
   private Replies() {}
 
   /** {@code fresh} says that this very attempt brought the key to that state. */
-  static Answer to(Request.Decide request, KeyState state, Plan plan, boolean fresh) {
+  static Answer to(Request.Decide request, KeyState state, LimitSet plan, boolean fresh) {
     return switch (request.op()) {
       case CHARGE, RESERVE, RECORD -> decision(request, state, plan, !fresh);
       case COMMIT, RELEASE, EXTEND -> settlement(request, state, plan, !fresh);
@@ -40,7 +40,7 @@ final class Replies {
   }
 
   private static Answer decision(
-      Request.Decide request, KeyState state, Plan plan, boolean replayed) {
+      Request.Decide request, KeyState state, LimitSet plan, boolean replayed) {
     Cost cost = costOf(state);
     if (cost == null) {
       return new Answer.Closed(Status.VOIDED, replayed);
@@ -64,7 +64,7 @@ final class Replies {
   }
 
   private static Answer settlement(
-      Request.Decide request, KeyState state, Plan plan, boolean replayed) {
+      Request.Decide request, KeyState state, LimitSet plan, boolean replayed) {
     if (callOf(state) != Op.RESERVE) {
       return mismatch(usedFor(callOf(state)) + ", which has no hold");
     }
@@ -96,7 +96,7 @@ final class Replies {
   }
 
   private static Answer committed(
-      Request.Decide request, KeyRecord.Committed record, Plan plan, boolean replayed) {
+      Request.Decide request, KeyRecord.Committed record, LimitSet plan, boolean replayed) {
     if (replayed
         && !record
             .asked()
@@ -107,7 +107,7 @@ final class Replies {
         plan.amountsOf(record.charged()), shortfall(record, plan), replayed);
   }
 
-  private static Amounts shortfall(KeyRecord.Reported record, Plan plan) {
+  private static Amounts shortfall(KeyRecord.Reported record, LimitSet plan) {
     if (record.asked().equals(record.charged())) {
       return Amounts.NONE;
     }
@@ -118,7 +118,7 @@ final class Replies {
     return Amounts.of(shortfall);
   }
 
-  private static Answer found(KeyState state, Plan plan) {
+  private static Answer found(KeyState state, LimitSet plan) {
     Cost cost = costOf(state);
     Status decision =
         cost == null

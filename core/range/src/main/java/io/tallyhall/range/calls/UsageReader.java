@@ -14,10 +14,10 @@ import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.ledger.plan.Period;
 import io.tallyhall.range.escrow.Census;
-import io.tallyhall.range.escrow.Reader;
-import io.tallyhall.range.leader.Call;
+import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.leader.PeriodOpener;
-import io.tallyhall.range.leader.Term;
+import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.RangeCall;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,13 +25,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a usage read from a census. */
-final class UsageReader extends Reader {
+final class UsageReader extends CensusWaiter {
   private final @Nullable Long atMs;
   private final boolean includeDeleted;
   private final @Nullable UsageWindow window;
 
-  UsageReader(Term term, Call call, Request.ReadUsage request) {
-    super(term, call);
+  UsageReader(ProposalPipeline pipeline, RangeCall call, Request.ReadUsage request) {
+    super(pipeline, call);
     this.atMs = request.atMs();
     this.includeDeleted = request.includeDeleted();
     this.window = request.ended();
@@ -105,14 +105,15 @@ final class UsageReader extends Reader {
   }
 
   private EndedPeriods ended(Account account, UsageWindow ended, long timeMs) {
-    return new EndedPeriods(term.periods(), account, limits(account), ended, timeMs);
+    return new EndedPeriods(pipeline.periods(), account, limits(account), ended, timeMs);
   }
 
   /** Leaves out a limit for which the instant is not in a readable period. */
   private Stream<Limit> readable(Account account, long timeMs) {
     return limits(account).stream()
         .filter(
-            limit -> atMs == null || isReadable(term.periods(), account, limit.id(), atMs, timeMs));
+            limit ->
+                atMs == null || isReadable(pipeline.periods(), account, limit.id(), atMs, timeMs));
   }
 
   private List<Limit> limits(Account account) {

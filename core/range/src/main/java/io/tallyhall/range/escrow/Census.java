@@ -5,7 +5,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
-import io.tallyhall.ledger.budget.Figures;
+import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ public record Census(
   private static final long MAX_CENSUSES_APART = 1 << 20;
 
   /** One budget over the whole workspace. */
-  public record Total(Budget budget, long cap, Figures sum) {
+  public record Total(Budget budget, long cap, BudgetCounters sum) {
     /** A sum over several instants can count a released hold beside its successor. */
     public long held() {
       return Math.min(sum.held(), cap - sum.used());
@@ -99,6 +99,6 @@ public record Census(
         in.varint(),
         in.varint(),
         in.varint(),
-        in.list(from -> new Total(Budget.read(from), from.varint(), Figures.read(from))));
+        in.list(from -> new Total(Budget.read(from), from.varint(), BudgetCounters.read(from))));
   }
 }

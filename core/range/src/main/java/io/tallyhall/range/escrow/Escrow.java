@@ -3,21 +3,21 @@ package io.tallyhall.range.escrow;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.range.leader.Term;
+import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
 /** A leader's homes and holders. Only the workspaces at the two ends of a range can need them. */
 public final class Escrow {
-  private final Term term;
+  private final ProposalPipeline pipeline;
   private final Map<String, Holder> holders = new LinkedHashMap<>();
   private final Map<String, Home> homes = new LinkedHashMap<>();
 
   /** Takes up any limit change that an earlier leader left half done. */
-  public Escrow(Term term) {
-    this.term = term;
-    Ledger ledger = term.ledger();
+  public Escrow(ProposalPipeline pipeline) {
+    this.pipeline = pipeline;
+    Ledger ledger = pipeline.ledger();
     for (Account account : ledger.accounts().sharingHash(ledger.bounds().last())) {
       if (account.isHome() && account.isShared()) {
         home(account);
@@ -30,24 +30,25 @@ public final class Escrow {
   }
 
   public Home home(Account account) {
-    return homes.computeIfAbsent(account.name(), name -> new Home(term, name, account.holder()));
+    return homes.computeIfAbsent(
+        account.name(), name -> new Home(pipeline, name, account.holder()));
   }
 
   public void receive(Position to, byte[] bytes) {
     // The sender repeats itself, so a log that takes nothing need not queue its letters.
-    if (term.isCongested()) {
+    if (pipeline.isCongested()) {
       return;
     }
     Position home = to.firstOfWorkspace();
-    switch (Letter.decode(bytes)) {
-      case Letter.Notice notice -> {
+    switch (EscrowMessage.decode(bytes)) {
+      case EscrowMessage.Notice notice -> {
         // Otherwise it is for the child of a split that this leader has yet to apply.
-        if (to.equals(home) || to.equals(term.ledger().bounds().first())) {
+        if (to.equals(home) || to.equals(pipeline.ledger().bounds().first())) {
           holder(notice.workspace(), home).receive(notice);
         }
       }
-      case Letter.Report report -> {
-        Account account = term.ledger().accounts().find(home, report.workspace());
+      case EscrowMessage.Report report -> {
+        Account account = pipeline.ledger().accounts().find(home, report.workspace());
         if (account != null) {
           home(account).receive(report);
         }
@@ -76,7 +77,7 @@ public final class Escrow {
   private Holder holder(String workspace, Position home) {
     Holder holder = holders.get(workspace);
     if (holder == null) {
-      holder = new Holder(term, workspace, home);
+      holder = new Holder(pipeline, workspace, home);
       holders.put(workspace, holder);
     }
     return holder;

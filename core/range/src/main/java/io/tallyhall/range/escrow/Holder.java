@@ -9,7 +9,7 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
-import io.tallyhall.range.leader.Term;
+import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -33,14 +33,14 @@ public final class Holder {
 
   private static final int MAX_CLAIMS_PER_REPORT = 256;
 
-  private final Term term;
+  private final ProposalPipeline pipeline;
   private final String workspace;
   private final Position home;
   private final long spell;
-  private final Demand demand = new Demand();
+  private final DemandEstimate demand = new DemandEstimate();
 
   /** In order of arrival. */
-  private final TreeMap<Long, Parked> parked = new TreeMap<>();
+  private final TreeMap<Long, ParkedRequest> parked = new TreeMap<>();
 
   /** Falling below half of what the last notice left is worth asking at once. */
   private List<Units> lowWater = List.of();
@@ -52,32 +52,32 @@ public final class Holder {
   private long reportedAtNanos;
   private long tickedAtNanos;
 
-  Holder(Term term, String workspace, Position home) {
-    this.term = term;
+  Holder(ProposalPipeline pipeline, String workspace, Position home) {
+    this.pipeline = pipeline;
     this.workspace = workspace;
     this.home = home;
-    spell = term.node().random().nextLong() | 1;
-    tickedAtNanos = term.node().nanos();
+    spell = pipeline.node().random().nextLong() | 1;
+    tickedAtNanos = pipeline.node().nanos();
     reportedAtNanos = tickedAtNanos - TOP_UP_NANOS;
   }
 
   /** The command to propose at once, or null if the request should be parked instead. */
   public Command.@Nullable Spending prepare(Account account, Command.OnNewKey command) {
     demand.note(account.plan(), command.cost());
-    if (Ledger.hasFree(account, command.cost(), term.nowMs())) {
+    if (Ledger.hasFree(account, command.cost(), pipeline.nowMs())) {
       if (!expectingNotice && isLow(account)) {
         askSoon();
       }
       return command;
     }
     Command.Spending proven = command.with(byUsageAlone);
-    List<Units> needs = term.ledger().needs(proven, term.nowMs());
+    List<Units> needs = pipeline.ledger().needs(proven, pipeline.nowMs());
     // At home, a period that is not stored yet is opened by the same entry.
     return (needs == null ? account.isHome() : areFree(account, needs, Map.of())) ? proven : null;
   }
 
-  public void park(Parked request) {
-    if (parked.size() >= Math.max(MIN_PARKED, MAX_PARKED_ON_NODE / term.node().ledRanges())
+  public void park(ParkedRequest request) {
+    if (parked.size() >= Math.max(MIN_PARKED, MAX_PARKED_ON_NODE / pipeline.node().ledRanges())
         || isOverdue(request)) {
       request.giveUp();
       return;
@@ -86,7 +86,7 @@ public final class Holder {
       request.serial = ++lastSerial;
     }
     parked.put(request.serial, request);
-    term.node().noteParked();
+    pipeline.node().noteParked();
     unreportedClaims = true;
     if (!expectingNotice) {
       askSoon();
@@ -94,13 +94,13 @@ public final class Holder {
   }
 
   /** Takes in the plan and the budget, serves the parked, and returns the rest, in that order. */
-  void receive(Letter.Notice notice) {
-    term.catchUpTo(notice.timeMs());
+  void receive(EscrowMessage.Notice notice) {
+    pipeline.catchUpTo(notice.timeMs());
     Account account = account();
     if (account == null || account.plan().version() < notice.planVersion()) {
       // Without the plan, the notice was meant for a later leader of this range.
       if (notice.plan() != null) {
-        term.submit(
+        pipeline.submit(
             new Command.Adopt(home, workspace, notice.plan()),
             _ -> {
               if (account() != null) {
@@ -112,31 +112,32 @@ public final class Holder {
     }
     learn(notice.latest(), notice.covered());
     Map<Budget, Long> arriving = new HashMap<>();
-    for (Letter.Funding funding : notice.fundings()) {
+    for (EscrowMessage.Funding funding : notice.fundings()) {
       if (!account.isHome() && !account.peek(funding.budget()).period().equals(funding.period())) {
-        term.periods().log(account, funding.limit(), funding.period());
+        pipeline.periods().log(account, funding.limit(), funding.period());
         unreportedClaims = true;
       }
       long due = account.peek(funding.budget()).link(home).dueFrom(funding.given());
       if (due > 0) {
-        term.submit(new Command.Receive(home, workspace, home, funding.budget(), funding.given()));
+        pipeline.submit(
+            new Command.Receive(home, workspace, home, funding.budget(), funding.given()));
         arriving.put(funding.budget(), due);
       }
     }
     serveParked(account, arriving);
-    for (Letter.Funding funding : notice.fundings()) {
+    for (EscrowMessage.Funding funding : notice.fundings()) {
       if (funding.recall() && !account.isHome()) {
-        term.submit(
+        pipeline.submit(
             new Command.Give(home, workspace, home, new Units(funding.budget(), Long.MAX_VALUE)));
       }
     }
     expectingNotice = true;
-    term.afterLog(() -> afterNotice(notice));
+    pipeline.afterLog(() -> afterNotice(notice));
   }
 
   /** False once there is nothing left to watch. */
   boolean tick() {
-    long now = term.node().nanos();
+    long now = pipeline.node().nanos();
     demand.fade(now - tickedAtNanos);
     tickedAtNanos = now;
     while (!parked.isEmpty() && isOverdue(parked.firstEntry().getValue())) {
@@ -151,8 +152,8 @@ public final class Holder {
       // Home is silent, but holds that ended here may have freed enough.
       serveParked(account, new HashMap<>());
     }
-    Map<Budget, Long> wants = demand.wants(account, term.nowMs());
-    boolean lacksPeriod = demand.lacksPeriod(account, term.nowMs());
+    Map<Budget, Long> wants = demand.wants(account, pipeline.nowMs());
+    boolean lacksPeriod = demand.lacksPeriod(account, pipeline.nowMs());
     boolean runningLow =
         !account.isHome()
             && (lacksPeriod
@@ -161,7 +162,7 @@ public final class Holder {
 
     if ((!parked.isEmpty() && sinceReport >= ASK_AGAIN_NANOS)
         || (runningLow && sinceReport >= TOP_UP_NANOS)) {
-      report(Letter.NO_CENSUS, List.of());
+      report(EscrowMessage.NO_CENSUS, List.of());
     } else if (sinceReport >= ASK_AGAIN_NANOS) {
       expectingNotice = false;
     }
@@ -170,7 +171,7 @@ public final class Holder {
 
   /** After a split, or the end of the term. */
   void evictStrangers() {
-    dismiss(request -> !term.owns(request.command.position()), Parked::evict);
+    dismiss(request -> !pipeline.owns(request.command.position()), ParkedRequest::evict);
   }
 
   private void learn(Census census, Ticket covered) {
@@ -180,7 +181,7 @@ public final class Holder {
       Census first = Census.NONE;
       Census kept = census;
       Proof proof = census.prove(kept);
-      for (Parked request : parked.headMap(covered.serial(), true).values()) {
+      for (ParkedRequest request : parked.headMap(covered.serial(), true).values()) {
         if (request.first.id() != first.id()) {
           first = request.first;
           kept = first.leadsTo(census) ? first : census;
@@ -196,7 +197,7 @@ public final class Holder {
   private void serveParked(Account account, Map<Budget, Long> spare) {
     dismiss(
         request -> {
-          List<Units> needs = term.ledger().needs(request.command, term.nowMs());
+          List<Units> needs = pipeline.ledger().needs(request.command, pipeline.nowMs());
           if (needs == null || !areFree(account, needs, spare)) {
             return false;
           }
@@ -216,12 +217,12 @@ public final class Holder {
     return true;
   }
 
-  private void afterNotice(Letter.Notice notice) {
+  private void afterNotice(EscrowMessage.Notice notice) {
     Account account = account();
     if (account == null) {
       return;
     }
-    List<Budget> budgets = notice.fundings().stream().map(Letter.Funding::budget).toList();
+    List<Budget> budgets = notice.fundings().stream().map(EscrowMessage.Funding::budget).toList();
     lowWater =
         account.isHome()
             ? List.of()
@@ -230,8 +231,8 @@ public final class Holder {
                 .toList();
     expectingNotice = false;
     // A census must not count overdue holds. Home asks again until they are gone.
-    long census = term.hasOverdueHolds(home) ? Letter.NO_CENSUS : notice.census();
-    if (census != Letter.NO_CENSUS || (unreportedClaims && !parked.isEmpty())) {
+    long census = pipeline.hasOverdueHolds(home) ? EscrowMessage.NO_CENSUS : notice.census();
+    if (census != EscrowMessage.NO_CENSUS || (unreportedClaims && !parked.isEmpty())) {
       report(census, budgets);
     }
   }
@@ -249,7 +250,7 @@ public final class Holder {
   private void askSoon() {
     expectingNotice = true;
     lowWater = List.of();
-    term.node().soon(() -> report(Letter.NO_CENSUS, List.of()));
+    pipeline.node().soon(() -> report(EscrowMessage.NO_CENSUS, List.of()));
   }
 
   private void report(long census, List<Budget> asked) {
@@ -257,32 +258,33 @@ public final class Holder {
     if (account == null) {
       return;
     }
-    Map<Budget, Long> wants = demand.wants(account, term.nowMs());
+    Map<Budget, Long> wants = demand.wants(account, pipeline.nowMs());
     asked.forEach(budget -> wants.putIfAbsent(budget, 0L));
-    List<Letter.Claim> claims = new ArrayList<>();
-    for (Iterator<Parked> oldest = parked.values().iterator();
+    List<EscrowMessage.Claim> claims = new ArrayList<>();
+    for (Iterator<ParkedRequest> oldest = parked.values().iterator();
         oldest.hasNext() && claims.size() < MAX_CLAIMS_PER_REPORT; ) {
-      Parked request = oldest.next();
-      List<Units> needs = term.ledger().needs(request.command, term.nowMs());
+      ParkedRequest request = oldest.next();
+      List<Units> needs = pipeline.ledger().needs(request.command, pipeline.nowMs());
       if (needs != null) {
         needs.forEach(need -> wants.putIfAbsent(need.budget(), 0L));
-        claims.add(new Letter.Claim(request.sinceMs, needs));
+        claims.add(new EscrowMessage.Claim(request.sinceMs, needs));
       }
     }
-    List<Letter.Standing> standings = new ArrayList<>();
+    List<EscrowMessage.Standing> standings = new ArrayList<>();
     wants.forEach(
         (budget, want) -> {
           Allotment allotment = account.peek(budget);
           standings.add(
-              new Letter.Standing(budget, allotment.figures(), allotment.link(home), want));
+              new EscrowMessage.Standing(budget, allotment.figures(), allotment.link(home), want));
         });
-    Ledger ledger = term.ledger();
+    Ledger ledger = pipeline.ledger();
     Bounds bounds = new Bounds(account.holder(), ledger.bounds().last());
-    term.node()
-        .courier()
+    pipeline
+        .node()
+        .messenger()
         .send(
             home,
-            new Letter.Report(
+            new EscrowMessage.Report(
                     workspace,
                     bounds,
                     account.plan().version(),
@@ -293,23 +295,24 @@ public final class Holder {
                     new Ticket(spell, lastSerial))
                 .encode());
     unreportedClaims = false;
-    expectingNotice = census == Letter.NO_CENSUS || !claims.isEmpty();
-    reportedAtNanos = term.node().nanos();
+    expectingNotice = census == EscrowMessage.NO_CENSUS || !claims.isEmpty();
+    reportedAtNanos = pipeline.node().nanos();
   }
 
   /** The action may park the request again, so it runs only once the request is out. */
-  private void dismiss(Predicate<Parked> chosen, Consumer<Parked> action) {
-    List<Parked> leaving = new ArrayList<>();
+  private void dismiss(Predicate<ParkedRequest> chosen, Consumer<ParkedRequest> action) {
+    List<ParkedRequest> leaving = new ArrayList<>();
     parked.values().removeIf(request -> chosen.test(request) && leaving.add(request));
     leaving.forEach(action);
   }
 
-  private boolean isOverdue(Parked request) {
-    return term.node().nanos() > Math.min(request.sinceNanos + PARK_NANOS, request.deadlineNanos);
+  private boolean isOverdue(ParkedRequest request) {
+    return pipeline.node().nanos()
+        > Math.min(request.sinceNanos + PARK_NANOS, request.deadlineNanos);
   }
 
   private @Nullable Account account() {
-    Account account = term.ledger().accounts().find(home, workspace);
-    return account != null && term.owns(account.holder()) ? account : null;
+    Account account = pipeline.ledger().accounts().find(home, workspace);
+    return account != null && pipeline.owns(account.holder()) ? account : null;
   }
 }

@@ -7,7 +7,7 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.ledger.plan.Period;
-import io.tallyhall.range.leader.Term;
+import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -38,19 +38,19 @@ public final class Home {
     Ticket ticket = Ticket.NONE;
   }
 
-  private final Term term;
+  private final ProposalPipeline pipeline;
   private final String workspace;
   private final Position home;
-  private final Allotter allotter = new Allotter();
+  private final BudgetAllocator allocator = new BudgetAllocator();
   private final Map<Position, Heard> holders = new TreeMap<>();
-  private final Map<Position, Letter.Report> unserved = new TreeMap<>();
+  private final Map<Position, EscrowMessage.Report> unserved = new TreeMap<>();
 
   /** Budgets that holders have claims on, which the next census must count. */
   private final Set<Budget> claimed = new LinkedHashSet<>();
 
-  private final List<Reader> waiting = new ArrayList<>();
-  private final List<Reader> beingCounted = new ArrayList<>();
-  private @Nullable Count count;
+  private final List<CensusWaiter> waiting = new ArrayList<>();
+  private final List<CensusWaiter> beingCounted = new ArrayList<>();
+  private @Nullable CensusRound count;
   private Census latest = Census.NONE;
   private Map<Position, Ticket> latestTickets = Map.of();
   private long nextCensusId;
@@ -58,16 +58,16 @@ public final class Home {
   private boolean stepping;
   private boolean stepWanted;
 
-  Home(Term term, String workspace, Position home) {
-    this.term = term;
+  Home(ProposalPipeline pipeline, String workspace, Position home) {
+    this.pipeline = pipeline;
     this.workspace = workspace;
     this.home = home;
     // Consecutive from a random start: ordered within this spell, and unlike any other spell's.
-    nextCensusId = term.node().random().nextLong(1, 1L << 62);
+    nextCensusId = pipeline.node().random().nextLong(1, 1L << 62);
     holders.put(home, new Heard());
   }
 
-  public void await(Reader reader) {
+  public void await(CensusWaiter reader) {
     if (waiting.size() >= MAX_READERS) {
       reader.giveUp();
       return;
@@ -78,7 +78,7 @@ public final class Home {
     }
   }
 
-  void receive(Letter.Report report) {
+  void receive(EscrowMessage.Report report) {
     Account account = account();
     // A holder with a newer plan has heard from a successor of this leader.
     if (account == null || report.planVersion() > account.plan().version()) {
@@ -88,19 +88,19 @@ public final class Home {
     Heard heard = holders.computeIfAbsent(holder, _ -> new Heard());
     heard.planVersion = Math.max(heard.planVersion, report.planVersion());
     heard.ticket = report.ticket();
-    term.catchUpTo(report.timeMs());
-    Count current = count;
+    pipeline.catchUpTo(report.timeMs());
+    CensusRound current = count;
     if (current != null && report.census() == current.id && !current.isComplete()) {
       current.accept(report);
       unserved.put(holder, report);
-      Position next = Count.successor(report);
+      Position next = CensusRound.successor(report);
       if (next != null && current.ask(next)) {
         question(account, current, next);
       }
       if (current.isComplete()) {
         stepSoon();
       }
-    } else if (report.census() == Letter.NO_CENSUS) {
+    } else if (report.census() == EscrowMessage.NO_CENSUS) {
       unserved.put(holder, report);
       stepSoon();
     }
@@ -108,18 +108,18 @@ public final class Home {
 
   /** False once there is nothing left to watch. */
   boolean tick() {
-    long now = term.node().nanos();
-    dismiss(reader -> now - reader.sinceNanos > GIVE_UP_NANOS, Reader::giveUp);
+    long now = pipeline.node().nanos();
+    dismiss(reader -> now - reader.sinceNanos > GIVE_UP_NANOS, CensusWaiter::giveUp);
     Account account = account();
     if (account == null) {
       return false;
     }
-    Count current = count;
+    CensusRound current = count;
     if (current != null && !current.isComplete() && now - askedAtNanos >= ASK_AGAIN_NANOS) {
       askedAtNanos = now;
       current.silent().forEach(holder -> question(account, current, holder));
       if (now - current.startedAtNanos > GIVE_UP_NANOS) {
-        allotter.forgetClaims();
+        allocator.forgetClaims();
         endCount();
       }
       stepSoon();
@@ -131,12 +131,12 @@ public final class Home {
 
   /** After a split, or the end of the term. */
   void evictStrangers() {
-    dismiss(_ -> !term.owns(home), Reader::evict);
+    dismiss(_ -> !pipeline.owns(home), CensusWaiter::evict);
   }
 
   private void stepSoon() {
     if (!stepWanted && !stepping) {
-      term.node().soon(this::step);
+      pipeline.node().soon(this::step);
     }
     stepWanted = true;
   }
@@ -148,14 +148,14 @@ public final class Home {
       return;
     }
     for (Limit limit : account.plan().live()) {
-      term.periods().openCurrent(account, limit.id(), Demand.HORIZON_MS);
+      pipeline.periods().openCurrent(account, limit.id(), DemandEstimate.HORIZON_MS);
     }
-    List<Letter.Report> reports = List.copyOf(unserved.values());
+    List<EscrowMessage.Report> reports = List.copyOf(unserved.values());
     unserved.clear();
     Map<Budget, Long> pools = new HashMap<>();
     List<Command> commands = creditReturns(account, reports, pools);
-    Count complete = count != null && count.isComplete() ? count : null;
-    Count settling =
+    CensusRound complete = count != null && count.isComplete() ? count : null;
+    CensusRound settling =
         complete != null && complete.planVersion > account.settledVersion() ? complete : null;
     if (settling != null) {
       // A late report may have displaced an answer, and a cut must see all that was returned.
@@ -163,30 +163,31 @@ public final class Home {
       commands.add(new Command.Settle(home, workspace, settling.planVersion));
     }
     Census newest = complete == null ? latest : complete.sum(account);
-    for (Allotter.Gift gift : allotter.allot(account, reports, pools, holders.size(), newest)) {
+    for (BudgetAllocator.Gift gift :
+        allocator.allot(account, reports, pools, holders.size(), newest)) {
       commands.add(new Command.Give(home, workspace, gift.holder(), gift.units()));
     }
-    commands.forEach(term::submit);
+    commands.forEach(pipeline::submit);
     // Only the end of a cut makes a census wait for the log; denials and reads need no write here.
     if (settling == null) {
       turnCensus(account, complete, newest);
     }
     stepping = true;
     Runnable end = () -> endStep(reports, settling);
-    if (commands.isEmpty() && !term.periods().isLogging()) {
+    if (commands.isEmpty() && !pipeline.periods().isLogging()) {
       end.run();
     } else {
-      term.afterLog(end);
+      pipeline.afterLog(end);
     }
   }
 
   private List<Command> creditReturns(
-      Account account, List<Letter.Report> reports, Map<Budget, Long> pools) {
+      Account account, List<EscrowMessage.Report> reports, Map<Budget, Long> pools) {
     List<Command> credits = new ArrayList<>();
-    for (Letter.Report report : reports) {
+    for (EscrowMessage.Report report : reports) {
       Position holder = report.bounds().first();
       report.claims().forEach(claim -> claim.needs().forEach(need -> claimed.add(need.budget())));
-      for (Letter.Standing standing : report.standings()) {
+      for (EscrowMessage.Standing standing : report.standings()) {
         Allotment pool = account.peek(standing.budget());
         long returned = pool.link(holder).dueFrom(standing.link().given());
         pools.put(standing.budget(), pools.getOrDefault(standing.budget(), pool.free()) + returned);
@@ -201,11 +202,11 @@ public final class Home {
   }
 
   /** Ends a complete census, and begins the next if anyone needs one. */
-  private void turnCensus(Account account, @Nullable Count complete, Census sum) {
+  private void turnCensus(Account account, @Nullable CensusRound complete, Census sum) {
     if (complete != null) {
       latest = sum;
       latestTickets = complete.tickets;
-      long timeMs = Math.max(latest.latestMs(), term.ledger().timeMs());
+      long timeMs = Math.max(latest.latestMs(), pipeline.ledger().timeMs());
       beingCounted.removeIf(reader -> reader.tryAnswer(account, latest, timeMs));
       endCount();
     }
@@ -214,7 +215,7 @@ public final class Home {
     }
   }
 
-  private void endStep(List<Letter.Report> served, @Nullable Count settled) {
+  private void endStep(List<EscrowMessage.Report> served, @Nullable CensusRound settled) {
     stepping = false;
     Account account = account();
     if (account == null) {
@@ -223,31 +224,36 @@ public final class Home {
     if (settled != null) {
       turnCensus(account, settled, settled.sum(account));
     }
-    for (Letter.Report report : served) {
+    for (EscrowMessage.Report report : served) {
       if (needsNotice(account, report)) {
         // A holder cannot ask for a period that it has not been told of.
-        Set<Budget> budgets = liveBudgets(account, term.nowMs());
-        budgets.addAll(liveBudgets(account, term.nowMs() + Demand.HORIZON_MS));
+        Set<Budget> budgets = liveBudgets(account, pipeline.nowMs());
+        budgets.addAll(liveBudgets(account, pipeline.nowMs() + DemandEstimate.HORIZON_MS));
         report.standings().forEach(standing -> budgets.add(standing.budget()));
-        notify(account, report.bounds().first(), Letter.NO_CENSUS, List.copyOf(budgets), Set.of());
+        notify(
+            account,
+            report.bounds().first(),
+            EscrowMessage.NO_CENSUS,
+            List.copyOf(budgets),
+            Set.of());
       }
     }
     if (stepWanted) {
-      term.node().soon(this::step);
+      pipeline.node().soon(this::step);
     }
   }
 
   /** While censuses follow each other, their questions carry the totals. */
-  private boolean needsNotice(Account account, Letter.Report report) {
-    boolean unprompted = report.census() == Letter.NO_CENSUS;
-    if (count != null && allotter.hasUnpaidClaims()) {
+  private boolean needsNotice(Account account, EscrowMessage.Report report) {
+    boolean unprompted = report.census() == EscrowMessage.NO_CENSUS;
+    if (count != null && allocator.hasUnpaidClaims()) {
       return unprompted
-          && (isOwedNotice(account, report) || !allotter.isUnpaid(report.bounds().first()));
+          && (isOwedNotice(account, report) || !allocator.isUnpaid(report.bounds().first()));
     }
     return unprompted || !report.claims().isEmpty() || isOwedNotice(account, report);
   }
 
-  private static boolean isOwedNotice(Account account, Letter.Report report) {
+  private static boolean isOwedNotice(Account account, EscrowMessage.Report report) {
     return report.standings().stream()
         .anyMatch(
             standing ->
@@ -260,12 +266,12 @@ public final class Home {
 
   private boolean needsCensus(Account account) {
     return !waiting.isEmpty()
-        || allotter.hasUnpaidClaims()
+        || allocator.hasUnpaidClaims()
         || account.settledVersion() < account.plan().version();
   }
 
   private void beginCount(Account account) {
-    long nowMs = term.nowMs();
+    long nowMs = pipeline.nowMs();
     Set<Budget> budgets = new LinkedHashSet<>();
     claimed.forEach(budget -> budgets.addAll(storedAs(account, budget)));
     claimed.clear();
@@ -274,17 +280,18 @@ public final class Home {
     waiting.forEach(reader -> budgets.addAll(reader.budgets(account, nowMs)));
     beingCounted.addAll(waiting);
     waiting.clear();
-    allotter.scarce().retainAll(budgets);
-    Set<Budget> recalled = new LinkedHashSet<>(allotter.scarce());
+    allocator.scarce().retainAll(budgets);
+    Set<Budget> recalled = new LinkedHashSet<>(allocator.scarce());
     if (account.settledVersion() < account.plan().version()) {
       recalled.addAll(account.budgetsBeingCut());
       budgets.addAll(recalled);
     }
     Map<Position, Ticket> tickets = new HashMap<>();
     holders.forEach((holder, heard) -> tickets.put(holder, heard.ticket));
-    askedAtNanos = term.node().nanos();
-    Count begun =
-        new Count(nextCensusId++, account, askedAtNanos, List.copyOf(budgets), recalled, tickets);
+    askedAtNanos = pipeline.node().nanos();
+    CensusRound begun =
+        new CensusRound(
+            nextCensusId++, account, askedAtNanos, List.copyOf(budgets), recalled, tickets);
     count = begun;
     for (Position holder : List.copyOf(holders.keySet())) {
       begun.ask(holder);
@@ -301,11 +308,11 @@ public final class Home {
       return List.of(budget);
     }
     int limit = budget.limit();
-    Period around = term.periods().find(account, limit, budget.periodStartMs());
+    Period around = pipeline.periods().find(account, limit, budget.periodStartMs());
     List<Budget> stored = new ArrayList<>();
     if (around != null) {
       for (long timeMs : List.of(around.startMs(), around.endMs())) {
-        term.periods().open(account, limit, timeMs);
+        pipeline.periods().open(account, limit, timeMs);
         if (account.hasPeriod(limit, timeMs)) {
           stored.add(account.budgetAt(limit, timeMs));
         }
@@ -327,7 +334,7 @@ public final class Home {
     count = null;
   }
 
-  private void question(Account account, Count current, Position holder) {
+  private void question(Account account, CensusRound current, Position holder) {
     notify(account, holder, current.id, current.budgets, current.recalled);
   }
 
@@ -335,27 +342,28 @@ public final class Home {
       Account account, Position holder, long census, List<Budget> budgets, Set<Budget> recalled) {
     boolean hasPlan =
         holders.computeIfAbsent(holder, _ -> new Heard()).planVersion == account.plan().version();
-    List<Letter.Funding> fundings =
+    List<EscrowMessage.Funding> fundings =
         budgets.stream()
             .filter(account::has)
             .map(
                 budget ->
-                    new Letter.Funding(
+                    new EscrowMessage.Funding(
                         budget.limit(),
                         account.peek(budget).period(),
                         account.peek(budget).link(holder).given(),
                         recalled.contains(budget)))
             .toList();
     Ticket covered = latestTickets.getOrDefault(holder, Ticket.NONE);
-    term.node()
-        .courier()
+    pipeline
+        .node()
+        .messenger()
         .send(
             holder,
-            new Letter.Notice(
+            new EscrowMessage.Notice(
                     workspace,
                     account.plan().version(),
                     hasPlan ? null : account.plan(),
-                    term.nowMs(),
+                    pipeline.nowMs(),
                     census,
                     fundings,
                     latest,
@@ -363,15 +371,15 @@ public final class Home {
                 .encode());
   }
 
-  private void dismiss(Predicate<Reader> chosen, Consumer<Reader> action) {
-    for (List<Reader> readers : List.of(beingCounted, waiting)) {
-      List<Reader> leaving = new ArrayList<>();
+  private void dismiss(Predicate<CensusWaiter> chosen, Consumer<CensusWaiter> action) {
+    for (List<CensusWaiter> readers : List.of(beingCounted, waiting)) {
+      List<CensusWaiter> leaving = new ArrayList<>();
       readers.removeIf(reader -> chosen.test(reader) && leaving.add(reader));
       leaving.forEach(action);
     }
   }
 
   private @Nullable Account account() {
-    return term.owns(home) ? term.ledger().accounts().find(home, workspace) : null;
+    return pipeline.owns(home) ? pipeline.ledger().accounts().find(home, workspace) : null;
   }
 }

@@ -20,7 +20,7 @@ final class Backlog {
   /** What a refusal needs to reach an impatient caller in time, or its hint is lost. */
   private static final long ANSWER_NANOS = 8_000_000;
 
-  private record Waiting(Call call, long sinceNanos, long giveUpAtNanos) {
+  private record Waiting(RangeCall call, long sinceNanos, long giveUpAtNanos) {
     /** In a queue this far behind, the newest call is the likeliest to be answered in time. */
     boolean isHalfSpent(long nowNanos) {
       return nowNanos - sinceNanos > giveUpAtNanos - nowNanos;
@@ -35,10 +35,10 @@ final class Backlog {
 
   private final Map<Long, Lane> lanes = new HashMap<>();
   private final ArrayDeque<Lane> turns = new ArrayDeque<>();
-  private final Consumer<Call> refuse;
+  private final Consumer<RangeCall> refuse;
   private int size;
 
-  Backlog(Consumer<Call> refuse) {
+  Backlog(Consumer<RangeCall> refuse) {
     this.refuse = refuse;
   }
 
@@ -47,7 +47,7 @@ final class Backlog {
   }
 
   /** A call waits for at most five sixths of its caller's patience, leaving time to decide it. */
-  void add(Call call, long nowNanos) {
+  void add(RangeCall call, long nowNanos) {
     Lane lane = lanes.get(call.position().workspace());
     if (size >= FULL || (size >= CROWDED && lane != null && lane.size() >= size / turns.size())) {
       refuse.accept(call);
@@ -58,14 +58,15 @@ final class Backlog {
       lanes.put(lane.workspace(), lane);
       turns.add(lane);
     }
-    long patience = Math.min(call.deadlineNanos(), nowNanos + Term.MAX_WAIT_NANOS) - nowNanos;
+    long patience =
+        Math.min(call.deadlineNanos(), nowNanos + ProposalPipeline.MAX_WAIT_NANOS) - nowNanos;
     (isSettlement(call) ? lane.settlements() : lane.others())
         .add(new Waiting(call, nowNanos, nowNanos + patience * 5 / 6 - ANSWER_NANOS));
     size++;
   }
 
   /** The next call to start, refusing on the way those that have waited too long. */
-  @Nullable Call poll(long nowNanos) {
+  @Nullable RangeCall poll(long nowNanos) {
     while (!turns.isEmpty()) {
       Lane lane = turns.remove();
       refuseOverdue(lane, nowNanos);
@@ -109,7 +110,7 @@ final class Backlog {
     }
   }
 
-  private static boolean isSettlement(Call call) {
+  private static boolean isSettlement(RangeCall call) {
     return call.request() instanceof Request.Decide decide && decide.op().settles();
   }
 }

@@ -4,13 +4,13 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Status;
 
 /** A step that a caller waits for, who must be told truly whether anything may have changed. */
-public abstract class CallStep implements Step {
-  protected final Term term;
-  protected final Call call;
+public abstract class CallStep implements LogStep {
+  protected final ProposalPipeline pipeline;
+  protected final RangeCall call;
   private final boolean changesState;
 
-  protected CallStep(Term term, Call call, boolean changesState) {
-    this.term = term;
+  protected CallStep(ProposalPipeline pipeline, RangeCall call, boolean changesState) {
+    this.pipeline = pipeline;
     this.call = call;
     this.changesState = changesState;
   }
@@ -25,13 +25,13 @@ public abstract class CallStep implements Step {
     if (proposed && changesState) {
       call.reply(inDoubt("the leader changed while this attempt was under way"));
     } else {
-      term.node().aimAgain(call);
+      pipeline.node().aimAgain(call);
     }
   }
 
   @Override
   public void shed() {
-    term.refuseAsBusy(call, "busy: the range's log is behind");
+    pipeline.refuseAsBusy(call, "busy: the range's log is behind");
   }
 
   @Override

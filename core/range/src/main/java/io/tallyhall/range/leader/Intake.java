@@ -2,7 +2,7 @@ package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.bytes.Warmth;
+import io.tallyhall.api.bytes.Prefetch;
 import java.util.function.Consumer;
 
 /**
@@ -14,10 +14,10 @@ public final class Intake {
 
   private static final int GROUP = 32;
 
-  private final Term term;
-  private final Consumer<Call> start;
+  private final ProposalPipeline pipeline;
+  private final Consumer<RangeCall> start;
   private final Backlog backlog;
-  private final Call[] group = new Call[GROUP];
+  private final RangeCall[] group = new RangeCall[GROUP];
   private final Position[] positions = new Position[GROUP];
   private final Runnable startGroup = this::startGroup;
   private int grouped;
@@ -26,60 +26,62 @@ public final class Intake {
   private int startedInTurn;
   private boolean drainDue;
 
-  public Intake(Term term, Consumer<Call> start) {
-    this.term = term;
+  public Intake(ProposalPipeline pipeline, Consumer<RangeCall> start) {
+    this.pipeline = pipeline;
     this.start = start;
     backlog =
         new Backlog(
             call -> {
-              term.node().noteOverload();
-              term.refuseAsBusy(call, "busy: the range has more requests than it can decide");
+              pipeline.node().noteOverload();
+              pipeline.refuseAsBusy(call, "busy: the range has more requests than it can decide");
             });
-    term.whenRoomReturns(this::drainSoon);
+    pipeline.whenRoomReturns(this::drainSoon);
   }
 
-  public void offer(Call call) {
+  public void offer(RangeCall call) {
     if (backlog.isEmpty() && takeSlot()) {
       gather(call);
     } else {
-      backlog.add(call, term.node().nanos());
+      backlog.add(call, pipeline.node().nanos());
       drainSoon();
     }
   }
 
   /** True while calls wait. */
   public boolean tick() {
-    backlog.refuseOverdue(term.node().nanos());
+    backlog.refuseOverdue(pipeline.node().nanos());
     drainSoon();
     return !backlog.isEmpty();
   }
 
   /** After a split, or the end of the term: every waiting call finds its owner afresh. */
   public void scatter() {
-    for (Call call; (call = backlog.poll(term.node().nanos())) != null; ) {
-      term.node().aimAgain(call);
+    for (RangeCall call; (call = backlog.poll(pipeline.node().nanos())) != null; ) {
+      pipeline.node().aimAgain(call);
     }
   }
 
   private void drainSoon() {
-    if (!drainDue && !backlog.isEmpty() && term.hasRoom()) {
+    if (!drainDue && !backlog.isEmpty() && pipeline.hasRoom()) {
       drainDue = true;
-      term.node().nextTurn(this::drain);
+      pipeline.node().nextTurn(this::drain);
     }
   }
 
   private void drain() {
     drainDue = false;
-    for (Call call;
-        !backlog.isEmpty() && takeSlot() && (call = backlog.poll(term.node().nanos())) != null; ) {
+    for (RangeCall call;
+        !backlog.isEmpty()
+            && takeSlot()
+            && (call = backlog.poll(pipeline.node().nanos())) != null; ) {
       gather(call);
     }
     drainSoon();
   }
 
-  private void gather(Call call) {
+  private void gather(RangeCall call) {
     if (grouped == 0) {
-      term.node().soon(startGroup);
+      pipeline.node().soon(startGroup);
     }
     group[grouped++] = call;
     if (grouped == GROUP) {
@@ -95,32 +97,32 @@ public final class Intake {
     int count = grouped;
     grouped = 0;
     // These calls may have come after the process was frozen in mid-turn.
-    term.node().forgetClocks();
+    pipeline.node().forgetClocks();
     for (int i = 0; i < count; i++) {
       positions[i] = group[i].position();
       if (group[i].request() instanceof Request.Decide decide && !decide.amounts().isEmpty()) {
-        Warmth.keep(
+        Prefetch.keep(
             decide.workspace().charAt(0)
                 + decide.amounts().meter(0).charAt(0)
                 + decide.amounts().value(0));
       }
     }
-    term.node().records().warm(positions, count);
-    term.ledger().warm(positions, count);
+    pipeline.node().records().warm(positions, count);
+    pipeline.ledger().warm(positions, count);
     for (int i = 0; i < count; i++) {
-      if (term.owns(positions[i])) {
+      if (pipeline.owns(positions[i])) {
         start.accept(group[i]);
       } else {
-        term.node().aimAgain(group[i]);
+        pipeline.node().aimAgain(group[i]);
       }
     }
   }
 
   private boolean takeSlot() {
-    if (turn != term.node().turn()) {
-      turn = term.node().turn();
+    if (turn != pipeline.node().turn()) {
+      turn = pipeline.node().turn();
       startedInTurn = 0;
     }
-    return term.hasRoom() && term.node().claimStart(startedInTurn++);
+    return pipeline.hasRoom() && pipeline.node().claimStart(startedInTurn++);
   }
 }

@@ -69,25 +69,25 @@ public final class MemoryGuard {
   }
 
   /** Null if the workspace may be made, and otherwise the refusal. */
-  public @Nullable Answer admitWorkspace(Term term, String name) {
+  public @Nullable Answer admitWorkspace(ProposalPipeline pipeline, String name) {
     long bytes = Footprint.ofAccount(name, 0).bytes() + Footprint.PUT_BYTES;
-    long free = budget.freeBytes(term.range(), SHARE_FOR_NEW_WORKSPACES) - promisedBytes;
-    return decide(term, Growth.WORKSPACE, bytes, bytes <= free);
+    long free = budget.freeBytes(pipeline.range(), SHARE_FOR_NEW_WORKSPACES) - promisedBytes;
+    return decide(pipeline, Growth.WORKSPACE, bytes, bytes <= free);
   }
 
   /** The same for a PUT. Holds do not count here, so that a leaking workspace can be cut. */
-  public @Nullable Answer admitLimit(Term term, Account account) {
-    return admit(term, Growth.LIMIT, account.footprint().bytes(), Footprint.PUT_BYTES);
+  public @Nullable Answer admitLimit(ProposalPipeline pipeline, Account account) {
+    return admit(pipeline, Growth.LIMIT, account.footprint().bytes(), Footprint.PUT_BYTES);
   }
 
-  public @Nullable Answer admitGrant(Term term, Account account) {
-    return admit(term, Growth.GRANT, account.footprint().bytes(), Footprint.GRANT_BYTES);
+  public @Nullable Answer admitGrant(ProposalPipeline pipeline, Account account) {
+    return admit(pipeline, Growth.GRANT, account.footprint().bytes(), Footprint.GRANT_BYTES);
   }
 
-  public @Nullable Answer admitHold(Term term, Account account, long bytes) {
+  public @Nullable Answer admitHold(ProposalPipeline pipeline, Account account, long bytes) {
     Position home = account.slot();
-    long inRange = account.footprint().bytes() + term.ledger().holds().heapBytesOf(home);
-    return admit(term, Growth.HOLD, Math.max(inRange, budget.bytesOfSlices(home)), bytes);
+    long inRange = account.footprint().bytes() + pipeline.ledger().holds().heapBytesOf(home);
+    return admit(pipeline, Growth.HOLD, Math.max(inRange, budget.bytesOfSlices(home)), bytes);
   }
 
   public Map<Growth, Long> refusals() {
@@ -98,25 +98,27 @@ public final class MemoryGuard {
     promisedBytes -= bytes;
   }
 
-  private @Nullable Answer admit(Term term, Growth growth, long takenBytes, long bytes) {
+  private @Nullable Answer admit(
+      ProposalPipeline pipeline, Growth growth, long takenBytes, long bytes) {
     if (takenBytes <= SMALL_BYTES) {
-      long free = budget.freeBytes(term.range(), SHARE_FOR_SMALL_WORKSPACES) - promisedBytes;
-      return decide(term, growth, bytes, bytes <= free);
+      long free = budget.freeBytes(pipeline.range(), SHARE_FOR_SMALL_WORKSPACES) - promisedBytes;
+      return decide(pipeline, growth, bytes, bytes <= free);
     }
-    long free = budget.freeBytes(term.range(), 1) - promisedBytes;
+    long free = budget.freeBytes(pipeline.range(), 1) - promisedBytes;
     // All that is not yet applied may be this workspace's own.
-    return decide(term, growth, bytes, takenBytes + promisedBytes + bytes <= free);
+    return decide(pipeline, growth, bytes, takenBytes + promisedBytes + bytes <= free);
   }
 
-  private @Nullable Answer decide(Term term, Growth growth, long bytes, boolean fits) {
+  private @Nullable Answer decide(
+      ProposalPipeline pipeline, Growth growth, long bytes, boolean fits) {
     if (!fits) {
       refusals.merge(growth, 1L, Long::sum);
       // Not from the range's return times, which would put its neighbours' further off.
-      long waitMs = term.node().random().nextLong(growth.retryAfterMs, 2 * growth.retryAfterMs);
+      long waitMs = pipeline.node().random().nextLong(growth.retryAfterMs, 2 * growth.retryAfterMs);
       return new Answer.Retry(Status.BUSY, growth.message, waitMs, null);
     }
     promisedBytes += bytes;
-    term.promise(bytes);
+    pipeline.promise(bytes);
     return null;
   }
 }

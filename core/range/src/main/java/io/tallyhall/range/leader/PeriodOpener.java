@@ -17,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PeriodOpener {
   /** Longer than a step waits for its entry, so the entry's time lies in an opened period. */
-  public static final long AHEAD_MS = 2 * Term.MAX_WAIT_NANOS / 1_000_000;
+  public static final long AHEAD_MS = 2 * ProposalPipeline.MAX_WAIT_NANOS / 1_000_000;
 
-  private final Term term;
+  private final ProposalPipeline pipeline;
   private final Set<Command.Open> inFlight = new HashSet<>();
 
-  PeriodOpener(Term term) {
-    this.term = term;
+  PeriodOpener(ProposalPipeline pipeline) {
+    this.pipeline = pipeline;
   }
 
   public static String unknownZone(LimitSpec spec) {
@@ -43,7 +43,7 @@ public final class PeriodOpener {
 
   /** The current period, and the next if it starts within {@code aheadMs}. */
   public @Nullable String openCurrent(Account account, int limit, long aheadMs) {
-    long nowMs = term.nowMs();
+    long nowMs = pipeline.nowMs();
     String refusal = open(account, limit, nowMs);
     open(account, limit, nowMs + aheadMs);
     return refusal;
@@ -65,7 +65,7 @@ public final class PeriodOpener {
   public void log(Account account, int limit, Period period) {
     var open = new Command.Open(account.slot().firstOfWorkspace(), account.name(), limit, period);
     if (inFlight.add(open)) {
-      term.submit(open, _ -> inFlight.remove(open));
+      pipeline.submit(open, _ -> inFlight.remove(open));
     }
   }
 
@@ -75,15 +75,17 @@ public final class PeriodOpener {
 
   /** The stored period, or the one that would be opened; null if that needs an unknown zone. */
   public @Nullable Period find(Account account, int limit, long timeMs) {
-    return term.node()
+    return pipeline
+        .node()
         .calendar()
         .periodAt(account.plan().limit(limit).spec(), account.periods(limit), timeMs);
   }
 
   /** The current period of the limit that the PUT changes or makes, as {@link #find} gives it. */
   public @Nullable Period find(@Nullable Account account, Request.PutLimit put) {
-    return term.node()
+    return pipeline
+        .node()
         .calendar()
-        .periodAt(put.spec(), Periods.changedBy(put, account), term.nowMs());
+        .periodAt(put.spec(), Periods.changedBy(put, account), pipeline.nowMs());
   }
 }

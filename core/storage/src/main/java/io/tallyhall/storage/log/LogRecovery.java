@@ -102,8 +102,8 @@ public final class LogRecovery {
 
   private Segment scan(long number, byte[] content) {
     Segment segment = new Segment(number, content.length);
-    for (int offset = 0; offset <= content.length - Frame.SHORTEST_HEADER_BYTES; ) {
-      Frame frame = Frame.at(content, number, offset);
+    for (int offset = 0; offset <= content.length - LogFrame.SHORTEST_HEADER_BYTES; ) {
+      LogFrame frame = LogFrame.at(content, number, offset);
       if (frame == null) {
         offset++;
         continue;
@@ -117,7 +117,7 @@ public final class LogRecovery {
     return segment;
   }
 
-  private void accept(Segment segment, Frame frame, ByteReader body) {
+  private void accept(Segment segment, LogFrame frame, ByteReader body) {
     long end = frame.end().number();
     highestEnd = Math.max(highestEnd, end);
     needsControl |= frame.run() != LogPosition.VERSION_1_RUN;
@@ -141,7 +141,7 @@ public final class LogRecovery {
     advanceTo(frame.end());
   }
 
-  private boolean continues(Frame frame) {
+  private boolean continues(LogFrame frame) {
     // A checkpoint may fall inside a frame.
     return frame.first() < replayed.number()
         ? frame.run() == replayed.run()

@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SharedLog {
   private static final Logger LOG = LoggerFactory.getLogger(SharedLog.class);
-  private static final byte[] HEADER_ROOM = new byte[Frame.HEADER_BYTES];
+  private static final byte[] HEADER_ROOM = new byte[LogFrame.HEADER_BYTES];
   private static final int MAX_REUSED_BYTES = 4 << 20;
   private static final long SHRINK_EVERY_MS = 60_000;
 
@@ -130,7 +130,7 @@ public final class SharedLog {
 
   /** Bytes of records not yet dropped. The segment being written is never dropped. */
   public long bytes() {
-    return segments.usedBytes() + waiting.size() - Frame.HEADER_BYTES;
+    return segments.usedBytes() + waiting.size() - LogFrame.HEADER_BYTES;
   }
 
   /** False while the disk is full or far behind. Appended records wait, and are written later. */
@@ -157,14 +157,14 @@ public final class SharedLog {
     waiting = emptied(writing);
     writing = records;
     write(
-        new Frame(
+        new LogFrame(
             durable,
             run,
             Math.toIntExact(end - durableEnd()),
-            records.size() - Frame.HEADER_BYTES));
+            records.size() - LogFrame.HEADER_BYTES));
   }
 
-  private void write(Frame frame) {
+  private void write(LogFrame frame) {
     byte[] bytes = writing.array();
     int length = writing.size();
     Segments.Open target = segments.forFrame(length);
@@ -201,7 +201,7 @@ public final class SharedLog {
             });
   }
 
-  private void written(Frame frame) {
+  private void written(LogFrame frame) {
     busy = false;
     full = false;
     durable = frame.end();
@@ -214,6 +214,6 @@ public final class SharedLog {
   private static ByteWriter emptied(ByteWriter used) {
     ByteWriter buffer = used.array().length > MAX_REUSED_BYTES ? new ByteWriter() : used;
     buffer.clear();
-    return buffer.raw(HEADER_ROOM, 0, Frame.HEADER_BYTES);
+    return buffer.raw(HEADER_ROOM, 0, LogFrame.HEADER_BYTES);
   }
 }

@@ -31,7 +31,7 @@ final class Catalog implements StoreCheck {
   private final long run;
   private Lineage lineage;
   private Supplier<LogPosition> logSynced = () -> LogPosition.UNKNOWN;
-  private Filter[] filters = new Filter[0];
+  private BloomFilter[] filters = new BloomFilter[0];
   private List<Loss> losses;
   private List<Runnable> awaitingSave = new ArrayList<>();
   private Runnable changeListener = () -> {};
@@ -126,7 +126,7 @@ final class Catalog implements StoreCheck {
   }
 
   /** The filter of each of {@link #files}. */
-  Filter[] filters() {
+  BloomFilter[] filters() {
     return filters;
   }
 
@@ -329,7 +329,7 @@ final class Catalog implements StoreCheck {
   }
 
   private void reindex() {
-    filters = files.stream().map(file -> file.filter).toArray(Filter[]::new);
+    filters = files.stream().map(file -> file.filter).toArray(BloomFilter[]::new);
     memoryBytes = files.stream().mapToLong(file -> file.summary.memoryBytes()).sum();
   }
 }

@@ -1,7 +1,7 @@
 package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Position;
-import io.tallyhall.api.bytes.Warmth;
+import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
@@ -30,13 +30,13 @@ final class RecentRecords {
   private final Environment environment;
   private final StorageSettings settings;
   private final Catalog catalog;
-  private final FiledTables kept;
+  private final FlushedTables kept;
   private final long seed;
-  private final List<Table> sealed = new ArrayList<>();
+  private final List<MemTable> sealed = new ArrayList<>();
   private final ArrayDeque<Flush> flushes = new ArrayDeque<>();
-  private final TableSorter sorter = new TableSorter();
-  private Table active;
-  private @Nullable Table spare;
+  private final MemTableSorter sorter = new MemTableSorter();
+  private MemTable active;
+  private @Nullable MemTable spare;
   private boolean preparingSpare;
   private int wantedCapacity;
   private long filedTables;
@@ -45,14 +45,14 @@ final class RecentRecords {
   private boolean sealedSinceTidy;
 
   RecentRecords(
-      Environment environment, StorageSettings settings, Catalog catalog, FiledTables kept) {
+      Environment environment, StorageSettings settings, Catalog catalog, FlushedTables kept) {
     this.kept = kept;
     this.environment = environment;
     this.settings = settings;
     this.catalog = catalog;
     seed = environment.random().nextLong();
     wantedCapacity = minCapacity();
-    active = new Table(wantedCapacity, seed);
+    active = new MemTable(wantedCapacity, seed);
   }
 
   void put(Position position, long endedAtMs, byte[] payload, int payloadLength) {
@@ -120,7 +120,7 @@ final class RecentRecords {
     sealedRecords += active.size();
     // Without a spare, only a small table can be made without a pause; a flood needs a little more.
     int capacity = active.isFull() ? MIN_CAPACITY * GROWTH : MIN_CAPACITY;
-    active = spare != null ? spare : new Table(Math.min(wantedCapacity, capacity), seed);
+    active = spare != null ? spare : new MemTable(Math.min(wantedCapacity, capacity), seed);
     spare = null;
     if (sealed.size() == 1) {
       fileOldest();
@@ -132,7 +132,7 @@ final class RecentRecords {
       return;
     }
     preparingSpare = true;
-    Table used = kept.release();
+    MemTable used = kept.release();
     int capacity = wantedCapacity;
     environment
         .workers()
@@ -141,7 +141,7 @@ final class RecentRecords {
             () ->
                 used != null && used.capacity() == capacity
                     ? used.cleared()
-                    : new Table(capacity, seed),
+                    : new MemTable(capacity, seed),
             table -> {
               preparingSpare = false;
               spare = table;
@@ -150,7 +150,7 @@ final class RecentRecords {
   }
 
   private void fileOldest() {
-    Table table = sealed.getFirst();
+    MemTable table = sealed.getFirst();
     long firstId = catalog.reserveIds(table.size());
     environment
         .workers()
@@ -168,7 +168,7 @@ final class RecentRecords {
   private void filed(List<RecordFile> files) {
     diskFull = false;
     catalog.add(files);
-    Table table = sealed.removeFirst();
+    MemTable table = sealed.removeFirst();
     sealedRecords -= table.size();
     filedTables++;
     endFlushes();
@@ -188,7 +188,7 @@ final class RecentRecords {
   }
 
   /** In a worker: one file for each window that the table has records of. */
-  private List<RecordFile> write(Table table, long firstId) throws IOException {
+  private List<RecordFile> write(MemTable table, long firstId) throws IOException {
     int[] order = sorter.sort(table);
     FileBatch batch = new FileBatch(environment, settings.blockBytes());
 
@@ -207,7 +207,7 @@ final class RecentRecords {
   }
 
   /** Reads a batch of rows before writing any, so that the cache misses overlap. */
-  private static void copy(Table table, int[] order, long windowMs, RecordFileWriter writer)
+  private static void copy(MemTable table, int[] order, long windowMs, RecordFileWriter writer)
       throws IOException {
     Row[] rows = new Row[ROW_BATCH];
     Arrays.setAll(rows, _ -> new Row());
@@ -220,7 +220,7 @@ final class RecentRecords {
       for (int i = 0; i < count; i++) {
         touched += rows[i].payload[rows[i].payloadOffset];
       }
-      Warmth.keep(touched);
+      Prefetch.keep(touched);
       for (int i = 0; i < count; i++) {
         if (isIn(windowMs, rows[i].endedAtMs) && writer.accepts(rows[i])) {
           writer.add(rows[i]);
@@ -229,12 +229,12 @@ final class RecentRecords {
     }
   }
 
-  private static Map<Long, Integer> countByWindow(Table table) {
+  private static Map<Long, Integer> countByWindow(MemTable table) {
     TreeMap<Long, Integer> counts = new TreeMap<>();
     for (int i = 0; i < table.size(); ) {
-      long windowMs = Row.windowOf(table.cell(i, Table.TIME));
+      long windowMs = Row.windowOf(table.cell(i, MemTable.TIME));
       int start = i++;
-      while (i < table.size() && isIn(windowMs, table.cell(i, Table.TIME))) {
+      while (i < table.size() && isIn(windowMs, table.cell(i, MemTable.TIME))) {
         i++;
       }
       counts.merge(windowMs, i - start, Integer::sum);

@@ -23,7 +23,7 @@ final class RecordFile {
 
   final FileSummary summary;
   final BlockIndex index;
-  final Filter filter;
+  final BloomFilter filter;
   final Disk.File file;
 
   /** Blocks whose loss is already accounted for. Decision thread only. */
@@ -35,7 +35,7 @@ final class RecordFile {
   /** No record here arrived after this {@link Catalog#mark}. Decision thread only. */
   long mark;
 
-  RecordFile(FileSummary summary, BlockIndex index, Filter filter, Disk.File file) {
+  RecordFile(FileSummary summary, BlockIndex index, BloomFilter filter, Disk.File file) {
     this.summary = summary;
     this.index = index;
     this.filter = filter;
@@ -56,7 +56,7 @@ final class RecordFile {
             ByteBuffer.wrap(index, at, Math.min(COPY_BYTES, index.length - at)));
       }
       checksum.update(index);
-      Filter filter = new Filter(environment.memory(), summary.filterBytes());
+      BloomFilter filter = new BloomFilter(environment.memory(), summary.filterBytes());
       byte[] buffer = new byte[(int) Math.min(COPY_BYTES, filter.bytes())];
       for (long at = 0; at < filter.bytes(); at += buffer.length) {
         int length = (int) Math.min(buffer.length, filter.bytes() - at);

@@ -21,7 +21,7 @@ final class RecordFileWriter {
   private final int blockBytes;
   private final Disk.File file;
   private final Appender appender;
-  private final Filter filter;
+  private final BloomFilter filter;
   private final Blocks.Writer blocks;
   private final ByteWriter index = new ByteWriter();
   private final long[] hashes = new long[HASH_BATCH];
@@ -44,7 +44,7 @@ final class RecordFileWriter {
     this.blockBytes = blockBytes;
     file = disk.open(RecordFile.NAMES.of(id));
     appender = new Appender(file);
-    filter = Filter.forRecords(environment.memory(), expectedRecords);
+    filter = BloomFilter.forRecords(environment.memory(), expectedRecords);
     blocks = new Blocks.Writer(windowMs);
   }
 

@@ -2,7 +2,7 @@ package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
-import io.tallyhall.api.bytes.Warmth;
+import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
@@ -48,7 +48,7 @@ public final class RecordStore implements KeyRecords {
   private final StorageSettings settings;
   private final Catalog catalog;
   private final RecentRecords recent;
-  private final Finder finder;
+  private final RecordFinder finder;
   private final long[] warmHashes = new long[64];
 
   private final Merger merger;
@@ -62,9 +62,9 @@ public final class RecordStore implements KeyRecords {
     this.environment = environment;
     this.settings = settings;
     catalog = new Catalog(environment);
-    FiledTables kept = new FiledTables(environment.clock());
+    FlushedTables kept = new FlushedTables(environment.clock());
     recent = new RecentRecords(environment, settings, catalog, kept);
-    finder = new Finder(environment.workers(), catalog, kept);
+    finder = new RecordFinder(environment.workers(), catalog, kept);
     merger = new Merger(environment, settings, catalog, () -> freeBytes);
     retention = new Retention(catalog, environment.clock(), retentionMs);
     catalog.onChange(merger::plan);
@@ -117,9 +117,9 @@ public final class RecordStore implements KeyRecords {
     for (int i = 0; i < warmed; i++) {
       warmHashes[i] = Row.hash(positions[i]);
     }
-    Warmth.keep(recent.warm(warmHashes, warmed));
-    for (Filter filter : catalog.filters()) {
-      Warmth.keep(filter.warm(warmHashes, warmed));
+    Prefetch.keep(recent.warm(warmHashes, warmed));
+    for (BloomFilter filter : catalog.filters()) {
+      Prefetch.keep(filter.warm(warmHashes, warmed));
     }
   }
 

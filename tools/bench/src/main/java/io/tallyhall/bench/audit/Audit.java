@@ -12,7 +12,7 @@ public final class Audit {
 
   private final AuditSettings settings;
   private final List<Account> accounts = new ArrayList<>();
-  private final List<Witness> witnesses = new ArrayList<>();
+  private final List<HistoryRecorder> witnesses = new ArrayList<>();
 
   public Audit(AuditSettings settings) {
     this.settings = settings;
@@ -24,15 +24,15 @@ public final class Audit {
     return accounts.getLast();
   }
 
-  public Witness witness() {
-    witnesses.add(new Witness(settings));
+  public HistoryRecorder witness() {
+    witnesses.add(new HistoryRecorder(settings));
     return witnesses.getLast();
   }
 
   /** Call once, when every witness's thread has stopped. */
   public Verdict finish(int seconds) {
     Findings findings = new Findings();
-    for (Witness witness : witnesses) {
+    for (HistoryRecorder witness : witnesses) {
       witness.openKeys().forEach(KeyStory::finish);
       findings.add(witness.findings);
     }
@@ -58,13 +58,13 @@ public final class Audit {
               .map(limit -> new EvidenceCollector(account, limit, settingsFor(account)))
               .toArray(EvidenceCollector[]::new);
     }
-    for (Witness witness : witnesses) {
+    for (HistoryRecorder witness : witnesses) {
       witness.facts.forEach(
           (kind, account, limit, amount, _, _, _) ->
               collectors[account][limit].preview(kind, amount));
       witness.reads.forEach(read -> about(read, collectors, EvidenceCollector::keepTimes));
     }
-    for (Witness witness : witnesses) {
+    for (HistoryRecorder witness : witnesses) {
       witness.facts.forEach(
           (kind, account, limit, amount, decidedAtMs, from, to) ->
               collectors[account][limit].add(kind, amount, decidedAtMs, from, to));
@@ -82,7 +82,9 @@ public final class Audit {
   }
 
   private static void about(
-      Witness.Read read, EvidenceCollector[][] collectors, Consumer<EvidenceCollector> action) {
+      HistoryRecorder.Read read,
+      EvidenceCollector[][] collectors,
+      Consumer<EvidenceCollector> action) {
     int limit = read.account().indexOf(read.usage().name());
     if (limit >= 0) {
       action.accept(collectors[read.account().id][limit]);

@@ -72,7 +72,7 @@ final class EvidenceCollector {
     }
   }
 
-  void add(Witness.Read read, Findings findings) {
+  void add(HistoryRecorder.Read read, Findings findings) {
     LimitUsage usage = read.usage();
     enter(usage.periodStartMs());
     if (limit.spec().period() != PeriodKind.LIFETIME

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The part of a key's story that is about its hold: it ends once, in one way, for a reason. */
 final class HoldStory {
   private final KeyStory key;
-  private final Witness witness;
+  private final HistoryRecorder witness;
   private final Account account;
 
   private long longestTtlNanos;
@@ -44,7 +44,7 @@ final class HoldStory {
   private boolean lookedUp;
   private boolean reported;
 
-  HoldStory(KeyStory key, Witness witness, Account account) {
+  HoldStory(KeyStory key, HistoryRecorder witness, Account account) {
     this.key = key;
     this.witness = witness;
     this.account = account;

@@ -23,7 +23,7 @@ public final class KeyStory {
   @Nullable KeyStory older;
   @Nullable KeyStory newer;
 
-  private final Witness witness;
+  private final HistoryRecorder witness;
   private final Account account;
   private final String key;
 
@@ -52,7 +52,7 @@ public final class KeyStory {
   private Amounts shortfall = Amounts.NONE;
   private boolean finished;
 
-  KeyStory(Witness witness, Account account, String key) {
+  KeyStory(HistoryRecorder witness, Account account, String key) {
     this.witness = witness;
     this.account = account;
     this.key = key;

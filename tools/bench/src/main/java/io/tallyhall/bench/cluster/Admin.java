@@ -1,6 +1,6 @@
 package io.tallyhall.bench.cluster;
 
-import io.tallyhall.bench.json.Json;
+import io.tallyhall.bench.json.StrictJson;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -42,7 +42,7 @@ public final class Admin {
         HttpRequest.newBuilder(node.resolve(path))
             .timeout(CHANGE_TIMEOUT)
             .header("Content-Type", "application/json")
-            .POST(HttpRequest.BodyPublishers.ofString(Json.MAPPER.writeValueAsString(body))));
+            .POST(HttpRequest.BodyPublishers.ofString(StrictJson.MAPPER.writeValueAsString(body))));
   }
 
   private String send(HttpRequest.Builder builder) throws IOException, InterruptedException {

@@ -7,7 +7,7 @@ import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.bench.audit.KeyStory;
 import io.tallyhall.bench.plan.Tenant;
-import io.tallyhall.bench.stats.Traffic;
+import io.tallyhall.bench.stats.CallKind;
 import io.tallyhall.bench.workload.Client;
 import io.tallyhall.bench.workload.Group;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ final class FirstCall extends KeyedCall {
   private List<Sequel> sequels = List.of();
 
   private FirstCall(GroupLoad load, Decide request, KeyStory story, long startAt) {
-    super(load, Traffic.DECISIONS, request, request.position(), story, startAt);
+    super(load, CallKind.DECISIONS, request, request.position(), story, startAt);
   }
 
   /** Makes all the request's draws now, so that they do not depend on the order of answers. */
@@ -103,7 +103,7 @@ final class FirstCall extends KeyedCall {
 
   private void resendAt(long at, Decide request) {
     load.unlessOver(
-        at, () -> new KeyedCall(load, Traffic.RESENDS, request, position, story, at).start());
+        at, () -> new KeyedCall(load, CallKind.RESENDS, request, position, story, at).start());
   }
 
   private void settleAt(long at, Decide request) {
@@ -111,7 +111,7 @@ final class FirstCall extends KeyedCall {
     load.lane.timers.at(
         at,
         () -> {
-          new KeyedCall(load, Traffic.SETTLEMENTS, request, position, story, at).start();
+          new KeyedCall(load, CallKind.SETTLEMENTS, request, position, story, at).start();
           load.lane.unfinished--;
         });
   }

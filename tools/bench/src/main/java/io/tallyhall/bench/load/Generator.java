@@ -7,7 +7,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhall.bench.plan.GroupPlan;
-import io.tallyhall.bench.plan.Plan;
+import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.plan.Tenant;
 import io.tallyhall.bench.stats.GroupStats;
 import io.tallyhall.client.LoopClient;
@@ -44,17 +44,17 @@ public final class Generator implements AutoCloseable {
 
   /** Makes one workspace's errands, on the thread of the lane that will send them. */
   public interface TenantErrands {
-    Stream<Errand> of(Lane lane, GroupPlan group, Tenant tenant);
+    Stream<UnmeasuredCall> of(Lane lane, GroupPlan group, Tenant tenant);
   }
 
-  private final Plan plan;
+  private final RunPlan plan;
   private final EventLoopGroup loops;
   private final List<Lane> lanes = new ArrayList<>();
   private final Thread pacer = Thread.ofPlatform().name("pacer").daemon().unstarted(this::pace);
   private volatile boolean closed;
   private volatile long zeroNanos;
 
-  public Generator(Plan plan, LoadSettings settings) {
+  public Generator(RunPlan plan, LoadSettings settings) {
     this.plan = plan;
     loops =
         new MultiThreadIoEventLoopGroup(
@@ -118,11 +118,11 @@ public final class Generator implements AutoCloseable {
   }
 
   /** Runs each lane's errands, which it makes on its own thread, and waits for all. */
-  public void run(Function<Lane, Iterator<Errand>> errands) {
+  public void run(Function<Lane, Iterator<UnmeasuredCall>> errands) {
     int window = ERRANDS_UNDER_WAY / lanes.size();
     onLanes(
             lane -> {
-              ErrandRunner runner = new ErrandRunner(lane, errands.apply(lane), window);
+              UnmeasuredCalls runner = new UnmeasuredCalls(lane, errands.apply(lane), window);
               runner.fill();
               return runner.done;
             })
@@ -134,7 +134,7 @@ public final class Generator implements AutoCloseable {
     run(lane -> plan.groups.stream().flatMap(group -> errandsOn(lane, group, errands)).iterator());
   }
 
-  private Stream<Errand> errandsOn(Lane lane, GroupPlan group, TenantErrands errands) {
+  private Stream<UnmeasuredCall> errandsOn(Lane lane, GroupPlan group, TenantErrands errands) {
     List<Tenant> ours = group.ours();
     return IntStream.iterate(lane.index, i -> i < ours.size(), i -> i + lanes.size())
         .mapToObj(ours::get)
@@ -173,12 +173,12 @@ public final class Generator implements AutoCloseable {
   }
 
   /** How a group stands shortly after one of its seconds. */
-  public Glimpse peek(String group, int second) {
+  public SecondSample peek(String group, int second) {
     return onLanes(
             lane -> Optional.ofNullable(lane.groups.get(group)).map(it -> it.glimpse(second)))
         .stream()
         .flatMap(Optional::stream)
-        .reduce(Glimpse::plus)
+        .reduce(SecondSample::plus)
         .orElseThrow();
   }
 

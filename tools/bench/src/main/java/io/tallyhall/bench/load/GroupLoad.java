@@ -8,8 +8,8 @@ import io.tallyhall.api.Request.Decide;
 import io.tallyhall.bench.audit.KeyStory;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.Tenant;
+import io.tallyhall.bench.stats.CallKind;
 import io.tallyhall.bench.stats.GroupStats;
-import io.tallyhall.bench.stats.Traffic;
 import io.tallyhall.bench.workload.Client;
 import io.tallyhall.bench.workload.Group;
 import io.tallyhall.client.LoopClient;
@@ -59,7 +59,7 @@ final class GroupLoad {
     Tenant tenant = plan.pickByHistory(draws);
     String key = plan.historyKey(tenant, draws.nextLong(tenant.history));
     Decide request = Decide.charge(tenant.workspace(), key, plan.historyAmounts);
-    new Call(this, Traffic.RESENDS, request, request.position(), startAt) {
+    new LoadCall(this, CallKind.RESENDS, request, request.position(), startAt) {
       @Override
       void audit(Answer answer, long sentAt, long now) {
         lane.witness.replayed(tenant.account, key, answer);
@@ -88,12 +88,12 @@ final class GroupLoad {
 
   void sendOrphan(Tenant tenant, Decide request, long startAt) {
     KeyStory story = lane.witness.newKey(tenant.account, request.key());
-    new KeyedCall(this, Traffic.RESENDS, request, request.position(), story, startAt).start();
+    new KeyedCall(this, CallKind.RESENDS, request, request.position(), story, startAt).start();
   }
 
-  Glimpse glimpse(int second) {
-    return new Glimpse(
-        stats.inSecond(Traffic.DECISIONS, second, lane.warmupNanos / 1e9),
+  SecondSample glimpse(int second) {
+    return new SecondSample(
+        stats.inSecond(CallKind.DECISIONS, second, lane.warmupNanos / 1e9),
         stats.decisions.inSecond(second),
         stats.refusals.inSecond(second),
         waiting);
@@ -118,7 +118,7 @@ final class GroupLoad {
   private void check(Tenant tenant, long startAt) {
     Amounts amounts = plan.amounts(plan.group.amount().draw(draws), 0);
     Decide request = Decide.check(tenant.workspace(), amounts);
-    new Call(this, Traffic.READS, request, request.position(), startAt) {
+    new LoadCall(this, CallKind.READS, request, request.position(), startAt) {
       @Override
       void audit(Answer answer, long sentAt, long now) {
         lane.witness.checked(tenant.account, amounts, answer, sentAt, now);
@@ -128,7 +128,7 @@ final class GroupLoad {
 
   private void readUsage(Tenant tenant, long startAt) {
     Request request = new Request.ReadUsage(tenant.workspace(), null);
-    new Call(this, Traffic.READS, request, request.position(), startAt) {
+    new LoadCall(this, CallKind.READS, request, request.position(), startAt) {
       @Override
       void audit(Answer answer, long sentAt, long now) {
         if (answer instanceof Answer.Usage usage) {

@@ -4,16 +4,16 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.bench.audit.KeyStory;
-import io.tallyhall.bench.stats.Traffic;
+import io.tallyhall.bench.stats.CallKind;
 
 /** A call with a key, whose attempts and answers all go into that key's story. */
-class KeyedCall extends Call {
+class KeyedCall extends LoadCall {
   final Request.Decide decide;
   final KeyStory story;
 
   KeyedCall(
       GroupLoad load,
-      Traffic kind,
+      CallKind kind,
       Request.Decide decide,
       Position position,
       KeyStory story,

@@ -2,9 +2,9 @@ package io.tallyhall.bench.load;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.tallyhall.bench.audit.Witness;
+import io.tallyhall.bench.audit.HistoryRecorder;
 import io.tallyhall.bench.plan.GroupPlan;
-import io.tallyhall.bench.plan.Plan;
+import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.workload.Event;
 import io.tallyhall.bench.workload.RateCurve;
 import io.tallyhall.client.LoopClient;
@@ -26,7 +26,7 @@ public final class Lane {
   private static final int KEY_NUMBER_BITS = 40;
 
   public final int index;
-  public final Witness witness;
+  public final HistoryRecorder witness;
 
   final EventLoop loop;
   final LoadSettings settings;
@@ -42,7 +42,7 @@ public final class Lane {
   /** Calls under way, and holds that are yet to be settled. */
   long unfinished;
 
-  private final Plan plan;
+  private final RunPlan plan;
   private final SplittableRandom seeds;
   private final List<Arrivals> arrivals = new ArrayList<>();
   private final AtomicBoolean nudged = new AtomicBoolean();
@@ -52,7 +52,7 @@ public final class Lane {
   private long zeroMs;
   private long lastKeyNumber;
 
-  Lane(int index, EventLoop loop, Plan plan, LoadSettings settings) {
+  Lane(int index, EventLoop loop, RunPlan plan, LoadSettings settings) {
     this.index = index;
     this.loop = loop;
     this.plan = plan;

@@ -8,7 +8,7 @@ import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Rules;
 import io.tallyhall.bench.audit.Account;
 import io.tallyhall.bench.workload.Group;
-import io.tallyhall.bench.workload.Keys;
+import io.tallyhall.bench.workload.KeyShapes;
 import io.tallyhall.bench.workload.Weights;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,14 +31,14 @@ public final class GroupPlan {
   public final List<LimitSpec> specs = new ArrayList<>();
   public final Amounts historyAmounts;
 
-  private final Plan plan;
+  private final RunPlan plan;
   private final String keyHead;
   private final double stretchS;
   private final Weights[] traffic;
   private final int[] hottest;
   private final Weights history;
 
-  GroupPlan(Plan plan, Group group, Popularity popularity, Tenant.Sender[] senders, long seed) {
+  GroupPlan(RunPlan plan, Group group, Popularity popularity, Tenant.Sender[] senders, long seed) {
     this.plan = plan;
     this.group = group;
     keyHead = group.keys().head();
@@ -112,7 +112,7 @@ public final class GroupPlan {
 
   /** A fresh key; {@code unique} is above any history's numbers, and never given twice. */
   public String newKey(Tenant tenant, long unique, long epochMs) {
-    if (group.keys().shape() != Keys.Shape.SEQUENTIAL) {
+    if (group.keys().shape() != KeyShapes.Shape.SEQUENTIAL) {
       return key(tenant, unique, epochMs);
     }
     long count = tenant.sequence.getAndIncrement();

@@ -1,9 +1,9 @@
 package io.tallyhall.bench.report;
 
 import io.tallyhall.bench.audit.Findings;
-import io.tallyhall.bench.stats.Calls;
+import io.tallyhall.bench.stats.CallKind;
+import io.tallyhall.bench.stats.CallStats;
 import io.tallyhall.bench.stats.GroupStats;
-import io.tallyhall.bench.stats.Traffic;
 import io.tallyhall.bench.stats.Waits;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -62,7 +62,7 @@ public record GroupReport(
       List<Long> refusals,
       List<Long> denials,
       List<Long> unspent,
-      List<Outcome.Spread> spread) {}
+      List<PartResult.Spread> spread) {}
 
   /** By when they happened. Refusals and retries are of all calls. */
   public record ByTenth(List<Long> decisions, List<Long> refusals, List<Long> retries) {}
@@ -70,11 +70,11 @@ public record GroupReport(
   static GroupReport of(
       GroupStats stats,
       Findings.Tally tally,
-      List<Outcome.Spread> spread,
-      Outcome.Setting setting) {
-    Calls all = stats.total(Traffic.DECISIONS);
-    Waits timed = timed(stats, Traffic.DECISIONS, setting);
-    List<Calls> seconds = seconds(stats, Traffic.DECISIONS, setting);
+      List<PartResult.Spread> spread,
+      PartResult.Setting setting) {
+    CallStats all = stats.total(CallKind.DECISIONS);
+    Waits timed = timed(stats, CallKind.DECISIONS, setting);
+    List<CallStats> seconds = seconds(stats, CallKind.DECISIONS, setting);
     long refused = setting.libraryResends() ? stats.libraryTurnedAway : all.refused;
     long further = setting.libraryResends() ? stats.libraryResends : all.furtherAttemptsOfRefused;
     return new GroupReport(
@@ -88,16 +88,16 @@ public record GroupReport(
         timed.percentileMs(99),
         timed.percentileMs(99.9),
         timed.percentileMs(100),
-        percentiles(stats.afterWarmup(Traffic.DECISIONS, setting.warmupS()), 99).stream()
+        percentiles(stats.afterWarmup(CallKind.DECISIONS, setting.warmupS()), 99).stream()
             .reduce(0.0, Math::max),
         attemptsPerDecision(all),
         all.moving,
         all.busy,
         all.timeouts,
         new Storm(refused, ratio(further, refused), rounded(stats.lastRefusedDecidedAt / 1e9)),
-        other(stats, Traffic.READS, setting),
-        other(stats, Traffic.RESENDS, setting),
-        other(stats, Traffic.SETTLEMENTS, setting),
+        other(stats, CallKind.READS, setting),
+        other(stats, CallKind.RESENDS, setting),
+        other(stats, CallKind.SETTLEMENTS, setting),
         percentiles(seconds, 99),
         new BySecond(
             counts(seconds, it -> it.waits.decided()),
@@ -118,8 +118,8 @@ public record GroupReport(
     return Math.round(value * 1_000) / 1e3;
   }
 
-  private static Other other(GroupStats stats, Traffic kind, Outcome.Setting setting) {
-    Calls all = stats.total(kind);
+  private static Other other(GroupStats stats, CallKind kind, PartResult.Setting setting) {
+    CallStats all = stats.total(kind);
     Waits timed = timed(stats, kind, setting);
     return new Other(
         all.waits.decided(),
@@ -132,27 +132,28 @@ public record GroupReport(
         percentiles(seconds(stats, kind, setting), 99));
   }
 
-  private static Waits timed(GroupStats stats, Traffic kind, Outcome.Setting setting) {
+  private static Waits timed(GroupStats stats, CallKind kind, PartResult.Setting setting) {
     Waits sum = new Waits();
     stats.afterWarmup(kind, setting.warmupS()).forEach(calls -> sum.add(calls.waits));
     return sum;
   }
 
-  private static List<Calls> seconds(GroupStats stats, Traffic kind, Outcome.Setting setting) {
+  private static List<CallStats> seconds(
+      GroupStats stats, CallKind kind, PartResult.Setting setting) {
     return IntStream.range(0, (int) Math.ceil(setting.durationS()))
         .mapToObj(second -> stats.inSecond(kind, second, setting.warmupS()))
         .toList();
   }
 
-  private static List<Double> percentiles(List<Calls> seconds, double percent) {
+  private static List<Double> percentiles(List<CallStats> seconds, double percent) {
     return seconds.stream().map(calls -> calls.waits.percentileMs(percent)).toList();
   }
 
-  private static List<Long> counts(List<Calls> seconds, ToLongFunction<Calls> count) {
+  private static List<Long> counts(List<CallStats> seconds, ToLongFunction<CallStats> count) {
     return seconds.stream().map(count::applyAsLong).toList();
   }
 
-  private static double attemptsPerDecision(Calls calls) {
+  private static double attemptsPerDecision(CallStats calls) {
     return ratio(calls.attempts, calls.waits.decided());
   }
 

@@ -1,6 +1,6 @@
 package io.tallyhall.bench.report;
 
-import io.tallyhall.bench.json.Json;
+import io.tallyhall.bench.json.StrictJson;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import org.apache.commons.io.IOUtils;
@@ -14,7 +14,7 @@ public final class HtmlPage {
 
   public static String of(Report report) throws IOException {
     // With every < escaped, no name in a workload can end the script that holds it.
-    String json = Json.MAPPER.writeValueAsString(report).replace("<", "\\u003c");
+    String json = StrictJson.MAPPER.writeValueAsString(report).replace("<", "\\u003c");
     return resource(OWN + "report.html")
         .replace("/*STYLE*/", resource(UPLOT + "uPlot.min.css"))
         .replace("/*SCRIPT*/", resource(UPLOT + "uPlot.iife.min.js") + resource(OWN + "report.js"))

@@ -24,7 +24,7 @@ public record Report(
     List<String> skipped,
     AuditSummary audit,
     GeneratorSummary generator,
-    List<Outcome.Happening> events,
+    List<PartResult.Happening> events,
     Map<String, GroupReport> groups) {
 
   public record AuditSummary(

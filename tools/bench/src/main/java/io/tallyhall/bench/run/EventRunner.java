@@ -8,13 +8,13 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.bench.audit.Account;
-import io.tallyhall.bench.cluster.Cluster;
-import io.tallyhall.bench.cluster.Server;
-import io.tallyhall.bench.load.Errand;
+import io.tallyhall.bench.cluster.TargetCluster;
+import io.tallyhall.bench.cluster.TargetNode;
 import io.tallyhall.bench.load.Generator;
 import io.tallyhall.bench.load.Lane;
+import io.tallyhall.bench.load.UnmeasuredCall;
 import io.tallyhall.bench.plan.GroupPlan;
-import io.tallyhall.bench.plan.Plan;
+import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.plan.Tenant;
 import io.tallyhall.bench.workload.Event;
 import java.io.IOException;
@@ -28,19 +28,19 @@ import java.util.stream.Stream;
  * beside later events. The first part acts on the cluster, and each part on its own workspaces.
  */
 final class EventRunner {
-  private final Plan plan;
-  private final Cluster cluster;
+  private final RunPlan plan;
+  private final TargetCluster cluster;
   private final Generator generator;
-  private final Happenings happenings;
+  private final EventLog happenings;
   private final ExecutorService threads;
   private final Shards shards;
   private final Faults faults;
 
   EventRunner(
-      Plan plan,
-      Cluster cluster,
+      RunPlan plan,
+      TargetCluster cluster,
       Generator generator,
-      Happenings happenings,
+      EventLog happenings,
       ExecutorService threads) {
     this.plan = plan;
     this.cluster = cluster;
@@ -93,7 +93,7 @@ final class EventRunner {
     }
   }
 
-  private void inflict(Event.OnServer fault, Server server) throws IOException {
+  private void inflict(Event.OnServer fault, TargetNode server) throws IOException {
     String name = server.name;
     switch (fault) {
       // These three return at once, and the next event must see what they did.
@@ -135,18 +135,19 @@ final class EventRunner {
                 : Stream.of());
   }
 
-  private static Errand resize(Lane lane, LimitSpec spec, Tenant tenant, Event.SetLimit set) {
+  private static UnmeasuredCall resize(
+      Lane lane, LimitSpec spec, Tenant tenant, Event.SetLimit set) {
     long size = Math.min(Rules.MAX_AMOUNT, Math.round(tenant.sizes[set.limit()] * set.factor()));
     tenant.sizes[set.limit()] = size;
     Account.Change change = tenant.account.put(spec.meter(), spec, size, lane.now());
     long changeId = ThreadLocalRandom.current().nextLong();
-    return Errand.expecting(
+    return UnmeasuredCall.expecting(
         Status.OK,
         new Request.PutLimit(tenant.workspace(), spec.meter(), spec, size, null, changeId),
         (_, _, now) -> change.acknowledge(now));
   }
 
-  private void begin(String what, Happenings.Action action) {
+  private void begin(String what, EventLog.Action action) {
     threads.execute(() -> happenings.perform(what, action));
   }
 }

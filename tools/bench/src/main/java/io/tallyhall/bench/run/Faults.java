@@ -1,8 +1,8 @@
 package io.tallyhall.bench.run;
 
-import io.tallyhall.bench.cluster.Cluster;
-import io.tallyhall.bench.cluster.NodeProcess;
-import io.tallyhall.bench.cluster.Server;
+import io.tallyhall.bench.cluster.TargetCluster;
+import io.tallyhall.bench.cluster.TargetNode;
+import io.tallyhall.bench.cluster.TargetProcess;
 import io.tallyhall.bench.workload.Event;
 import java.io.IOException;
 import java.util.Locale;
@@ -14,30 +14,31 @@ public final class Faults {
     void run() throws IOException, InterruptedException;
   }
 
-  private final Cluster cluster;
+  private final TargetCluster cluster;
 
-  public Faults(Cluster cluster) {
+  public Faults(TargetCluster cluster) {
     this.cluster = cluster;
   }
 
-  public void pause(Server server, double forS) throws IOException, InterruptedException {
-    NodeProcess process = server.process();
+  public void pause(TargetNode server, double forS) throws IOException, InterruptedException {
+    TargetProcess process = server.process();
     during(server, forS, process::pause, process::resume);
   }
 
-  public void partition(Server server, Event.CutFrom from, double forS)
+  public void partition(TargetNode server, Event.CutFrom from, double forS)
       throws IOException, InterruptedException {
     Map<String, ?> cut =
         Map.of("from", from.name().toLowerCase(Locale.ROOT), "for_ms", millis(forS));
     during(server, forS, () -> cluster.post(server, "/v1/testing/partition", cut), () -> {});
   }
 
-  public void skew(Server server, long ms, double forS) throws IOException, InterruptedException {
+  public void skew(TargetNode server, long ms, double forS)
+      throws IOException, InterruptedException {
     cluster.post(server, "/v1/testing/skew", Map.of("ms", ms, "for_ms", millis(forS)));
     Thread.sleep(millis(forS));
   }
 
-  private static void during(Server server, double forS, Step begin, Step end)
+  private static void during(TargetNode server, double forS, Step begin, Step end)
       throws IOException, InterruptedException {
     server.troubles.incrementAndGet();
     try {

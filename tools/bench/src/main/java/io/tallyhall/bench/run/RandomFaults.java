@@ -1,12 +1,12 @@
 package io.tallyhall.bench.run;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.tallyhall.bench.cluster.Cluster;
 import io.tallyhall.bench.cluster.Folders;
-import io.tallyhall.bench.cluster.Server;
+import io.tallyhall.bench.cluster.TargetCluster;
+import io.tallyhall.bench.cluster.TargetNode;
 import io.tallyhall.bench.load.Generator;
 import io.tallyhall.bench.plan.GroupPlan;
-import io.tallyhall.bench.plan.Plan;
+import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.workload.Event;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,10 +42,10 @@ public final class RandomFaults {
   private static final long[] SKEWS_MS = {-172_800_000, -5_000, 5_000, 172_800_000};
   private static final int MOST_WAYS = 24;
 
-  private final Plan plan;
-  private final Cluster cluster;
+  private final RunPlan plan;
+  private final TargetCluster cluster;
   private final Generator generator;
-  private final Happenings happenings;
+  private final EventLog happenings;
   private final Faults faults;
   private final Shards shards;
   private final Random random;
@@ -54,7 +54,7 @@ public final class RandomFaults {
 
   /** Splits and moves fall on the plan's first group. */
   public RandomFaults(
-      Plan plan, Cluster cluster, Generator generator, Happenings happenings, long seed) {
+      RunPlan plan, TargetCluster cluster, Generator generator, EventLog happenings, long seed) {
     this.plan = plan;
     this.cluster = cluster;
     this.generator = generator;
@@ -80,9 +80,9 @@ public final class RandomFaults {
   }
 
   private void deal(Kind kind) throws IOException, InterruptedException {
-    List<Server> shuffled = new ArrayList<>(cluster.servers);
+    List<TargetNode> shuffled = new ArrayList<>(cluster.servers);
     Collections.shuffle(shuffled, random);
-    Server victim = shuffled.getFirst();
+    TargetNode victim = shuffled.getFirst();
     String name = victim.name;
     double forS = random.nextDouble(0.2, 4);
     switch (kind) {
@@ -115,31 +115,31 @@ public final class RandomFaults {
     }
   }
 
-  private void crash(List<Server> victims, double forS) {
+  private void crash(List<TargetNode> victims, double forS) {
     happenings.perform(
         "kill and restart " + victims.stream().map(it -> it.name).collect(Collectors.joining(", ")),
         () -> {
-          for (Server victim : victims) {
+          for (TargetNode victim : victims) {
             victim.process().kill();
           }
           Thread.sleep(Math.round(forS * 1_000));
-          for (Server victim : victims) {
+          for (TargetNode victim : victims) {
             victim.process().restart();
           }
         });
   }
 
-  private void crashDuring(String what, Happenings.Action change, double forS)
+  private void crashDuring(String what, EventLog.Action change, double forS)
       throws IOException, InterruptedException {
     String role = random.nextBoolean() ? "leader:" : "follower:";
-    Server victim = shards.choose(role + hot.group.name(), 0);
+    TargetNode victim = shards.choose(role + hot.group.name(), 0);
     Thread changing = Thread.startVirtualThread(() -> happenings.perform(what, change));
     Thread.sleep(random.nextInt(100));
     crash(List.of(victim), forS);
     changing.join();
   }
 
-  private void restore(Server victim, double ageS) throws IOException, InterruptedException {
+  private void restore(TargetNode victim, double ageS) throws IOException, InterruptedException {
     Path copy = Files.createTempDirectory("tallyhall-old-disk");
     try {
       victim.process().backUp(copy);
@@ -165,7 +165,7 @@ public final class RandomFaults {
   }
 
   private Optional<String> trouble() throws IOException, InterruptedException {
-    for (Server server : cluster.servers) {
+    for (TargetNode server : cluster.servers) {
       if (!server.isRunning()) {
         throw new IOException(server.name + " stopped by itself");
       }

@@ -2,12 +2,12 @@ package io.tallyhall.bench.run;
 
 import io.tallyhall.bench.audit.Audit;
 import io.tallyhall.bench.audit.AuditSettings;
-import io.tallyhall.bench.cluster.Cluster;
+import io.tallyhall.bench.cluster.TargetCluster;
 import io.tallyhall.bench.load.Generator;
 import io.tallyhall.bench.load.LoadSettings;
 import io.tallyhall.bench.plan.Part;
-import io.tallyhall.bench.plan.Plan;
-import io.tallyhall.bench.report.Outcome;
+import io.tallyhall.bench.plan.RunPlan;
+import io.tallyhall.bench.report.PartResult;
 import io.tallyhall.bench.workload.Event;
 import io.tallyhall.bench.workload.Group;
 import io.tallyhall.bench.workload.Workload;
@@ -26,7 +26,7 @@ public final class Run {
   public interface Sideshow {
     Sideshow NONE = (_, _, _) -> {};
 
-    void run(Plan plan, Generator generator, Happenings happenings)
+    void run(RunPlan plan, Generator generator, EventLog happenings)
         throws IOException, InterruptedException;
   }
 
@@ -45,12 +45,12 @@ public final class Run {
 
   private final Workload workload;
   private final RunOptions options;
-  private final Cluster cluster;
+  private final TargetCluster cluster;
   private final PrintStream out;
   private final Part part;
   private final AuditSettings auditSettings;
 
-  public Run(Workload workload, RunOptions options, Cluster cluster, PrintStream out) {
+  public Run(Workload workload, RunOptions options, TargetCluster cluster, PrintStream out) {
     this.workload = workload;
     this.options = options;
     this.cluster = cluster;
@@ -70,7 +70,7 @@ public final class Run {
   }
 
   /** Where limits are anchored to time zero and set-up overruns it, all starts again, later. */
-  public Outcome perform(Sideshow sideshow) throws IOException, InterruptedException {
+  public PartResult perform(Sideshow sideshow) throws IOException, InterruptedException {
     HeapRoom.prepare(peakRate(), workload.durationS());
     if (options.rehearsalS > 0) {
       rehearse();
@@ -83,8 +83,8 @@ public final class Run {
       long periodsBeginMs =
           (given ? zeroMs - LONGEST_SET_UP.toMillis() : beganMs) - CLOCK_MARGIN_MS;
       String name = "b" + Long.toString(zeroMs, Character.MAX_RADIX);
-      Plan plan =
-          new Plan(
+      RunPlan plan =
+          new RunPlan(
               workload,
               options.scale,
               part,
@@ -95,7 +95,7 @@ public final class Run {
       try (Generator generator = generator(plan)) {
         new SetUp(plan, cluster, generator, out).run();
         long earliestMs = System.currentTimeMillis() + LEAD_MS;
-        if (!given && !Plan.needsFixedZero(workload)) {
+        if (!given && !RunPlan.needsFixedZero(workload)) {
           return load(plan, generator, earliestMs, sideshow);
         } else if (earliestMs <= zeroMs) {
           return load(plan, generator, zeroMs, sideshow);
@@ -114,8 +114,8 @@ public final class Run {
     out.println("rehearsing for " + options.rehearsalS + " s");
     long nowMs = System.currentTimeMillis();
     String name = "r" + Long.toString(nowMs, Character.MAX_RADIX) + "-" + part.number();
-    Plan plan =
-        new Plan(
+    RunPlan plan =
+        new RunPlan(
             workload.rehearsal(options.rehearsalS),
             options.scale / part.of(),
             Part.WHOLE,
@@ -130,17 +130,17 @@ public final class Run {
     }
   }
 
-  private Generator generator(Plan plan) {
+  private Generator generator(RunPlan plan) {
     return new Generator(
         plan,
         new LoadSettings(
             cluster.clientSettings(), lanes(), options.libraryResends, options.shareConnections));
   }
 
-  private Outcome load(Plan plan, Generator generator, long zeroMs, Sideshow sideshow)
+  private PartResult load(RunPlan plan, Generator generator, long zeroMs, Sideshow sideshow)
       throws InterruptedException {
-    Happenings happenings = new Happenings(generator, out);
-    Progress progress = new Progress(plan, cluster, generator, out);
+    EventLog happenings = new EventLog(generator, out);
+    ProgressPrinter progress = new ProgressPrinter(plan, cluster, generator, out);
     plan.startsAt(zeroMs);
     generator.start(zeroMs);
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
@@ -161,15 +161,15 @@ public final class Run {
       threads.shutdownNow();
     }
     threads.close();
-    WindUp windUp = new WindUp(plan, generator);
+    Reconciliation windUp = new Reconciliation(plan, generator);
     attempt(happenings, windUp::settleKeys);
     Thread.sleep(part.of() == 1 ? 0 : (long) Math.ceil(3 * options.clockErrorMs));
     attempt(happenings, windUp::readUsage);
     generator.close();
     out.println("auditing");
     Audit.Verdict verdict = plan.audit.finish(workload.seconds());
-    Outcome.Setting setting =
-        new Outcome.Setting(
+    PartResult.Setting setting =
+        new PartResult.Setting(
             workload.name(),
             options.scale,
             workload.durationS(),
@@ -179,8 +179,8 @@ public final class Run {
             part.of(),
             options.libraryResends,
             auditSettings);
-    return new Outcome(
-        Outcome.FORMAT,
+    return new PartResult(
+        PartResult.FORMAT,
         setting,
         part.number(),
         cluster.servers.size(),
@@ -208,7 +208,7 @@ public final class Run {
         .sum();
   }
 
-  private static void attempt(Happenings happenings, Happenings.Action action) {
+  private static void attempt(EventLog happenings, EventLog.Action action) {
     try {
       action.run();
     } catch (IOException | InterruptedException | RuntimeException e) {

@@ -8,13 +8,13 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.bench.audit.AuditSettings;
-import io.tallyhall.bench.cluster.Cluster;
-import io.tallyhall.bench.load.Errand;
+import io.tallyhall.bench.cluster.TargetCluster;
 import io.tallyhall.bench.load.Generator;
 import io.tallyhall.bench.load.Lane;
+import io.tallyhall.bench.load.UnmeasuredCall;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.Part;
-import io.tallyhall.bench.plan.Plan;
+import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.plan.Tenant;
 import io.tallyhall.bench.stats.Waits;
 import java.io.IOException;
@@ -40,13 +40,13 @@ import org.jspecify.annotations.Nullable;
 final class SetUp {
   private static final int SPLITS_AT_ONCE = 8;
 
-  private final Plan plan;
-  private final Cluster cluster;
+  private final RunPlan plan;
+  private final TargetCluster cluster;
   private final Generator generator;
   private final PrintStream out;
   private final LongAdder historyCharged = new LongAdder();
 
-  SetUp(Plan plan, Cluster cluster, Generator generator, PrintStream out) {
+  SetUp(RunPlan plan, TargetCluster cluster, Generator generator, PrintStream out) {
     this.plan = plan;
     this.cluster = cluster;
     this.generator = generator;
@@ -68,7 +68,7 @@ final class SetUp {
   }
 
   /** A spread that the file fixes is pinned, so that only events change it. */
-  static void split(Cluster cluster, GroupPlan group, int ways, double stallS)
+  static void split(TargetCluster cluster, GroupPlan group, int ways, double stallS)
       throws IOException, InterruptedException {
     List<Callable<Boolean>> splits = new ArrayList<>();
     for (Tenant tenant : group.tenants.stream().filter(group::keeps).toList()) {
@@ -116,7 +116,7 @@ final class SetUp {
   }
 
   /** Parts that share a workspace all send the same requests, which take effect once. */
-  private Stream<Errand> putLimits(GroupPlan group, Tenant tenant, Waits waits) {
+  private Stream<UnmeasuredCall> putLimits(GroupPlan group, Tenant tenant, Waits waits) {
     return IntStream.range(0, group.specs.size())
         .mapToObj(
             i -> {
@@ -128,12 +128,12 @@ final class SetUp {
               Request put =
                   new Request.PutLimit(
                       tenant.workspace(), spec.meter(), spec, tenant.sizes[i], null, i + 1L);
-              return Errand.expecting(
+              return UnmeasuredCall.expecting(
                   Status.OK, put, (_, sentAt, now) -> waits.record(now - sentAt));
             });
   }
 
-  private Stream<Errand> spend(Lane lane, GroupPlan group, Tenant tenant) {
+  private Stream<UnmeasuredCall> spend(Lane lane, GroupPlan group, Tenant tenant) {
     Map<String, Long> spent = new TreeMap<>();
     Map<String, Long> history = new TreeMap<>();
     for (int i = 0; i < group.specs.size(); i++) {
@@ -152,7 +152,7 @@ final class SetUp {
       return Stream.of();
     }
     Request charge = Decide.charge(tenant.workspace(), "spent beforehand", Amounts.of(spent));
-    return Stream.of(Errand.expecting(Status.ALLOWED, charge, (_, _, _) -> {}));
+    return Stream.of(UnmeasuredCall.expecting(Status.ALLOWED, charge, (_, _, _) -> {}));
   }
 
   private void chargeHistory() {
@@ -172,7 +172,7 @@ final class SetUp {
   }
 
   /** One lane's share of every workspace's history, made one key at a time. */
-  private final class HistoryCharges implements Iterator<Errand> {
+  private final class HistoryCharges implements Iterator<UnmeasuredCall> {
     private final Lane lane;
     private final Iterator<Map.Entry<GroupPlan, Tenant>> workspaces =
         plan.groups.stream()
@@ -200,13 +200,14 @@ final class SetUp {
     }
 
     @Override
-    public Errand next() {
+    public UnmeasuredCall next() {
       GroupPlan group = requireNonNull(current).getKey();
       Tenant tenant = current.getValue();
       Request charge =
           Decide.charge(tenant.workspace(), group.historyKey(tenant, next), group.historyAmounts);
       next += step;
-      return Errand.expecting(Status.ALLOWED, charge, (_, _, _) -> historyCharged.increment());
+      return UnmeasuredCall.expecting(
+          Status.ALLOWED, charge, (_, _, _) -> historyCharged.increment());
     }
   }
 }

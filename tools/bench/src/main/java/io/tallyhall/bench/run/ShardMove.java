@@ -1,9 +1,9 @@
 package io.tallyhall.bench.run;
 
 import io.tallyhall.bench.cluster.Admin;
-import io.tallyhall.bench.cluster.Cluster;
-import io.tallyhall.bench.cluster.Cluster.Range;
-import io.tallyhall.bench.cluster.Server;
+import io.tallyhall.bench.cluster.TargetCluster;
+import io.tallyhall.bench.cluster.TargetCluster.Range;
+import io.tallyhall.bench.cluster.TargetNode;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -22,19 +22,19 @@ final class ShardMove {
 
   private record Step(String from, String to, boolean leaderOnly) {}
 
-  private final Cluster cluster;
+  private final TargetCluster cluster;
   private final Range origin;
   private final double stallS;
   private final List<String> preferred;
   private volatile String destination;
 
-  ShardMove(Cluster cluster, Range origin, double stallS, long seed) throws IOException {
+  ShardMove(TargetCluster cluster, Range origin, double stallS, long seed) throws IOException {
     this.cluster = cluster;
     this.origin = origin;
     this.stallS = stallS;
     preferred =
         new ArrayList<>(
-            cluster.servers.stream().filter(Server::isRunning).map(it -> it.name).toList());
+            cluster.servers.stream().filter(TargetNode::isRunning).map(it -> it.name).toList());
     Collections.shuffle(preferred, new Random(seed));
     destination =
         first(origin)

@@ -1,9 +1,9 @@
 package io.tallyhall.bench.run;
 
-import io.tallyhall.bench.cluster.Cluster;
-import io.tallyhall.bench.cluster.Cluster.Range;
-import io.tallyhall.bench.cluster.Server;
-import io.tallyhall.bench.plan.Plan;
+import io.tallyhall.bench.cluster.TargetCluster;
+import io.tallyhall.bench.cluster.TargetCluster.Range;
+import io.tallyhall.bench.cluster.TargetNode;
+import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.workload.Event;
 import java.io.IOException;
 import java.util.Collections;
@@ -21,23 +21,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds a group's busiest shard, and names the server that an event's role means. */
 final class Shards {
-  private final Plan plan;
-  private final Cluster cluster;
+  private final RunPlan plan;
+  private final TargetCluster cluster;
   private final RandomGenerator random;
 
   /** By group: the latest move, or the shard that the latest split divided. */
   private final Map<String, ShardMove> moves = new ConcurrentHashMap<>();
 
   private final Map<String, Range> divided = new ConcurrentHashMap<>();
-  private @Nullable Server last;
+  private @Nullable TargetNode last;
 
-  Shards(Plan plan, Cluster cluster) {
+  Shards(RunPlan plan, TargetCluster cluster) {
     this.plan = plan;
     this.cluster = cluster;
     random = new Random(plan.workload.seed());
   }
 
-  Server choose(String role, double atS) throws IOException, InterruptedException {
+  TargetNode choose(String role, double atS) throws IOException, InterruptedException {
     int colon = role.indexOf(':');
     String group = role.substring(colon + 1);
     last =
@@ -75,7 +75,7 @@ final class Shards {
   }
 
   /** A split's children are born on their parent's servers, and spread from there. */
-  private Server receiver(String group, double atS) throws IOException, InterruptedException {
+  private TargetNode receiver(String group, double atS) throws IOException, InterruptedException {
     ShardMove move = moves.get(group);
     if (move != null) {
       return cluster.server(move.destination());
@@ -115,8 +115,9 @@ final class Shards {
     return plan.group(group).hottest(atS).workspace();
   }
 
-  private Server any(Predicate<Server> fits) throws IOException {
-    List<Server> found = cluster.servers.stream().filter(Server::isRunning).filter(fits).toList();
+  private TargetNode any(Predicate<TargetNode> fits) throws IOException {
+    List<TargetNode> found =
+        cluster.servers.stream().filter(TargetNode::isRunning).filter(fits).toList();
     if (found.isEmpty()) {
       throw new IOException("no running server has that role");
     }

@@ -9,10 +9,10 @@ import java.util.TreeMap;
 /** One group's figures, kept by one thread and then added to the others'. */
 public final class GroupStats {
   /** By kind, then second of intended start. */
-  public final Map<Traffic, List<Calls>> bySecond = new EnumMap<>(Traffic.class);
+  public final Map<CallKind, List<CallStats>> bySecond = new EnumMap<>(CallKind.class);
 
   /** Calls from the second in which the warm-up ends, but from before its end. */
-  public final Map<Traffic, Calls> lastOfWarmup = new EnumMap<>(Traffic.class);
+  public final Map<CallKind, CallStats> lastOfWarmup = new EnumMap<>(CallKind.class);
 
   /** These three are by when they happened, not by intended start. */
   public Series decisions = new Series();
@@ -35,16 +35,16 @@ public final class GroupStats {
   public final Map<String, Long> unexpected = new TreeMap<>();
 
   /** Where a call that was meant to start then is counted. */
-  public Calls of(Traffic kind, long startNanos, long warmupNanos) {
+  public CallStats of(CallKind kind, long startNanos, long warmupNanos) {
     long second = startNanos / 1_000_000_000;
     return startNanos < warmupNanos && second == warmupNanos / 1_000_000_000
-        ? lastOfWarmup.computeIfAbsent(kind, _ -> new Calls())
+        ? lastOfWarmup.computeIfAbsent(kind, _ -> new CallStats())
         : slot(kind, (int) second);
   }
 
   /** All calls meant to start in that second. */
-  public Calls inSecond(Traffic kind, int second, double warmupS) {
-    Calls sum = new Calls();
+  public CallStats inSecond(CallKind kind, int second, double warmupS) {
+    CallStats sum = new CallStats();
     sum.add(slot(kind, second));
     if (second == (int) warmupS && lastOfWarmup.containsKey(kind)) {
       sum.add(lastOfWarmup.get(kind));
@@ -53,14 +53,14 @@ public final class GroupStats {
   }
 
   /** The calls from the end of the warm-up on, by second. */
-  public List<Calls> afterWarmup(Traffic kind, double warmupS) {
+  public List<CallStats> afterWarmup(CallKind kind, double warmupS) {
     return bySecond.getOrDefault(kind, List.of()).stream().skip((int) warmupS).toList();
   }
 
-  public Calls total(Traffic kind) {
-    Calls sum = new Calls();
+  public CallStats total(CallKind kind) {
+    CallStats sum = new CallStats();
     bySecond.getOrDefault(kind, List.of()).forEach(sum::add);
-    sum.add(lastOfWarmup.getOrDefault(kind, new Calls()));
+    sum.add(lastOfWarmup.getOrDefault(kind, new CallStats()));
     return sum;
   }
 
@@ -72,7 +72,7 @@ public final class GroupStats {
           }
         });
     other.lastOfWarmup.forEach(
-        (kind, calls) -> lastOfWarmup.computeIfAbsent(kind, _ -> new Calls()).add(calls));
+        (kind, calls) -> lastOfWarmup.computeIfAbsent(kind, _ -> new CallStats()).add(calls));
     decisions.add(other.decisions);
     refusals.add(other.refusals);
     retries.add(other.retries);
@@ -83,10 +83,10 @@ public final class GroupStats {
     other.unexpected.forEach((status, count) -> unexpected.merge(status, count, Long::sum));
   }
 
-  private Calls slot(Traffic kind, int second) {
-    List<Calls> seconds = bySecond.computeIfAbsent(kind, _ -> new ArrayList<>());
+  private CallStats slot(CallKind kind, int second) {
+    List<CallStats> seconds = bySecond.computeIfAbsent(kind, _ -> new ArrayList<>());
     while (seconds.size() <= second) {
-      seconds.add(new Calls());
+      seconds.add(new CallStats());
     }
     return seconds.get(second);
   }

@@ -19,7 +19,7 @@ public record Group(
     @JsonProperty(required = true) Distribution amount,
     @JsonProperty(required = true) List<Limit> limits,
     @Nullable Holds holds,
-    @JsonProperty(required = true) Keys keys,
+    @JsonProperty(required = true) KeyShapes keys,
     @JsonProperty(required = true) Client client,
     long history) {
   private static final int REHEARSAL_WORKSPACES = 200;

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
-import io.tallyhall.bench.json.Json;
+import io.tallyhall.bench.json.StrictJson;
 import io.tallyhall.client.TextFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -54,7 +54,7 @@ public record Workload(
   public static Workload parse(String json) throws IOException {
     try {
       refuseNulls(json);
-      return Json.MAPPER.readValue(json, Workload.class);
+      return StrictJson.MAPPER.readValue(json, Workload.class);
     } catch (JsonMappingException e) {
       String path =
           e.getPath().stream()
@@ -111,7 +111,7 @@ public record Workload(
   }
 
   private static void refuseNulls(String json) throws IOException {
-    try (JsonParser parser = Json.MAPPER.createParser(json)) {
+    try (JsonParser parser = StrictJson.MAPPER.createParser(json)) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
         Checks.that(
             token != JsonToken.VALUE_NULL,

@@ -31,7 +31,7 @@ final class History {
   }
 
   private final Audit audit;
-  private final Witness witness;
+  private final HistoryRecorder witness;
   private final Map<String, Account> accounts = new HashMap<>();
   private final Map<List<String>, KeyStory> keys = new HashMap<>();
   private final Map<List<Object>, Account.Change> changes = new HashMap<>();

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import io.tallyhall.bench.json.Json;
+import io.tallyhall.bench.json.StrictJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,14 +63,14 @@ class WorkloadTest {
           {"choice": [[3, 0], [1, 100]]}     | 25
           """)
   void drawsAreCappedThenRoundedUp(String json, double mean) throws IOException {
-    assertThat(Json.MAPPER.readValue(json, Distribution.class).mean())
+    assertThat(StrictJson.MAPPER.readValue(json, Distribution.class).mean())
         .isCloseTo(mean, within(mean / 100));
   }
 
   @Test
   void ratesRampStepAndStayFlatBeyondTheEnds() throws IOException {
     RateCurve curve =
-        Json.MAPPER.readValue("[[2, 10], [4, 30], [4, 0], [6, 0], [6, 5]]", RateCurve.class);
+        StrictJson.MAPPER.readValue("[[2, 10], [4, 30], [4, 0], [6, 0], [6, 5]]", RateCurve.class);
     assertThat(curve.arrivals(0, 8)).isEqualTo(20 + 40 + 10);
     assertThat(curve.after(0, 35)).isCloseTo(3, within(1e-9));
     assertThat(curve.after(3, 30)).isCloseTo(7, within(1e-9));
@@ -82,13 +82,14 @@ class WorkloadTest {
     assertThat(
             java.util
                 .UUID
-                .fromString(new Keys(Keys.Shape.UUID4, null, null).tail(1, 2, 3))
+                .fromString(new KeyShapes(KeyShapes.Shape.UUID4, null, null).tail(1, 2, 3))
                 .version())
         .isEqualTo(4);
-    assertThat(new Keys(Keys.Shape.UUID7, null, null).tail(1, 2, 0xabc))
+    assertThat(new KeyShapes(KeyShapes.Shape.UUID7, null, null).tail(1, 2, 0xabc))
         .startsWith("00000000-0abc-7");
-    assertThat(new Keys(Keys.Shape.HEX, null, null).tail(1, 2, 3)).matches("[0-9a-f]{64}");
-    Keys padded = new Keys(Keys.Shape.SEQUENTIAL, "req_", 20);
+    assertThat(new KeyShapes(KeyShapes.Shape.HEX, null, null).tail(1, 2, 3))
+        .matches("[0-9a-f]{64}");
+    KeyShapes padded = new KeyShapes(KeyShapes.Shape.SEQUENTIAL, "req_", 20);
     assertThat(padded.head() + padded.tail(1, 42, 3)).isEqualTo("req_xxxx000000000042");
   }
 }

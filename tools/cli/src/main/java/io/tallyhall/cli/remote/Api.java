@@ -34,7 +34,7 @@ final class Api {
       ObjectNode details = ((ObjectNode) answer).deepCopy().without("status");
       return answer.path("status").asText()
           + ": "
-          + answer.path("message").asText(Table.text(details));
+          + answer.path("message").asText(TextTable.text(details));
     }
   }
 

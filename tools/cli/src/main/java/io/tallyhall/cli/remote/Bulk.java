@@ -67,7 +67,7 @@ final class Bulk {
           }
         };
     Supplier<String> count =
-        () -> Table.grouped(done.get()) + " of " + Table.grouped(items.size()) + " " + noun;
+        () -> TextTable.grouped(done.get()) + " of " + TextTable.grouped(items.size()) + " " + noun;
     try (var ticker = Executors.newSingleThreadScheduledExecutor();
         ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor()) {
       var _ =

@@ -116,7 +116,7 @@ public final class ClusterCommands {
 
     @Override
     void show(JsonNode answer, PrintWriter out) {
-      Table.print(
+      TextTable.print(
           out,
           answer.path("nodes"),
           "name",
@@ -135,7 +135,7 @@ public final class ClusterCommands {
   abstract static class ShowsRanges extends RemoteCommand {
     @Override
     void show(JsonNode answer, PrintWriter out) {
-      Table.print(
+      TextTable.print(
           out,
           answer.path("ranges"),
           "id",

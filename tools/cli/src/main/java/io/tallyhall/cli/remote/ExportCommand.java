@@ -21,14 +21,18 @@ import picocli.CommandLine.Option;
  */
 @Command(name = "export", description = "Prints every workspace's usage, as CSV.")
 public final class ExportCommand extends RemoteCommand {
-  @Option(names = "--at", paramLabel = "TIME", converter = Moment.class, description = Moment.HELP)
+  @Option(
+      names = "--at",
+      paramLabel = "TIME",
+      converter = InstantOption.class,
+      description = InstantOption.HELP)
   @Nullable Instant at;
 
   @Option(
       names = "--ended-between",
       arity = "2",
       paramLabel = "TIME",
-      converter = Moment.Boundary.class,
+      converter = InstantOption.Boundary.class,
       description =
           "Every period that ended from the first time until before the second. Fails unless all are final and kept.")
   List<Instant> endedBetween = new ArrayList<>();
@@ -66,12 +70,12 @@ public final class ExportCommand extends RemoteCommand {
       throw new IOException(
           "periods not final yet: %s, such as %s of %s, which ends at %s. A period is final once it has ended and its holds have too"
               .formatted(
-                  Table.grouped(open.size()),
+                  TextTable.grouped(open.size()),
                   first.path("name").asText(),
                   first.path("workspace").asText(),
                   first.path("period_end").asText()));
     }
-    err().println("rows: " + Table.grouped(rows.size()));
+    err().println("rows: " + TextTable.grouped(rows.size()));
     return Api.body().set("usage", rows);
   }
 
@@ -116,14 +120,14 @@ public final class ExportCommand extends RemoteCommand {
     }
     long open = rows.valueStream().filter(ExportCommand::isOpen).count();
     String summary =
-        "rows: " + Table.grouped(rows.size()) + "; not final yet: " + Table.grouped(open);
+        "rows: " + TextTable.grouped(rows.size()) + "; not final yet: " + TextTable.grouped(open);
     if (read.size() < workspaces.size()) {
       summary +=
           "; workspaces with no period kept for --at: "
-              + Table.grouped(workspaces.size() - read.size());
+              + TextTable.grouped(workspaces.size() - read.size());
     }
     if (neverFinal > 0) {
-      summary += "; deleted lifetime limits left out: " + Table.grouped(neverFinal);
+      summary += "; deleted lifetime limits left out: " + TextTable.grouped(neverFinal);
     }
     if (requireFinal && open > 0) {
       throw new IOException(summary + ". Give --at a period that has ended, or --name one limit");

@@ -42,7 +42,7 @@ public final class KeyCommands {
 
     @Override
     void show(JsonNode answer, PrintWriter out) {
-      Table.print(
+      TextTable.print(
           out, List.of(answer), "status", "amounts", "shortfall", "hold", "expires_at", "replayed");
     }
   }
@@ -97,12 +97,12 @@ public final class KeyCommands {
     void show(JsonNode answer, PrintWriter out) {
       if (answer.has("grants")) {
         answer.path("grants").forEach(grant -> ((ObjectNode) grant).put("decision", "granted"));
-        Table.print(out, answer.path("grants"), "decision", "name", "amount", "period_start");
+        TextTable.print(out, answer.path("grants"), "decision", "name", "amount", "period_start");
         return;
       } else if (answer.path("hold").asText().equals("expired")) {
         err().println("Work that outlasted this hold is under \"record:\" and the key's SHA-256.");
       }
-      Table.print(
+      TextTable.print(
           out,
           List.of(answer),
           "decision",

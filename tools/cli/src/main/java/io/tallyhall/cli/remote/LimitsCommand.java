@@ -33,7 +33,8 @@ public final class LimitsCommand {
       "Also change the meter, period, zone or anchor, in one step.";
 
   private static void print(PrintWriter out, Iterable<JsonNode> limits) {
-    Table.print(out, limits, "name", "limit", "period", "meter", "time_zone", "anchor", "version");
+    TextTable.print(
+        out, limits, "name", "limit", "period", "meter", "time_zone", "anchor", "version");
   }
 
   private static JsonNode put(Api api, LimitRow row, @Nullable Long ifVersion) throws IOException {
@@ -213,14 +214,14 @@ public final class LimitsCommand {
     @Override
     void show(JsonNode answer, PrintWriter out) {
       if (dryRun) {
-        Table.print(out, answer.path("limits"), LimitRow.FIELDS.toArray(String[]::new));
+        TextTable.print(out, answer.path("limits"), LimitRow.FIELDS.toArray(String[]::new));
         return;
       }
-      out.println("limits imported: " + Table.grouped(answer.path("imported").asLong()));
+      out.println("limits imported: " + TextTable.grouped(answer.path("imported").asLong()));
       if (!succeeded(answer)) {
         JsonNode failed = answer.path("failed");
-        out.println("refused: " + Table.grouped(failed.size()) + " (--json lists them all)");
-        Table.print(
+        out.println("refused: " + TextTable.grouped(failed.size()) + " (--json lists them all)");
+        TextTable.print(
             out,
             failed.valueStream().limit(FAILURES_SHOWN).toList(),
             "place",

@@ -65,7 +65,7 @@ public final class TokensCommand {
 
     @Override
     void show(JsonNode answer, PrintWriter out) {
-      Table.print(out, answer.path("tokens"), "name", "scopes", "workspace");
+      TextTable.print(out, answer.path("tokens"), "name", "scopes", "workspace");
     }
   }
 

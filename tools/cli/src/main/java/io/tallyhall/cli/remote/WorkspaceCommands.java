@@ -55,7 +55,7 @@ public final class WorkspaceCommands {
       out.printf(
           "%s %s for the period from %s (key %s)%n",
           grantedBefore ? "already granted" : "granted",
-          Table.grouped(amount),
+          TextTable.grouped(amount),
           answer.path("period_start").asText(),
           key);
     }
@@ -69,8 +69,8 @@ public final class WorkspaceCommands {
     @Option(
         names = "--at",
         paramLabel = "TIME",
-        converter = Moment.class,
-        description = Moment.HELP)
+        converter = InstantOption.class,
+        description = InstantOption.HELP)
     @Nullable Instant at;
 
     @Option(names = "--include-deleted", description = "Also deleted limits that have usage.")
@@ -83,7 +83,7 @@ public final class WorkspaceCommands {
 
     @Override
     void show(JsonNode answer, PrintWriter out) {
-      Table.print(
+      TextTable.print(
           out,
           answer.path("usage"),
           "name",
@@ -116,7 +116,7 @@ public final class WorkspaceCommands {
 
     @Override
     void show(JsonNode answer, PrintWriter out) {
-      Table.print(out, answer.path("holds"), "key", "amounts", "decided_at", "expires_at");
+      TextTable.print(out, answer.path("holds"), "key", "amounts", "decided_at", "expires_at");
     }
   }
 

@@ -1,9 +1,9 @@
 package io.tallyhall.simulation.faults;
 
 import io.tallyhall.platform.fake.MemoryDisk;
-import io.tallyhall.simulation.world.Cluster;
-import io.tallyhall.simulation.world.Dice;
 import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,14 +14,14 @@ import java.util.List;
  */
 final class DiskLoss {
   private final World world;
-  private final Cluster cluster;
-  private final Dice dice;
+  private final SimulatedCluster cluster;
+  private final SeededRandom dice;
   private final FileFaults files;
   private final List<Machine> unlucky = new ArrayList<>();
   private final List<List<MemoryDisk>> backups = new ArrayList<>();
   private boolean struck;
 
-  DiskLoss(World world, Cluster cluster) {
+  DiskLoss(World world, SimulatedCluster cluster) {
     this.world = world;
     this.cluster = cluster;
     this.dice = world.newDice();

@@ -31,7 +31,7 @@ public enum Fault {
   FAILED_SYNC,
   BIT_ROT,
   OLD_DISK,
-  /** See {@link Ambush}. */
+  /** See {@link OldDiskAtSplit}. */
   OLD_DISK_AT_A_SPLIT,
   /** See {@link ForgottenHandover}. */
   OLD_DISK_AT_A_HANDOVER,

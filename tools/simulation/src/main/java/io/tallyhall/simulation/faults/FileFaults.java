@@ -1,9 +1,9 @@
 package io.tallyhall.simulation.faults;
 
 import io.tallyhall.platform.fake.MemoryDisk;
-import io.tallyhall.simulation.world.Cluster;
-import io.tallyhall.simulation.world.Dice;
 import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,11 +27,11 @@ final class FileFaults {
           "records.*");
 
   private final World world;
-  private final Cluster cluster;
-  private final Dice dice;
+  private final SimulatedCluster cluster;
+  private final SeededRandom dice;
   private final MemoryDisk empty;
 
-  FileFaults(World world, Cluster cluster) {
+  FileFaults(World world, SimulatedCluster cluster) {
     this.world = world;
     this.cluster = cluster;
     this.dice = world.newDice();

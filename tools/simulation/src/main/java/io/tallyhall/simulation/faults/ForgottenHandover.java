@@ -2,10 +2,10 @@ package io.tallyhall.simulation.faults;
 
 import static io.tallyhall.simulation.world.World.MILLI;
 
-import io.tallyhall.simulation.world.Cluster;
-import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.FaultPoint;
 import io.tallyhall.simulation.world.Machine;
-import io.tallyhall.simulation.world.Moment;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,16 +16,17 @@ import java.util.List;
  */
 final class ForgottenHandover {
   private final World world;
-  private final Cluster cluster;
+  private final SimulatedCluster cluster;
   private final DiskLoss diskLoss;
   private final Machine victim;
   private final Machine peer;
-  private final Dice dice;
+  private final SeededRandom dice;
   private final List<Runnable> repairs = new ArrayList<>();
   private boolean struck;
   private boolean over;
 
-  ForgottenHandover(World world, Cluster cluster, DiskLoss diskLoss, Machine victim, Machine peer) {
+  ForgottenHandover(
+      World world, SimulatedCluster cluster, DiskLoss diskLoss, Machine victim, Machine peer) {
     this.world = world;
     this.cluster = cluster;
     this.diskLoss = diskLoss;
@@ -35,8 +36,8 @@ final class ForgottenHandover {
     diskLoss.takeBackup(victim);
   }
 
-  void reached(Moment moment, Machine machine) {
-    if (!struck && moment == Moment.HANDOVER && machine.equals(victim)) {
+  void reached(FaultPoint moment, Machine machine) {
+    if (!struck && moment == FaultPoint.HANDOVER && machine.equals(victim)) {
       struck = true;
       world.reached("a leader forgot its handover");
       long restartsAfter = dice.between(2 * MILLI, 10 * MILLI);

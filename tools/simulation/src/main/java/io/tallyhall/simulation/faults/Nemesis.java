@@ -5,12 +5,12 @@ import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 
 import io.tallyhall.platform.fake.MemoryDisk;
-import io.tallyhall.simulation.world.Cluster;
-import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.FaultPoint;
 import io.tallyhall.simulation.world.Machine;
-import io.tallyhall.simulation.world.Moment;
-import io.tallyhall.simulation.world.NodeProcess;
-import io.tallyhall.simulation.world.Wires;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.SimulatedNetwork;
+import io.tallyhall.simulation.world.SimulatedProcess;
 import io.tallyhall.simulation.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,29 +33,30 @@ public final class Nemesis {
   private static final double OUTAGE_CHANCE = 0.25;
 
   private final World world;
-  private final Cluster cluster;
-  private final Dice dice;
+  private final SimulatedCluster cluster;
+  private final SeededRandom dice;
   private final List<Fault> allFaults;
-  private final List<Moment> aims;
-  private final Operator operator;
+  private final List<FaultPoint> aims;
+  private final SimulatedOperator operator;
   private final Runbook runbook;
   private final DiskLoss diskLoss;
   private final Machine wrongClock;
   private final Set<Runnable> undos = new LinkedHashSet<>();
-  private final List<Ambush> ambushes = new ArrayList<>();
+  private final List<OldDiskAtSplit> ambushes = new ArrayList<>();
   private final List<ForgottenHandover> handovers = new ArrayList<>();
   private List<Fault> faults = List.of();
   private boolean active;
   private int freezesLeft;
   private int aimedLeft;
 
-  public Nemesis(World world, Cluster cluster, List<Fault> faults, List<String> workspaces) {
+  public Nemesis(
+      World world, SimulatedCluster cluster, List<Fault> faults, List<String> workspaces) {
     this.world = world;
     this.cluster = cluster;
     this.dice = world.newDice();
     this.allFaults = faults;
-    this.aims = dice.some(List.of(Moment.values()), 0.4);
-    this.operator = new Operator(world, cluster, workspaces);
+    this.aims = dice.some(List.of(FaultPoint.values()), 0.4);
+    this.operator = new SimulatedOperator(world, cluster, workspaces);
     this.runbook = new Runbook(world, operator);
     this.diskLoss = new DiskLoss(world, cluster);
     this.wrongClock = dice.pick(cluster.machines());
@@ -143,7 +144,7 @@ public final class Nemesis {
     }
   }
 
-  private void aim(Moment moment, Machine machine) {
+  private void aim(FaultPoint moment, Machine machine) {
     ambushes.forEach(ambush -> ambush.reached(moment, machine));
     handovers.forEach(handover -> handover.reached(moment, machine));
     if (active && aimedLeft > 0 && aims.contains(moment) && dice.chance(0.1)) {
@@ -180,7 +181,7 @@ public final class Nemesis {
 
   /** Returns what ends the fault. */
   private Runnable inflict(Fault fault, Machine target) {
-    Wires wires = cluster.wires();
+    SimulatedNetwork wires = cluster.wires();
     Machine victim = diskLoss.victim(target);
     return switch (fault) {
       case SPLIT -> once(operator::split);
@@ -276,7 +277,7 @@ public final class Nemesis {
   }
 
   private void stopGracefully(Machine target) {
-    NodeProcess stopping = target.process();
+    SimulatedProcess stopping = target.process();
     Runnable exit =
         () -> {
           if (Objects.equals(stopping, target.process())) {
@@ -300,7 +301,7 @@ public final class Nemesis {
     return () -> disk.setCapacity(Long.MAX_VALUE);
   }
 
-  private Runnable fillHeap(@Nullable NodeProcess process) {
+  private Runnable fillHeap(@Nullable SimulatedProcess process) {
     if (process == null) {
       return () -> {};
     }
@@ -322,7 +323,7 @@ public final class Nemesis {
   }
 
   private Runnable ambush(Machine victim) {
-    Ambush ambush = new Ambush(world, cluster, diskLoss, victim, anyMachine());
+    OldDiskAtSplit ambush = new OldDiskAtSplit(world, cluster, diskLoss, victim, anyMachine());
     ambushes.add(ambush);
     operator.split();
     return () -> {

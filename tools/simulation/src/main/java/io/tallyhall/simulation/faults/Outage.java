@@ -4,9 +4,9 @@ import static io.tallyhall.simulation.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.simulation.world.Cluster;
-import io.tallyhall.simulation.world.Dice;
 import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,13 +21,13 @@ final class Outage {
   private static final String CHECKPOINT = "checkpoint";
 
   private final World world;
-  private final Cluster cluster;
+  private final SimulatedCluster cluster;
   private final Runbook runbook;
   private final LongConsumer startLoad;
-  private final Dice dice;
+  private final SeededRandom dice;
 
   /** {@code startLoad} sends requests for that many nanoseconds. */
-  Outage(World world, Cluster cluster, Runbook runbook, LongConsumer startLoad) {
+  Outage(World world, SimulatedCluster cluster, Runbook runbook, LongConsumer startLoad) {
     this.world = world;
     this.cluster = cluster;
     this.runbook = runbook;

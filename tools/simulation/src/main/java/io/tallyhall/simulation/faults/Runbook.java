@@ -21,13 +21,13 @@ final class Runbook {
   private static final long LONGEST_CALLS = 10 * SECOND;
 
   private final World world;
-  private final Operator operator;
+  private final SimulatedOperator operator;
   private List<Machine> reachable = List.of();
   private boolean looking;
   private int looks;
   private int callsOpen;
 
-  Runbook(World world, Operator operator) {
+  Runbook(World world, SimulatedOperator operator) {
     this.world = world;
     this.operator = operator;
   }

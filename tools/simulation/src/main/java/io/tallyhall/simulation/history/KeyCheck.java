@@ -136,7 +136,7 @@ final class KeyCheck {
     boolean neverGranted = key.decision != Status.ALLOWED;
     return switch (op(attempt)) {
       case RESERVE ->
-          Sighting.of(attempt.answer()).hold() == HoldState.OPEN
+          Observation.of(attempt.answer()).hold() == HoldState.OPEN
               && !clashes(request(attempt))
               && key.firstStart(
                       other ->
@@ -193,7 +193,7 @@ final class KeyCheck {
     Set<String> admitted = new TreeSet<>();
     Set<String> refused = new TreeSet<>();
     for (Exchange attempt : key.attempts) {
-      if (op(attempt) == Op.RESERVE && Sighting.of(attempt.answer()).hold() == HoldState.OPEN) {
+      if (op(attempt) == Op.RESERVE && Observation.of(attempt.answer()).hold() == HoldState.OPEN) {
         (attempt.status() == Status.ALLOWED ? admitted : refused).add(request(attempt).owner());
       }
     }
@@ -233,7 +233,7 @@ final class KeyCheck {
   }
 
   private void holdIsShownAsItWas(Exchange attempt) {
-    Sighting seen = Sighting.of(attempt.answer());
+    Observation seen = Observation.of(attempt.answer());
     if (seen.hold() == HoldState.OPEN) {
       require(attempt.start() < key.endingSeenAt, "P2", attempt);
       require(attempt.start() < key.latestExpiry(), "expiry", attempt);

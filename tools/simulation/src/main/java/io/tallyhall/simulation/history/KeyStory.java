@@ -49,13 +49,13 @@ final class KeyStory {
     this.attempts = attempts;
     admission = firstRequest(KeyStory::usesAKey);
     commit = firstRequest(op -> op == Op.COMMIT);
-    decision = agreed("P3", "decisions", Sighting::decision);
-    decidedAtMs = agreed("P1", "times of decision", Sighting::decidedAtMs);
+    decision = agreed("P3", "decisions", Observation::decision);
+    decidedAtMs = agreed("P1", "times of decision", Observation::decidedAtMs);
     ending = agreed("P2", "endings", s -> s.hold() == HoldState.OPEN ? null : s.hold());
-    committed = agreed("P1", "commits", Sighting::committed);
+    committed = agreed("P1", "commits", Observation::committed);
     askedAt = firstStart(this::couldHaveDecided);
     commitAskedAt = firstStart(a -> op(a) == Op.COMMIT);
-    decisionSeenAt = firstEnd(a -> Sighting.of(a.answer()).decision() != null || wasReleased(a));
+    decisionSeenAt = firstEnd(a -> Observation.of(a.answer()).decision() != null || wasReleased(a));
     endingSeenAt = firstEnd(a -> showsEnding(a) || wasReleased(a));
   }
 
@@ -108,7 +108,7 @@ final class KeyStory {
   long promisedExpiry(long instant) {
     long expiryMs = requireNonNull(decidedAtMs) + requireNonNull(admission).ttlMs();
     for (Exchange attempt : attempts) {
-      Long seen = Sighting.of(attempt.answer()).expiresAtMs();
+      Long seen = Observation.of(attempt.answer()).expiresAtMs();
       if (seen != null && attempt.end() < instant) {
         expiryMs = Math.max(expiryMs, seen);
       }
@@ -169,12 +169,12 @@ final class KeyStory {
   }
 
   private static boolean showsEnding(Exchange attempt) {
-    HoldState hold = Sighting.of(attempt.answer()).hold();
+    HoldState hold = Observation.of(attempt.answer()).hold();
     return hold != null && hold != HoldState.OPEN;
   }
 
   private static boolean showsLastExpiry(Exchange attempt) {
-    return showsEnding(attempt) && Sighting.of(attempt.answer()).expiresAtMs() != null;
+    return showsEnding(attempt) && Observation.of(attempt.answer()).expiresAtMs() != null;
   }
 
   private long firstEnd(Predicate<Exchange> kind) {
@@ -189,10 +189,11 @@ final class KeyStory {
         .orElse(null);
   }
 
-  private <T> @Nullable T agreed(String rule, String what, Function<Sighting, @Nullable T> fact) {
+  private <T> @Nullable T agreed(
+      String rule, String what, Function<Observation, @Nullable T> fact) {
     T known = null;
     for (Exchange attempt : attempts) {
-      T seen = fact.apply(Sighting.of(attempt.answer()));
+      T seen = fact.apply(Observation.of(attempt.answer()));
       if (seen != null) {
         require(known == null || known.equals(seen), rule, "one key has two " + what);
         known = seen;

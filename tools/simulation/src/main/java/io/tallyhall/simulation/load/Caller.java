@@ -15,9 +15,9 @@ import io.tallyhall.routing.Transport;
 import io.tallyhall.simulation.history.Exchange;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.history.Violation;
-import io.tallyhall.simulation.world.Cluster;
 import io.tallyhall.simulation.world.Machine;
-import io.tallyhall.simulation.world.NodeProcess;
+import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.SimulatedProcess;
 import io.tallyhall.simulation.world.World;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
@@ -37,7 +37,7 @@ public final class Caller implements Transport, Scheduler {
   private static final Answer DIED = new Answer.Retry(Status.UNKNOWN, "the process died", 0, null);
 
   private final World world;
-  private final Cluster cluster;
+  private final SimulatedCluster cluster;
   private final History history;
   private final Router router;
   private final Resender resender;
@@ -49,7 +49,7 @@ public final class Caller implements Transport, Scheduler {
   private final Map<Long, Exchange> callsByAttemptId = new HashMap<>();
   private int unanswered;
 
-  public Caller(World world, Cluster cluster, History history) {
+  public Caller(World world, SimulatedCluster cluster, History history) {
     this.world = world;
     this.cluster = cluster;
     this.history = history;
@@ -79,12 +79,12 @@ public final class Caller implements Transport, Scheduler {
   }
 
   @Override
-  public void send(String address, long id, long budgetMs, Request request, Position position) {
+  public void send(String address, long id, long timeoutMs, Request request, Position position) {
     Connection connection = connections.computeIfAbsent(address, Connection::new);
     if (!(request instanceof Request.FindRoutes)) {
       callsByAttemptId.put(id, requireNonNull(callsByPosition.get(position)));
     }
-    byte[] body = frame(writer -> writer.request(id, budgetMs, request));
+    byte[] body = frame(writer -> writer.request(id, timeoutMs, request));
     cluster.wires().carry(() -> connection.arrive(body));
   }
 
@@ -120,7 +120,7 @@ public final class Caller implements Transport, Scheduler {
     private final String address;
     private final Machine machine;
     private final Set<Exchange> underWay = new LinkedHashSet<>();
-    private @Nullable NodeProcess process;
+    private @Nullable SimulatedProcess process;
     private boolean ended;
 
     Connection(String address) {
@@ -142,8 +142,8 @@ public final class Caller implements Transport, Scheduler {
     }
 
     @Override
-    public void request(long id, long budgetMs, Request request) {
-      NodeProcess server = requireNonNull(process);
+    public void request(long id, long timeoutMs, Request request) {
+      SimulatedProcess server = requireNonNull(process);
       server.input(
           node -> {
             Exchange attempt = new Exchange(request, world.stamp());
@@ -157,7 +157,7 @@ public final class Caller implements Transport, Scheduler {
             node.attempt(
                 request,
                 request.position(),
-                server.nanos() + budgetMs * MILLI,
+                server.nanos() + timeoutMs * MILLI,
                 answer -> {
                   finish(attempt, answer);
                   world.trace(() -> machine.name() + " answers " + attempt);

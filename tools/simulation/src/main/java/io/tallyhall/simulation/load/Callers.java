@@ -5,8 +5,8 @@ import static io.tallyhall.simulation.world.World.MILLI;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.simulation.history.History;
-import io.tallyhall.simulation.world.Cluster;
-import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -33,11 +33,11 @@ final class Callers {
   }
 
   private final World world;
-  private final Dice dice;
+  private final SeededRandom dice;
   private final List<Caller> callers = new ArrayList<>();
   private final Set<Pending> pending = new LinkedHashSet<>();
 
-  Callers(World world, Cluster cluster, History history) {
+  Callers(World world, SimulatedCluster cluster, History history) {
     this.world = world;
     this.dice = world.newDice();
     for (int i = 0; i < COUNT; i++) {

@@ -4,21 +4,21 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
-import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.SeededRandom;
 import java.util.List;
 import java.util.Map;
 
 /** One key, and the calls that can be made about it at any time, in any order. */
 final class Key {
   private final Callers callers;
-  private final Dice dice;
+  private final SeededRandom dice;
   private final Request.Decide admission;
   private final Amounts commitAmounts;
   private boolean decided;
   private boolean commitSent;
   private boolean committed;
 
-  Key(Callers callers, Dice dice, Request.Decide admission, Amounts commitAmounts) {
+  Key(Callers callers, SeededRandom dice, Request.Decide admission, Amounts commitAmounts) {
     this.callers = callers;
     this.dice = dice;
     this.admission = admission;

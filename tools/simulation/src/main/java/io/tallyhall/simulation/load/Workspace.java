@@ -10,7 +10,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.simulation.history.Violation;
-import io.tallyhall.simulation.world.Dice;
+import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.World;
 import io.tallyhall.simulation.world.ZoneTable;
 import java.util.ArrayList;
@@ -47,7 +47,7 @@ final class Workspace {
   final String name;
   private final World world;
   private final Callers callers;
-  private final Dice dice;
+  private final SeededRandom dice;
   private final long typicalAmount;
   private final List<Limit> limits = new ArrayList<>();
   private final List<Request.Grant> grants = new ArrayList<>();

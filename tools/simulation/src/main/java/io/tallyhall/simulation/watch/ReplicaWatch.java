@@ -7,8 +7,8 @@ import io.tallyhall.replication.StateMachine;
 import io.tallyhall.simulation.history.LoggedPeriods;
 import io.tallyhall.simulation.history.Period;
 import io.tallyhall.simulation.history.Violation;
+import io.tallyhall.simulation.world.FaultPoint;
 import io.tallyhall.simulation.world.Machine;
-import io.tallyhall.simulation.world.Moment;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -82,7 +82,7 @@ public final class ReplicaWatch {
       world.trace(() -> host.name() + " holds " + balances);
       balances.forEach(this::notePeriod);
       if (conservation.replace(lineage.balances, balances)) {
-        host.reached(Moment.BUDGET_TRANSFER);
+        host.reached(FaultPoint.BUDGET_TRANSFER);
       }
       lineage.balances = balances;
     }

@@ -6,8 +6,8 @@ import io.tallyhall.range.RangeMachine;
 import io.tallyhall.range.RangeMachine.Balance;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateMachine;
+import io.tallyhall.simulation.world.FaultPoint;
 import io.tallyhall.simulation.world.Machine;
-import io.tallyhall.simulation.world.Moment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -53,13 +53,13 @@ final class WatchedRange implements StateMachine {
     children.forEach(child -> child.step(0));
     step(bounds.hashCode());
     watch.checkConservation();
-    host.reached(Moment.SPLIT);
+    host.reached(FaultPoint.SPLIT);
     return List.copyOf(children);
   }
 
   @Override
   public Image freeze() {
-    host.reached(Moment.CHECKPOINT);
+    host.reached(FaultPoint.CHECKPOINT);
     byte[] label = new ByteWriter().string(lineage).varint(steps).toArray();
     Image image = range.freeze();
     return pieces -> {

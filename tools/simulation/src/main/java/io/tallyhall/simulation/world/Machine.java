@@ -25,16 +25,16 @@ import org.jspecify.annotations.Nullable;
 
 /** A disk, a clock and at most one node process, with the controls that faults use. */
 public final class Machine {
-  private final Cluster cluster;
+  private final SimulatedCluster cluster;
   private final World world;
-  private final Dice dice;
+  private final SeededRandom dice;
   private final long usualClockErrorMs;
   private final Map<Long, ReplicaView> replicas = new TreeMap<>();
   private final Set<Long> identities = new LinkedHashSet<>();
   private NodeSettings settings;
   private MemoryDisk disk;
   private ZoneTable zones;
-  private @Nullable NodeProcess process;
+  private @Nullable SimulatedProcess process;
   private boolean powered = true;
   private boolean retired;
   private int rots;
@@ -42,7 +42,7 @@ public final class Machine {
   private long clockJumpMs;
   private long diskSlowdown = 1;
 
-  Machine(Cluster cluster, World world, NodeSettings settings) {
+  Machine(SimulatedCluster cluster, World world, NodeSettings settings) {
     this.cluster = cluster;
     this.world = world;
     this.dice = world.newDice();
@@ -64,7 +64,7 @@ public final class Machine {
     return disk;
   }
 
-  public @Nullable NodeProcess process() {
+  public @Nullable SimulatedProcess process() {
     return process;
   }
 
@@ -98,9 +98,9 @@ public final class Machine {
     if (process == null && !retired) {
       world.trace(() -> name() + " starts");
       powered = true;
-      process = new NodeProcess(world, this);
+      process = new SimulatedProcess(world, this);
       process.open(cluster.networkOf(this), cluster.tuningOf(this));
-      reached(Moment.RESTART);
+      reached(FaultPoint.RESTART);
     }
   }
 
@@ -124,7 +124,7 @@ public final class Machine {
 
   /** Freezes the process, until the action returned is run. */
   public Runnable pause() {
-    NodeProcess paused = process;
+    SimulatedProcess paused = process;
     if (paused == null) {
       return () -> {};
     }
@@ -134,7 +134,7 @@ public final class Machine {
 
   /** As {@link #pause}, but the process's monotonic clock misses the time that passes. */
   public Runnable sleep() {
-    NodeProcess sleeper = process;
+    SimulatedProcess sleeper = process;
     if (sleeper == null || sleeper.isPaused()) {
       return () -> {};
     }
@@ -194,7 +194,7 @@ public final class Machine {
     diskSlowdown = factor;
   }
 
-  public void reached(Moment moment) {
+  public void reached(FaultPoint moment) {
     cluster.reached(moment, this);
   }
 
@@ -216,7 +216,7 @@ public final class Machine {
     return usualClockErrorMs + clockJumpMs + world.everyClockAheadMs();
   }
 
-  long diskDelay(Dice chance) {
+  long diskDelay(SeededRandom chance) {
     return chance.between(50 * MICRO, 600 * MICRO) * diskSlowdown;
   }
 
@@ -228,11 +228,11 @@ public final class Machine {
     }
     if (before != null && now.term() > before.term()) {
       boolean handedOver = before.serving() && now.leader() != Peers.NOBODY;
-      reached(handedOver ? Moment.HANDOVER : Moment.ELECTION);
+      reached(handedOver ? FaultPoint.HANDOVER : FaultPoint.ELECTION);
     }
     if (before != null
         && !(now.voters().equals(before.voters()) && now.learners().equals(before.learners()))) {
-      reached(Moment.MEMBERSHIP_CHANGE);
+      reached(FaultPoint.MEMBERSHIP_CHANGE);
     }
   }
 

@@ -50,8 +50,8 @@ public final class World {
   }
 
   /** A stream of chance of its own, so that one part's draws do not shift another's. */
-  public Dice newDice() {
-    return new Dice(random.split());
+  public SeededRandom newDice() {
+    return new SeededRandom(random.split());
   }
 
   /** Since the start, leaps included. */

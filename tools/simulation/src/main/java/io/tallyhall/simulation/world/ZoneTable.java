@@ -17,7 +17,7 @@ public record ZoneTable(int shiftSeconds, boolean complete) implements Zones {
   private static final String DISPUTED = "Disputed/";
   private static final int DAY_SECONDS = 86_400;
 
-  public static ZoneTable draw(Dice dice, boolean complete) {
+  public static ZoneTable draw(SeededRandom dice, boolean complete) {
     return new ZoneTable((int) dice.between(-MAX_SHIFT_SECONDS, MAX_SHIFT_SECONDS), complete);
   }
 

@@ -1,5 +1,0 @@
-/** Finding the leader of a position, and carrying letters to it. */
-@NullMarked
-package io.tallyhall.cluster.courier;
-
-import org.jspecify.annotations.NullMarked;

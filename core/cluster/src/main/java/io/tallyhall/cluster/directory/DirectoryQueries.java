@@ -1,0 +1,141 @@
+package io.tallyhall.cluster.directory;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
+import io.tallyhall.cluster.directory.DirectoryProtocol.NodeListing;
+import io.tallyhall.cluster.directory.DirectoryProtocol.NodesFrom;
+import io.tallyhall.cluster.directory.DirectoryProtocol.RangeListing;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
+import io.tallyhall.cluster.directory.DirectoryState.Listed;
+import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.RangeLoad;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.cluster.routes.RangePage;
+import io.tallyhall.cluster.routes.ReplicationPolicy;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.ReplicaHost;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Reads of one directory replica, joining what is agreed with what was lately reported. */
+record DirectoryQueries(
+    DirectoryState state,
+    NodeLiveness liveness,
+    AddressBook book,
+    @Nullable RangeDescriptor directory) {
+  RangePage page(Bounds bounds) {
+    return RangePage.of(state.ranges().within(bounds, DirectoryProtocol.PAGE), this::member);
+  }
+
+  RangePage page(List<Long> groups) {
+    return RangePage.of(
+        groups.stream()
+            .distinct()
+            .map(group -> group == ReplicaHost.DIRECTORY ? directory : state.ranges().get(group))
+            .filter(Objects::nonNull)
+            .toList(),
+        this::member);
+  }
+
+  RangePage members(List<Long> ids) {
+    return new RangePage(
+        List.of(), ids.stream().map(this::member).filter(Objects::nonNull).toList());
+  }
+
+  RangeListing ranges(Bounds bounds) {
+    RangePage page = page(bounds);
+    return new RangeListing(
+        page,
+        page.ranges().stream().map(this::load).filter(Objects::nonNull).toList(),
+        page.ranges().stream().filter(this::hasLostItsLeader).map(RangeDescriptor::group).toList(),
+        !state.isLeading());
+  }
+
+  NodeListing nodes(NodesFrom from) {
+    List<ListedNode> nodes = new ArrayList<>();
+    Iterator<Listed> rest = state.byName().tailMap(from.name()).values().iterator();
+    while (rest.hasNext() && nodes.size() < Math.min(from.max(), DirectoryProtocol.PAGE)) {
+      nodes.add(describe(rest.next()));
+    }
+    return new NodeListing(nodes, leaderName());
+  }
+
+  /** Descriptors lag, so the node too must say that it has nothing and takes nothing. */
+  boolean isDrained(long node) {
+    Listed listed = state.listed(node);
+    Report report = liveness.report(node);
+    return listed != null
+        && listed.draining()
+        && state.replicasOn(node) == 0
+        && report != null
+        && !report.load().open()
+        && report.load().replicas() == 0
+        && (directory == null || !directory.nodes().contains(node));
+  }
+
+  AdminReply.Health health(int configuredReplicas) {
+    HealthCheck healthCheck = new HealthCheck(this::name);
+    for (Listed listed : state.members()) {
+      long node = listed.member().id();
+      Report report = liveness.report(node);
+      if (liveness.isUp(node)) {
+        healthCheck.up(node, report);
+      }
+    }
+    List<RangeDescriptor> ranges = new ArrayList<>(Stream.ofNullable(directory).toList());
+    ranges.addAll(state.ranges().within(Bounds.ALL, Integer.MAX_VALUE));
+    return healthCheck.health(
+        state.members().size(),
+        healthCheck.withReported(ranges),
+        ReplicationPolicy.wanted(state.members().size(), configuredReplicas),
+        leaderName());
+  }
+
+  private ListedNode describe(Listed listed) {
+    Member member = listed.member();
+    Report report = liveness.report(member.id());
+    Load load = report == null ? Load.NONE : report.load();
+    String running = !listed.draining() ? "up" : isDrained(member.id()) ? "drained" : "draining";
+    return ListedNode.of(member, liveness.isUp(member.id()) ? running : "down", load);
+  }
+
+  private boolean hasLostItsLeader(RangeDescriptor range) {
+    Report report = liveness.report(range.leader());
+    return state.isLeading()
+        && (report == null
+            ? !liveness.isUp(range.leader())
+            : report.stuck().stream().anyMatch(stuck -> stuck.group() == range.group()));
+  }
+
+  private @Nullable RangeLoad load(RangeDescriptor range) {
+    return range.voters().stream()
+        .map(liveness::report)
+        .filter(Objects::nonNull)
+        .flatMap(report -> report.led().stream())
+        .filter(load -> load.group() == range.group())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private @Nullable Member member(long id) {
+    Member listed = state.member(id);
+    return listed != null ? listed : book.member(id);
+  }
+
+  private String name(long id) {
+    return Member.nameOf(state.isGone(id) ? null : member(id), id);
+  }
+
+  private @Nullable String leaderName() {
+    return directory == null || directory.leader() == Peers.NOBODY
+        ? null
+        : name(directory.leader());
+  }
+}

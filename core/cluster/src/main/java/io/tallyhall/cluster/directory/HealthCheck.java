@@ -1,0 +1,203 @@
+package io.tallyhall.cluster.directory;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Stuck;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Works out which ranges cannot decide, and what each waits for, from what their nodes say. */
+public final class HealthCheck {
+  private static final int MAX_WAITS = 100;
+
+  private record StuckOn(long node, Stuck stuck) {}
+
+  private final LongFunction<String> names;
+  private final Set<Long> up = new HashSet<>();
+  private final Set<Long> timeless = new HashSet<>();
+  private final Map<Long, List<StuckOn>> stuckByGroup = new TreeMap<>();
+
+  public HealthCheck(LongFunction<String> names) {
+    this.names = names;
+  }
+
+  /** Notes a running node. All others count as down. */
+  public void up(long node, @Nullable Report report) {
+    up.add(node);
+    if (report == null) {
+      return;
+    }
+    if (!report.knowsTime()) {
+      timeless.add(node);
+    }
+    for (Stuck each : report.stuck()) {
+      stuckByGroup
+          .computeIfAbsent(each.group(), _ -> new ArrayList<>())
+          .add(new StuckOn(node, each));
+    }
+  }
+
+  /** Adds what only stuck replicas know, such as a split's child that has never had a leader. */
+  List<RangeDescriptor> withReported(List<RangeDescriptor> listed) {
+    Map<Long, RangeDescriptor> groups = new LinkedHashMap<>();
+    listed.forEach(group -> groups.put(group.group(), group));
+    for (List<StuckOn> stuck : stuckByGroup.values()) {
+      for (StuckOn each : stuck) {
+        RangeDescriptor known = each.stuck().descriptor();
+        if (known != null) {
+          groups.merge(
+              known.group(), known, (old, now) -> now.generation() > old.generation() ? now : old);
+        }
+      }
+    }
+    return List.copyOf(groups.values());
+  }
+
+  public AdminReply.Health health(
+      int nodes,
+      List<RangeDescriptor> groups,
+      int wantedReplicas,
+      @Nullable String directoryLeader) {
+    int ranges = 0;
+    int underReplicated = 0;
+    int moving = 0;
+    int unavailable = 0;
+    List<AdminReply.Wait> waits = new ArrayList<>();
+    List<AdminReply.Wait> recovering = new ArrayList<>();
+    for (RangeDescriptor group : groups) {
+      int live = 0;
+      for (long voter : group.voters()) {
+        live += up.contains(voter) ? 1 : 0;
+      }
+      List<StuckOn> stuck = stuckAmong(group, group.voters());
+      ranges += group.group() == ReplicaHost.DIRECTORY ? 0 : 1;
+      underReplicated += live < Math.max(wantedReplicas, group.voters().size()) ? 1 : 0;
+      moving += group.learners().isEmpty() ? 0 : 1;
+      boolean isRange = group.group() != ReplicaHost.DIRECTORY;
+      boolean noMajority = 2 * (live - stuck.size()) <= group.voters().size();
+      if (noMajority || (isRange && timeless.contains(group.leader()))) {
+        unavailable += isRange ? 1 : 0;
+        if (waits.size() < MAX_WAITS) {
+          waits.add(noMajority ? explain(group, stuck) : waitForTime(group));
+        }
+      } else if (recovering.size() < MAX_WAITS) {
+        waitForSilentNode(group, stuck).ifPresent(recovering::add);
+      }
+    }
+    return new AdminReply.Health(
+        nodes,
+        up.size(),
+        ranges,
+        underReplicated,
+        moving,
+        unavailable,
+        directoryLeader,
+        waits,
+        recovering);
+  }
+
+  private AdminReply.Wait waitForTime(RangeDescriptor group) {
+    return waitOf(
+        group,
+        List.of(group.leader()),
+        "an agreed time: most of the clocks around %s disagree, are silent or have jumped ahead");
+  }
+
+  private AdminReply.Wait explain(RangeDescriptor group, List<StuckOn> stuck) {
+    List<Long> down = downAmong(group.voters());
+    if (group.voters().size() == 2 && down.size() == 1) {
+      return explainPair(group, down);
+    }
+    if (2 * down.size() >= group.voters().size()) {
+      return waitOf(group, down, "a majority of its replicas: start %s");
+    }
+    return waitForSilentNode(group, stuck)
+        .or(() -> waitOfEmptyReplicas(group, stuck))
+        // A learner's vote is needed if its promotion is in the logs but not yet committed.
+        .or(() -> waitForSilentNode(group, stuckAmong(group, group.learners())))
+        .orElseGet(
+            () ->
+                down.isEmpty() || nodesOf(stuck, Stuck::damaged).isEmpty()
+                    ? waitOf(
+                        group,
+                        nodesOf(stuck, _ -> true),
+                        "an election or a copy of its data, on %s")
+                    : waitOf(
+                        group, down, "%1$s, since another replica's disk was damaged: start %1$s"));
+  }
+
+  private Optional<AdminReply.Wait> waitForSilentNode(RangeDescriptor group, List<StuckOn> stuck) {
+    String text =
+        "%1$s, which %2$s has to hear from: start %1$s or, if lost for good, vouch for %2$s";
+    return stuck.stream()
+        .filter(each -> !each.stuck().damaged() && !downAmong(each.stuck().unheard()).isEmpty())
+        .findFirst()
+        .map(each -> advise(group, downAmong(each.stuck().unheard()), text, each.node(), false));
+  }
+
+  private Optional<AdminReply.Wait> waitOfEmptyReplicas(
+      RangeDescriptor group, List<StuckOn> stuck) {
+    Predicate<Stuck> isEmpty = each -> each.waitsFor() == ReplicaView.Wait.SNAPSHOT;
+    List<Long> empty = nodesOf(stuck, isEmpty);
+    String text =
+        "a copy of its data on %1$s: if that lasts, and at most one of them has lost data,"
+            + " vouch for %2$s";
+    return nodesOf(stuck, isEmpty.and(each -> !each.damaged())).stream()
+        .filter(_ -> empty.size() > 1)
+        .findFirst()
+        .map(node -> advise(group, empty, text, node, false));
+  }
+
+  private AdminReply.Wait explainPair(RangeDescriptor group, List<Long> down) {
+    if (!nodesOf(stuckAmong(group, group.nodes()), Stuck::damaged).isEmpty()) {
+      return waitOf(group, down, "its other replica, since a disk was damaged: start %s");
+    }
+    if (!downAmong(group.learners()).isEmpty()) {
+      String text = "its other replica, or the learner that may have been given a vote: start %s";
+      return waitOf(group, downAmong(group.nodes()), text);
+    }
+    long survivor = group.voters().stream().filter(up::contains).findAny().orElseThrow();
+    String text = "its other replica: start %1$s or, if lost for good, vouch for %2$s alone";
+    return advise(group, down, text, survivor, true);
+  }
+
+  private List<StuckOn> stuckAmong(RangeDescriptor group, List<Long> nodes) {
+    return stuckByGroup.getOrDefault(group.group(), List.of()).stream()
+        .filter(each -> nodes.contains(each.node()))
+        .toList();
+  }
+
+  private List<Long> downAmong(List<Long> nodes) {
+    return nodes.stream().filter(node -> !up.contains(node)).toList();
+  }
+
+  private static List<Long> nodesOf(List<StuckOn> stuck, Predicate<Stuck> test) {
+    return stuck.stream().filter(each -> test.test(each.stuck())).map(StuckOn::node).toList();
+  }
+
+  private AdminReply.Wait waitOf(RangeDescriptor group, List<Long> nodes, String text) {
+    List<String> named = nodes.stream().map(names::apply).toList();
+    return new AdminReply.Wait(
+        group.group(), text.formatted(String.join(", ", named)), named, null);
+  }
+
+  private AdminReply.Wait advise(
+      RangeDescriptor group, List<Long> nodes, String text, long vouchFor, boolean alone) {
+    List<String> named = nodes.stream().map(names::apply).toList();
+    var advice = new AdminReply.Advice(names.apply(vouchFor), alone);
+    return new AdminReply.Wait(
+        group.group(), text.formatted(String.join(", ", named), advice.node()), named, advice);
+  }
+}

@@ -1,0 +1,166 @@
+package io.tallyhall.cluster.directory;
+
+import static io.tallyhall.cluster.directory.DirectoryProtocol.NODES_PER_RELAY;
+
+import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
+import io.tallyhall.cluster.directory.DirectoryState.Listed;
+import io.tallyhall.cluster.load.PeerLoads;
+import io.tallyhall.cluster.load.PeerLoads.Neighbour;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Millis;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.platform.Clock;
+import io.tallyhall.replication.ReplicaHost;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The latest report from each node. This is not replicated: a new directory leader starts with
+ * none, and gives every member the benefit of the doubt until its report is overdue.
+ */
+final class NodeLiveness {
+  /** Nodes report less often as the cluster grows, so that the directory's work does not. */
+  private static final int REPORTS_PER_SECOND = 400;
+
+  private static final int SAMPLE = 12;
+  private static final long SURVEY_MILLIS = 500;
+  private static final long REMINDER_MILLIS = 1_000;
+
+  private record Received(Report report, long atMillis) {}
+
+  private final Clock clock;
+  private final RandomGenerator random;
+  private final Map<Long, Received> reports = new LinkedHashMap<>();
+  private final List<Member> absent = new ArrayList<>();
+  private List<Neighbour> lightestFirst = List.of();
+  private Relays relays = new Relays(List.of(), _ -> true);
+  private double meanLed;
+  private double meanApplied;
+  private int members;
+  private long sinceMillis;
+  private long lastReportMillis;
+  private long surveyedMillis;
+  private long remindedMillis;
+
+  NodeLiveness(Clock clock, RandomGenerator random) {
+    this.clock = clock;
+    this.random = random;
+    this.sinceMillis = Millis.now(clock);
+    this.lastReportMillis = sinceMillis;
+    this.remindedMillis = sinceMillis;
+    this.surveyedMillis = sinceMillis;
+  }
+
+  long reportIntervalMillis() {
+    return Math.max(1_000, members * 1_000L / REPORTS_PER_SECOND);
+  }
+
+  /** Forgets everything, because the reports have been going to another replica. */
+  void restart() {
+    reports.clear();
+    sinceMillis = Millis.now(clock);
+    lastReportMillis = sinceMillis;
+  }
+
+  void receive(Report report, DirectoryState state) {
+    long now = Millis.now(clock);
+    if (now - lastReportMillis > overdueMillis()) {
+      restart();
+    }
+    lastReportMillis = now;
+    boolean first = reports.put(report.member().id(), new Received(report, now)) == null;
+    if (now - surveyedMillis >= SURVEY_MILLIS || (first && members <= NODES_PER_RELAY)) {
+      surveyedMillis = now;
+      survey(state);
+    }
+  }
+
+  /** Null if it is overdue. */
+  @Nullable Report report(long node) {
+    Received received = reports.get(node);
+    return received == null || Millis.now(clock) - received.atMillis() > overdueMillis()
+        ? null
+        : received.report();
+  }
+
+  boolean isUp(long node) {
+    return report(node) != null || Millis.now(clock) - sinceMillis <= overdueMillis();
+  }
+
+  @Nullable List<Member> relaysFor(long node) {
+    return relays.of(node);
+  }
+
+  /** Now and then, one member whose report is overdue. */
+  Optional<Member> pickAbsentee() {
+    long now = Millis.now(clock);
+    if (absent.isEmpty() || now - remindedMillis < REMINDER_MILLIS) {
+      return Optional.empty();
+    }
+    remindedMillis = now;
+    return Optional.of(absent.get(random.nextInt(absent.size())));
+  }
+
+  /** Half of the sample is drawn from the lightest quarter, and half from all, for their zones. */
+  PeerLoads.Overview overview(List<Long> gone) {
+    Set<Neighbour> sample = new LinkedHashSet<>();
+    if (lightestFirst.size() <= SAMPLE) {
+      sample.addAll(lightestFirst);
+    } else {
+      // A lone empty node must be found, but not by the whole cluster at once.
+      if (random.nextInt(lightestFirst.size()) < NODES_PER_RELAY) {
+        sample.add(lightestFirst.getFirst());
+      }
+      for (int i = 1; i < SAMPLE; i++) {
+        sample.add(lightestFirst.get(random.nextInt(lightestFirst.size() / (i % 2 == 0 ? 1 : 4))));
+      }
+    }
+    return new PeerLoads.Overview(members, meanLed, meanApplied, List.copyOf(sample), gone);
+  }
+
+  private long overdueMillis() {
+    return 2 * reportIntervalMillis() + 1_000;
+  }
+
+  private void survey(DirectoryState state) {
+    members = state.members().size();
+    reports.keySet().removeIf(node -> state.listed(node) == null);
+    RangeDescriptor directory = state.ranges().get(ReplicaHost.DIRECTORY);
+    List<Long> replicas = directory == null ? List.of() : directory.nodes();
+    relays =
+        new Relays(
+            state.members().stream().map(Listed::member).toList(),
+            member -> isUp(member.id()) && !replicas.contains(member.id()));
+    absent.clear();
+    List<Neighbour> open = new ArrayList<>();
+    double led = 0;
+    double applied = 0;
+    int serving = 0;
+    for (Listed listed : state.members()) {
+      Report report = report(listed.member().id());
+      if (!isUp(listed.member().id())) {
+        absent.add(listed.member());
+      }
+      if (report != null) {
+        led += report.load().led();
+        applied += report.load().applied();
+        serving += listed.draining() ? 0 : 1;
+        if (report.load().open() && !listed.draining()) {
+          open.add(new Neighbour(listed.member(), report.load()));
+        }
+      }
+    }
+    open.sort(Comparator.comparingDouble(neighbour -> neighbour.load().appliedWeight()));
+    lightestFirst = open;
+    meanLed = led / Math.max(1, serving);
+    meanApplied = applied / Math.max(1, serving);
+  }
+}

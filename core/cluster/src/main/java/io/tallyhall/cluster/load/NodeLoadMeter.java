@@ -1,0 +1,200 @@
+package io.tallyhall.cluster.load;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.cluster.net.Millis;
+import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.platform.Clock;
+import io.tallyhall.replication.LedRange;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The request rate of each replica here: measured if this node leads it, and otherwise as its
+ * leader last said. A new leader's own measure starts from nothing, so for a while it keeps what it
+ * was told.
+ */
+public final class NodeLoadMeter {
+  private static final long WARM_UP_MILLIS = 2_000;
+  private static final double SMOOTHING = 0.4;
+  private static final double LASTING_SMOOTHING = 0.04;
+  private static final double SURGE = 1.25;
+
+  private static final class Gauge {
+    double rate;
+
+    /** Falls with the rate at once, and rises over several seconds. */
+    double lasting;
+
+    boolean leading;
+    long roleSinceMillis;
+    @Nullable Bounds bounds;
+  }
+
+  /** An agreed change that the views do not show yet. */
+  private record Promise(double rate, boolean leads, boolean hosts, long untilMillis) {}
+
+  private final Clock clock;
+  private final LocalReplicas replicas;
+  private final LocalRanges ranges;
+  private final Map<Long, Gauge> gauges = new LinkedHashMap<>();
+  private final Map<Long, Promise> promises = new LinkedHashMap<>();
+  private long splitMillis;
+  private BooleanSupplier willing = () -> false;
+
+  public NodeLoadMeter(Clock clock, LocalReplicas replicas, LocalRanges ranges) {
+    this.clock = clock;
+    this.replicas = replicas;
+    this.ranges = ranges;
+    this.splitMillis = Millis.now(clock);
+  }
+
+  /** Sets what {@link Load#open} depends on, beside the disk. */
+  public void openWhile(BooleanSupplier condition) {
+    willing = condition;
+  }
+
+  public void changed(ReplicaView view) {
+    if (view.group() == ReplicaHost.DIRECTORY) {
+      return;
+    }
+    long now = Millis.now(clock);
+    Gauge gauge = gauges.get(view.group());
+    if (gauge == null) {
+      Promise promise = promises.get(view.group());
+      gauge = new Gauge();
+      gauge.rate = promise == null ? 0 : promise.rate();
+      gauge.roleSinceMillis = now;
+      gauges.put(view.group(), gauge);
+    }
+    if (gauge.bounds != null && !gauge.bounds.equals(view.bounds())) {
+      gauge.rate = 0;
+      gauge.roleSinceMillis = now;
+      splitMillis = now;
+    }
+    if (gauge.leading != view.serving()) {
+      gauge.roleSinceMillis = now;
+    }
+    gauge.leading = view.serving();
+    gauge.bounds = view.bounds();
+  }
+
+  public void dropped(long group) {
+    gauges.remove(group);
+    promises.remove(group);
+  }
+
+  /** Call a few times a second. */
+  public void measure() {
+    long now = Millis.now(clock);
+    promises.values().removeIf(promise -> promise.untilMillis() < now);
+    gauges.forEach(
+        (group, gauge) -> {
+          LedRange led = ranges.led(group);
+          if (led != null) {
+            follow(gauge, led.requestsPerSecond(), now);
+          }
+        });
+  }
+
+  private static void follow(Gauge gauge, double measured, long nowMillis) {
+    if (nowMillis - gauge.roleSinceMillis < WARM_UP_MILLIS) {
+      gauge.rate = Math.max(gauge.rate, measured);
+      gauge.lasting = gauge.rate;
+      return;
+    }
+    gauge.rate += SMOOTHING * (measured - gauge.rate);
+    gauge.lasting =
+        Math.min(gauge.rate, gauge.lasting + LASTING_SMOOTHING * (gauge.rate - gauge.lasting));
+  }
+
+  /** Takes a leader's figures for replicas here. */
+  public void hear(List<RangeLoad> loads) {
+    for (RangeLoad load : loads) {
+      Gauge gauge = gauges.get(load.group());
+      if (gauge != null && !gauge.leading) {
+        gauge.rate = load.rate();
+      }
+    }
+  }
+
+  /** Counts this node as leading and hosting the range, or not, for that long. */
+  public void expect(long group, double rate, boolean leads, boolean hosts, long forMillis) {
+    promises.put(group, new Promise(rate, leads, hosts, Millis.now(clock) + forMillis));
+  }
+
+  public void stopExpecting(long group) {
+    promises.remove(group);
+  }
+
+  public double rate(long group) {
+    Gauge gauge = gauges.get(group);
+    return gauge == null ? 0 : gauge.rate;
+  }
+
+  /** Whether a led range's rate is well above what it has kept up for the last several seconds. */
+  public boolean isSurging(long group) {
+    Gauge gauge = gauges.get(group);
+    return gauge != null && gauge.rate > SURGE * gauge.lasting;
+  }
+
+  /** Whether the replica has had its present role and bounds for long enough to be measured. */
+  public boolean isSteady(long group) {
+    Gauge gauge = gauges.get(group);
+    return gauge != null && Millis.now(clock) - gauge.roleSinceMillis >= WARM_UP_MILLIS;
+  }
+
+  /** False soon after a split, while the children's rates are still too low. */
+  public boolean isSteady() {
+    return Millis.now(clock) - splitMillis >= WARM_UP_MILLIS;
+  }
+
+  /** Replicas that were agreed to or begun, and do not vote yet. */
+  public long arriving() {
+    return promises.entrySet().stream()
+            .filter(entry -> entry.getValue().hosts() && !gauges.containsKey(entry.getKey()))
+            .count()
+        + gauges.values().stream().filter(gauge -> gauge.bounds == null).count();
+  }
+
+  /** Without the directory. */
+  public List<RangeLoad> ledRanges() {
+    return replicas.led().stream()
+        .filter(range -> range.group() != ReplicaHost.DIRECTORY)
+        .map(
+            range ->
+                new RangeLoad(
+                    range.group(),
+                    Math.rint(rate(range.group())),
+                    ranges.bytesWithin(range.bounds())))
+        .toList();
+  }
+
+  /** As it is now. */
+  public Load actual() {
+    Load load = new Load(0, 0, 0, 0, willing.getAsBoolean() && ranges.hasRoom());
+    for (Gauge gauge : gauges.values()) {
+      load = load.plus(gauge.rate, gauge.leading ? 1 : 0, 1);
+    }
+    return load;
+  }
+
+  /** As it will be once the agreed changes are made. */
+  public Load expected() {
+    Load load = actual();
+    for (Map.Entry<Long, Promise> entry : promises.entrySet()) {
+      Promise promise = entry.getValue();
+      Gauge gauge = gauges.get(entry.getKey());
+      load =
+          load.plus(
+              gauge == null ? promise.rate() : gauge.rate,
+              Boolean.compare(promise.leads(), gauge != null && gauge.leading),
+              Boolean.compare(promise.hosts(), gauge != null));
+    }
+    return load;
+  }
+}

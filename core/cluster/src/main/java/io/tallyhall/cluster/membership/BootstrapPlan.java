@@ -1,0 +1,137 @@
+package io.tallyhall.cluster.membership;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.cluster.routes.RangePage;
+import io.tallyhall.cluster.routes.ReplicationPolicy;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.ReplicaHost;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A new cluster: its founders in a ring, and the ranges that follow from that. Each founder leads a
+ * few equal stretches of workspaces, followed by its nearest neighbours on other hosts and zones,
+ * so it has a handful of companions however large the ring is.
+ *
+ * @param firstGroup the ranges are numbered up from here
+ */
+record BootstrapPlan(
+    long cluster, int replicas, int rangesPerFounder, long firstGroup, List<Member> ring) {
+  /** How far along the ring a leader looks for followers. */
+  private static final int REACH = 12;
+
+  static BootstrapPlan draw(
+      Collection<Member> founders, BootstrapSettings bootstrap, RandomGenerator random) {
+    List<Member> sorted = founders.stream().sorted(Comparator.comparing(Member::name)).toList();
+    return new BootstrapPlan(
+        random.nextLong(1, Long.MAX_VALUE),
+        bootstrap.replicas(),
+        bootstrap.rangesPerFounder(),
+        random.nextLong(1, 1L << 52),
+        interleave(interleave(sorted, Member::host), Member::zone));
+  }
+
+  /** Null unless the node is a founder. */
+  @Nullable JoinResponse admissionOf(long node) {
+    int at =
+        IntStream.range(0, ring.size()).filter(i -> ring.get(i).id() == node).findAny().orElse(-1);
+    if (at < 0) {
+      return null;
+    }
+    boolean large = ring.size() > DirectoryProtocol.NODES_PER_RELAY;
+    // The first names tend to be the seeds, which a large founding keeps busy.
+    RangeDescriptor directory =
+        group(ReplicaHost.DIRECTORY, Bounds.ALL, voters(large ? ring.size() / 3 : 0, 1));
+    SortedSet<Integer> near = new TreeSet<>();
+    for (int step = -REACH; step <= REACH; step++) {
+      near.add(Math.floorMod(at + step, ring.size()));
+    }
+    List<RangeDescriptor> founded = new ArrayList<>(List.of(directory));
+    for (int round = 0; round < rangesPerFounder; round++) {
+      for (int leader : near) {
+        founded.add(range(round, leader));
+      }
+    }
+    founded.removeIf(group -> !group.voters().contains(node));
+    Set<Long> named = new HashSet<>(directory.voters());
+    founded.forEach(group -> named.addAll(group.voters()));
+    int blockEnd = at - at % DirectoryProtocol.NODES_PER_RELAY + DirectoryProtocol.NODES_PER_RELAY;
+    Member relay = ring.get(Math.min(blockEnd, ring.size()) - 1);
+    List<Member> members = ring.stream().filter(member -> named.contains(member.id())).toList();
+    return new JoinResponse(
+        cluster,
+        replicas,
+        founded,
+        new RangePage(List.of(directory), members),
+        ranges(),
+        large ? List.of(relay) : List.of());
+  }
+
+  private int ranges() {
+    return ring.size() * rangesPerFounder;
+  }
+
+  private RangeDescriptor range(int round, int leader) {
+    int index = round * ring.size() + leader;
+    Position last = index + 1 == ranges() ? Position.MAX : start(index + 1).previous();
+    return group(
+        firstGroup + index,
+        new Bounds(start(index), last),
+        voters(leader, round % 2 == 0 ? 1 : -1));
+  }
+
+  private Position start(int index) {
+    return new Position(Long.divideUnsigned(-1, ranges()) * index, 0, 0);
+  }
+
+  private List<Long> voters(int leader, int direction) {
+    List<Member> chosen = new ArrayList<>(List.of(ring.get(leader)));
+    while (chosen.size() < ReplicationPolicy.wanted(ring.size(), replicas)) {
+      chosen.add(
+          IntStream.rangeClosed(1, REACH)
+              .mapToObj(step -> ring.get(Math.floorMod(leader + direction * step, ring.size())))
+              .filter(member -> !chosen.contains(member))
+              .min(Comparator.comparingInt(member -> ReplicationPolicy.overlap(member, chosen)))
+              .orElseThrow());
+    }
+    return chosen.stream().map(Member::id).toList();
+  }
+
+  private static RangeDescriptor group(long id, Bounds bounds, List<Long> voters) {
+    return new RangeDescriptor(id, bounds, 1, 0, Peers.NOBODY, voters, List.of());
+  }
+
+  /** Spaces the members with the same label evenly, keeping their order. */
+  private static List<Member> interleave(List<Member> members, Function<Member, String> label) {
+    Map<String, Long> totals =
+        members.stream().collect(Collectors.groupingBy(label, Collectors.counting()));
+    Map<String, Integer> seen = new HashMap<>();
+    Map<Long, Double> places = new HashMap<>();
+    for (Member member : members) {
+      int rank = seen.merge(label.apply(member), 1, Integer::sum);
+      places.put(member.id(), (rank - 0.5) / totals.getOrDefault(label.apply(member), 1L));
+    }
+    Comparator<Member> byPlace =
+        Comparator.comparing(member -> requireNonNull(places.get(member.id())));
+    return members.stream().sorted(byPlace.thenComparing(label)).toList();
+  }
+}

@@ -1,0 +1,22 @@
+package io.tallyhall.cluster.membership;
+
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.cluster.routes.RangePage;
+import java.util.List;
+
+/**
+ * What lets a node into a cluster.
+ *
+ * @param founded the groups that it helps to found; empty for a node that joins later
+ * @param contacts the directory's descriptor, and the members that the node must be able to reach
+ * @param foundingRanges how many ranges the directory lists once the founding is complete
+ * @param relays the nodes to call the directory through, until it names others
+ */
+public record JoinResponse(
+    long cluster,
+    int replicas,
+    List<RangeDescriptor> founded,
+    RangePage contacts,
+    int foundingRanges,
+    List<Member> relays) {}

@@ -1,0 +1,205 @@
+package io.tallyhall.cluster.membership;
+
+import io.tallyhall.cluster.directory.Settings;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Millis;
+import io.tallyhall.cluster.net.PeerTransport;
+import io.tallyhall.cluster.net.RpcEndpoint;
+import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.platform.Environment;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * How a node gets into a cluster, and later lets others in. An empty node applies to one seed, and
+ * to any cluster member that writes to its address, until one admits it. Seeds apply to every seed,
+ * and pass applications on to the convener.
+ *
+ * <p>Members admit nobody until every founding range has elected a leader. Before that, the
+ * applicant may be a founder that a range cannot start without, and only the charter says so.
+ */
+public final class JoinService {
+  /** What the applicant takes the receiver for. */
+  private enum Role {
+    CONVENER,
+    /** It is asked in the convener's place. */
+    AGENT,
+    OTHER
+  }
+
+  private record Application(Member applicant, Role receiver) {}
+
+  /** {@code empty} is true from a node that belongs to no cluster. */
+  private record Reception(boolean empty, @Nullable JoinResponse admission) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(JoinService.class);
+  private static final RpcMethod<Application, Reception> APPLY =
+      new RpcMethod<>("apply", Application.class, Reception.class);
+  private static final long FIRST_PAUSE_MILLIS = 50;
+  private static final long LONGEST_PAUSE_MILLIS = 3_500;
+  private static final long TIMEOUT_MILLIS = 20_000;
+  private static final long PASS_TIMEOUT_MILLIS = 1_000;
+  private static final long COMPLAINT_MILLIS = 10_000;
+
+  private final Environment environment;
+  private final BootstrapSettings bootstrap;
+  private final RpcEndpoint calls;
+  private final NodeFile file;
+  private final Bootstrapper bootstrapper;
+  private final Member self;
+  private final List<String> seeds;
+  private final SeedSelector choice;
+  private final long startedMillis;
+  private final Set<String> asked = new HashSet<>();
+  private final Set<String> answered = new HashSet<>();
+  private Consumer<JoinResponse> admitted = _ -> {};
+  private Supplier<@Nullable JoinResponse> welcome = () -> null;
+  private @Nullable String sighted;
+  private boolean isSeed;
+
+  /** Blocks to read the charter. */
+  public JoinService(
+      Environment environment,
+      BootstrapSettings bootstrap,
+      PeerTransport links,
+      RpcEndpoint calls,
+      NodeFile file)
+      throws IOException {
+    this.environment = environment;
+    this.bootstrap = bootstrap;
+    this.calls = calls;
+    this.file = file;
+    this.bootstrapper = new Bootstrapper(environment, bootstrap, file.content());
+    this.self = file.content().self();
+    this.startedMillis = Millis.now(environment.clock());
+    this.seeds = bootstrap.seeds().isEmpty() ? List.of(self.peer()) : bootstrap.seeds();
+    this.isSeed = seeds.contains(self.peer());
+    this.choice =
+        new SeedSelector(seeds, bootstrap.founders(), environment.random(), startedMillis);
+    calls.serveGuests(APPLY, (_, application, reply) -> receive(application, reply));
+    links.listenToSightings(
+        member -> {
+          sighted = member.peer();
+          bootstrapper.clusterSeen();
+        });
+  }
+
+  /**
+   * Gives the admission once it is durable, which may be at once.
+   *
+   * @param welcomeOthers the admission for a later node, or null while the founding is incomplete
+   */
+  public void start(
+      Consumer<JoinResponse> onAdmitted, Supplier<@Nullable JoinResponse> welcomeOthers) {
+    admitted = onAdmitted;
+    welcome = welcomeOthers;
+    JoinResponse saved = file.content().admission();
+    if (saved != null) {
+      admitted.accept(saved);
+    } else {
+      apply();
+      environment.timers().after(COMPLAINT_MILLIS, this::complain);
+    }
+  }
+
+  private boolean isMember() {
+    return file.content().admission() != null;
+  }
+
+  private void apply() {
+    if (isMember()) {
+      return;
+    }
+    long now = Millis.now(environment.clock());
+    String chosen = choice.next(now);
+    if (isSeed) {
+      seeds.forEach(seed -> applyTo(seed, roleOf(seed, Role.OTHER)));
+    } else if (chosen != null) {
+      applyTo(chosen, roleOf(chosen, Role.AGENT));
+    }
+    if (sighted != null) {
+      applyTo(sighted, Role.OTHER);
+    }
+    long waited = now - startedMillis;
+    long pause = FIRST_PAUSE_MILLIS + waited / 20 + bootstrap.founders();
+    environment.timers().after(Math.min(pause, LONGEST_PAUSE_MILLIS), this::apply);
+  }
+
+  private void applyTo(String address, Role role) {
+    asked.add(address);
+    calls.callAddress(
+        address,
+        APPLY,
+        new Application(self, role),
+        TIMEOUT_MILLIS,
+        reception -> {
+          if (reception == null || isMember()) {
+            return;
+          }
+          answered.add(address);
+          choice.answered(address, Millis.now(environment.clock()));
+          bootstrapper.seedAnswered(address, reception.empty());
+          JoinResponse admission = reception.admission();
+          if (admission != null) {
+            file.save(admission, false, false, Settings.EMPTY, () -> admitted.accept(admission));
+          }
+        });
+  }
+
+  private Role roleOf(String seed, Role unlessFirst) {
+    if (bootstrap.founders() == 0) {
+      return Role.OTHER;
+    }
+    return seed.equals(seeds.getFirst()) ? Role.CONVENER : unlessFirst;
+  }
+
+  private void receive(Application application, Consumer<@Nullable Reception> reply) {
+    // The seeds' list may have another name for this node's address.
+    isSeed |= application.receiver() != Role.OTHER;
+    if (application.receiver() != Role.AGENT) {
+      reply.accept(judge(application));
+      return;
+    }
+    calls.callAddress(
+        seeds.getFirst(),
+        APPLY,
+        new Application(application.applicant(), Role.CONVENER),
+        PASS_TIMEOUT_MILLIS,
+        convened -> {
+          JoinResponse admission = convened == null ? null : convened.admission();
+          boolean isFounder = admission != null && !admission.founded().isEmpty();
+          reply.accept(isFounder ? convened : judge(application));
+        });
+  }
+
+  private Reception judge(Application application) {
+    if (!isMember() && !bootstrapper.hasFounded()) {
+      if (application.receiver() == Role.CONVENER) {
+        bootstrapper.apply(application.applicant(), self);
+      }
+      return new Reception(true, null);
+    }
+    JoinResponse asFounder = bootstrapper.admissionOf(application.applicant().id());
+    return new Reception(false, asFounder != null ? asFounder : welcome.get());
+  }
+
+  private void complain() {
+    if (!isMember()) {
+      LOG.warn(
+          "Not in a cluster yet. Silent seeds: {}. {} of {} founders have applied here",
+          seeds.stream().filter(seed -> asked.contains(seed) && !answered.contains(seed)).toList(),
+          bootstrapper.applicants(),
+          bootstrap.founders());
+      asked.clear();
+      answered.clear();
+      environment.timers().after(COMPLAINT_MILLIS, this::complain);
+    }
+  }
+}

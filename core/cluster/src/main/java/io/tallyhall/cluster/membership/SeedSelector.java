@@ -1,0 +1,52 @@
+package io.tallyhall.cluster.membership;
+
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which one seed an applicant asks, and when it keeps quiet. A new caller costs a seed two TLS
+ * handshakes, so a crowd must neither arrive at once nor move on quickly from a slow seed.
+ */
+final class SeedSelector {
+  /** What a seed with one core needs for each new caller. */
+  private static final long MILLIS_PER_APPLICANT = 50;
+
+  private static final long PATIENCE_MILLIS = 5_000;
+  private static final long LEAST_BACKOFF_MILLIS = 2_000;
+  private static final long LONGEST_BACKOFF_MILLIS = 60_000;
+
+  private final List<String> seeds;
+  private final RandomGenerator random;
+  private int chosen;
+  private long quietUntilMillis;
+  private long backoffMillis;
+
+  SeedSelector(List<String> seeds, int founders, RandomGenerator random, long nowMillis) {
+    this.seeds = seeds;
+    this.random = random;
+    this.chosen = random.nextInt(seeds.size());
+    long spreadMillis = 1 + founders * MILLIS_PER_APPLICANT / seeds.size();
+    this.quietUntilMillis = nowMillis + random.nextLong(spreadMillis);
+    // If that was not enough, there may be several joiners for each founder.
+    this.backoffMillis = Math.clamp(3 * spreadMillis, LEAST_BACKOFF_MILLIS, LONGEST_BACKOFF_MILLIS);
+  }
+
+  /** Null while it should ask nobody. */
+  @Nullable String next(long nowMillis) {
+    if (nowMillis - quietUntilMillis > PATIENCE_MILLIS) {
+      chosen = (chosen + 1) % seeds.size();
+      quietUntilMillis = nowMillis + random.nextLong(backoffMillis);
+      backoffMillis = Math.min(3 * backoffMillis, LONGEST_BACKOFF_MILLIS);
+    }
+    return nowMillis < quietUntilMillis ? null : seeds.get(chosen);
+  }
+
+  /** However late the answer is, that seed now has the connections. */
+  void answered(String address, long nowMillis) {
+    if (seeds.contains(address)) {
+      chosen = seeds.indexOf(address);
+      quietUntilMillis = nowMillis;
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package io.tallyhall.cluster.messaging;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Route;
+import io.tallyhall.cluster.directory.DirectoryClient;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Millis;
+import io.tallyhall.cluster.net.RpcEndpoint;
+import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.cluster.routes.RangePage;
+import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Peers;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills and refreshes the {@link RouteCache} on demand: from the directory, or if that does not
+ * answer, from the nodes most likely to know.
+ */
+public final class RouteFinder {
+  private static final RpcMethod<Bounds, RangePage> ASK_NODE =
+      new RpcMethod<>("routes", Bounds.class, RangePage.class);
+  private static final int MAX_WAITING = 4_096;
+  private static final int FETCHES_AT_ONCE = 4;
+  private static final long FRESH_MILLIS = 1_000;
+  private static final long ASK_TIMEOUT_MILLIS = 300;
+
+  /** A client that gets no route asks another node, so a fetch that ends later is wasted. */
+  private static final long CLIENT_PATIENCE_MILLIS = 250;
+
+  private static final long BACKGROUND_GAP_MILLIS = 20;
+
+  private record Want(Position position, long sinceMillis, Runnable done) {}
+
+  private final Environment environment;
+  private final RpcEndpoint calls;
+  private final AddressBook book;
+  private final RouteCache routes;
+  private final LocalReplicas replicas;
+  private final DirectoryClient directory;
+  private final Queue<Want> waiting = new ArrayDeque<>();
+  private long freshMillis = FRESH_MILLIS;
+  private int fetching;
+  private boolean directoryAnswers = true;
+  private long nextBackgroundMillis = Long.MIN_VALUE;
+  private Position sweep = Position.MIN;
+
+  public RouteFinder(
+      Environment environment,
+      RpcEndpoint calls,
+      AddressBook book,
+      RouteCache routes,
+      LocalReplicas replicas,
+      DirectoryClient directory) {
+    this.environment = environment;
+    this.calls = calls;
+    this.book = book;
+    this.routes = routes;
+    this.replicas = replicas;
+    this.directory = directory;
+    calls.serve(ASK_NODE, bounds -> routes.page(routes.within(bounds, DirectoryProtocol.PAGE)));
+  }
+
+  /** The best route known now. If it is old or missing, a better one is fetched for next time. */
+  public @Nullable Route route(Position position) {
+    freshen(position);
+    RangeDescriptor owner = routes.owner(position);
+    return owner == null ? null : routes.route(owner);
+  }
+
+  /**
+   * Answers {@link Request.FindRoutes} promptly, with old routes if fresh ones are slow to come.
+   */
+  public void findRoutes(Position position, Consumer<Answer> answer) {
+    Queue<Consumer<Answer>> unanswered = new ArrayDeque<>(List.of(answer));
+    Runnable answerOnce =
+        () -> {
+          if (!unanswered.isEmpty()) {
+            List<RangeDescriptor> ranges =
+                routes.within(new Bounds(position, Position.MAX), DirectoryProtocol.PAGE);
+            unanswered
+                .remove()
+                .accept(new Answer.Routes(ranges.stream().map(routes::route).toList()));
+          }
+        };
+    if (position.equals(Position.MAX)) {
+      // This is how clients ping.
+      answerOnce.run();
+      return;
+    }
+    refresh(position, freshMillis, answerOnce);
+    if (!unanswered.isEmpty()) {
+      environment.timers().after(CLIENT_PATIENCE_MILLIS, answerOnce);
+    }
+  }
+
+  /** Runs {@code done} once the position's route is no older than that, or cannot be had. */
+  public void refresh(Position position, long maxAgeMillis, Runnable done) {
+    long now = now();
+    if (routes.isConfirmedSince(position, now - maxAgeMillis) || waiting.size() >= MAX_WAITING) {
+      done.run();
+    } else {
+      waiting.add(new Want(position, now, done));
+      fetchNext();
+    }
+  }
+
+  /** A larger cluster keeps its hints for longer, as it reports less often. */
+  public void keepHintsFor(long millis) {
+    freshMillis = Math.max(FRESH_MILLIS, millis);
+  }
+
+  /** Fetches the next page of all ranges, so that routes are at hand if the directory fails. */
+  public void sweep() {
+    directory.call(
+        DirectoryProtocol.FIND_RANGES,
+        new Bounds(sweep, Position.MAX),
+        page -> {
+          if (page != null && !page.ranges().isEmpty()) {
+            routes.learn(page);
+            sweep = page.ranges().getLast().bounds().last().next();
+          }
+        });
+  }
+
+  /** Starts a refresh that nobody waits for, if the route is old and none has just been started. */
+  void freshen(Position position) {
+    long now = now();
+    if (now >= nextBackgroundMillis && !routes.isConfirmedSince(position, now - freshMillis)) {
+      nextBackgroundMillis = now + BACKGROUND_GAP_MILLIS;
+      refresh(position, freshMillis, () -> {});
+    }
+  }
+
+  private void fetchNext() {
+    while (fetching < FETCHES_AT_ONCE && !waiting.isEmpty()) {
+      Want want = waiting.remove();
+      if (now() - want.sinceMillis() > FRESH_MILLIS
+          || routes.isConfirmedSince(want.position(), want.sinceMillis())) {
+        want.done().run();
+      } else {
+        fetching++;
+        fetch(want);
+      }
+    }
+  }
+
+  private void fetch(Want want) {
+    // A whole page for every stale hint swamped the directory of a large cluster.
+    RangeDescriptor known = routes.owner(want.position());
+    Bounds wanted = known == null ? new Bounds(want.position(), Position.MAX) : known.bounds();
+    boolean waitForDirectory = directoryAnswers;
+    directory.call(
+        DirectoryProtocol.FIND_RANGES,
+        wanted,
+        page -> {
+          directoryAnswers = page != null;
+          if (page != null) {
+            routes.learn(page);
+          }
+          if (waitForDirectory && page != null && routes.owner(want.position()) != null) {
+            finish(want);
+          } else if (waitForDirectory) {
+            askNode(want, wanted);
+          }
+        });
+    if (!waitForDirectory) {
+      askNode(want, wanted);
+    }
+  }
+
+  private void askNode(Want want, Bounds wanted) {
+    RandomGenerator random = environment.random();
+    RangeDescriptor relative = routes.nearest(want.position());
+    List<Long> peers = replicas.peers().stream().filter(book::isReachable).toList();
+    long node = relative == null ? Peers.NOBODY : relative.contact(book, random);
+    boolean promising = node != book.self().id() && book.isReachable(node) && random.nextBoolean();
+    calls.call(
+        promising || peers.isEmpty() ? node : peers.get(random.nextInt(peers.size())),
+        ASK_NODE,
+        wanted,
+        ASK_TIMEOUT_MILLIS,
+        page -> {
+          if (page != null) {
+            routes.learn(page);
+          }
+          finish(want);
+        });
+  }
+
+  private void finish(Want want) {
+    fetching--;
+    want.done().run();
+    fetchNext();
+  }
+
+  private long now() {
+    return Millis.now(environment.clock());
+  }
+}

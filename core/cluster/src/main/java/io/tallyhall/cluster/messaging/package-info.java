@@ -1,0 +1,5 @@
+/** Finding the leader of a position, and carrying letters to it. */
+@NullMarked
+package io.tallyhall.cluster.messaging;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,165 @@
+package io.tallyhall.cluster.net;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.Timers;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Questions and replies between nodes. A call is sent once, and ends exactly once: with the reply,
+ * or with null if the other node could not answer or took too long.
+ */
+public final class RpcEndpoint {
+  /** {@code hops} counts the nodes that have passed the question on. */
+  public record Caller(long id, int hops) {}
+
+  /** Replies at most once, now or later. */
+  public interface Handler<Q, R> {
+    void handle(Caller caller, Q question, Consumer<@Nullable R> reply);
+  }
+
+  private static final RpcMethod<RpcMethod.Nothing, RpcMethod.Nothing> PING =
+      new RpcMethod<>("ping", RpcMethod.Nothing.class, RpcMethod.Nothing.class);
+  private static final byte[] NO_REPLY = {};
+  private static final String REPLY = "";
+
+  private final PeerTransport links;
+  private final AddressBook book;
+  private final Timers timers;
+  private final Map<String, Handler<byte[], byte[]>> handlers = new HashMap<>();
+  private final Set<String> openToGuests = new HashSet<>();
+  private final Map<Long, Consumer<byte[]>> waiting = new HashMap<>();
+  private final Set<Long> probed = new HashSet<>();
+  private long nextId;
+
+  public RpcEndpoint(Environment environment, PeerTransport links, AddressBook book) {
+    this.links = links;
+    this.book = book;
+    this.timers = environment.timers();
+    // Random, so that a reply to an earlier run of this node answers nothing.
+    this.nextId = environment.random().nextLong();
+    links.listen(
+        Peers.Topic.CLUSTER,
+        (from, message) ->
+            receive(from, message, false, reply -> links.send(from, Peers.Topic.CLUSTER, reply)));
+    links.listenToGuests(
+        (sender, message) ->
+            receive(sender.id(), message, true, reply -> links.sendAsGuest(sender.peer(), reply)));
+    serve(PING, Function.identity());
+  }
+
+  public <Q, R> void serve(RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    RecordJson.prepare(method.question(), method.reply());
+    handlers.put(
+        method.name(),
+        (caller, question, reply) ->
+            handler.handle(
+                caller,
+                RecordJson.read(question, method.question()),
+                answer -> reply.accept(answer == null ? NO_REPLY : RecordJson.write(answer))));
+  }
+
+  public <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, R> answer) {
+    serve(method, (_, question, reply) -> reply.accept(answer.apply(question)));
+  }
+
+  /** Also answers {@link #callAddress}, whose caller need not be a member. */
+  public <Q, R> void serveGuests(RpcMethod<Q, R> method, Handler<Q, R> handler) {
+    openToGuests.add(method.name());
+    serve(method, handler);
+  }
+
+  public <Q, R> void call(
+      long node,
+      RpcMethod<Q, R> method,
+      Q question,
+      long timeoutMillis,
+      Consumer<@Nullable R> done) {
+    pass(node, 0, method, question, timeoutMillis, done);
+  }
+
+  /** As {@link #call}, for a question that has made some hops. */
+  public <Q, R> void pass(
+      long node,
+      int hops,
+      RpcMethod<Q, R> method,
+      Q question,
+      long timeoutMillis,
+      Consumer<@Nullable R> done) {
+    long id = await(node, method, timeoutMillis, done);
+    links.send(
+        node, Peers.Topic.CLUSTER, encode(id, method.name(), hops, RecordJson.write(question)));
+  }
+
+  public <Q, R> void callAddress(
+      String address,
+      RpcMethod<Q, R> method,
+      Q question,
+      long timeoutMillis,
+      Consumer<@Nullable R> done) {
+    long id = await(Peers.NOBODY, method, timeoutMillis, done);
+    links.sendAsGuest(address, encode(id, method.name(), 0, RecordJson.write(question)));
+  }
+
+  /** Lets {@link AddressBook#isReachable} catch up with a node that has been quiet that long. */
+  public void probe(long node, long quietMillis) {
+    if (book.silenceMillis(node) > quietMillis && probed.add(node)) {
+      call(node, PING, RpcMethod.NOTHING, quietMillis, _ -> probed.remove(node));
+    }
+  }
+
+  private <R> long await(
+      long node, RpcMethod<?, R> method, long timeoutMillis, Consumer<@Nullable R> done) {
+    long id = nextId++;
+    waiting.put(
+        id,
+        body -> {
+          R reply = body.length == 0 ? null : RecordJson.read(body, method.reply());
+          waiting.remove(id);
+          done.accept(reply);
+        });
+    timers.after(
+        timeoutMillis,
+        () -> {
+          Consumer<byte[]> unanswered = waiting.get(id);
+          if (unanswered != null) {
+            if (book.silenceMillis(node) >= timeoutMillis) {
+              book.suspect(node);
+            }
+            unanswered.accept(NO_REPLY);
+          }
+        });
+    return id;
+  }
+
+  private void receive(long from, byte[] message, boolean guest, Consumer<byte[]> sendBack) {
+    ByteReader in = new ByteReader(message);
+    long id = in.fixed64();
+    String name = in.string();
+    int hops = in.u8();
+    byte[] body = in.bytes();
+    if (name.equals(REPLY)) {
+      waiting.getOrDefault(id, _ -> {}).accept(body);
+      return;
+    }
+    Consumer<byte[]> reply = answer -> sendBack.accept(encode(id, REPLY, 0, answer));
+    Handler<byte[], byte[]> handler = handlers.get(name);
+    if (handler == null || (guest && !openToGuests.contains(name))) {
+      reply.accept(NO_REPLY);
+    } else {
+      handler.handle(new Caller(from, hops), body, reply);
+    }
+  }
+
+  private static byte[] encode(long id, String name, int hops, byte[] body) {
+    return new ByteWriter(body.length + 64).fixed64(id).string(name).u8(hops).bytes(body).toArray();
+  }
+}

@@ -1,0 +1,186 @@
+package io.tallyhall.cluster.operations;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.VouchOutcome;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies an operator's word to this node's replicas. The word is tied to one run of the node, so a
+ * copy that lingers in the network cannot vouch for whatever disk the node starts with next.
+ */
+final class VouchService {
+  /** A null {@code range} means all of the node's. */
+  record Scope(@Nullable Long range, boolean alone) {}
+
+  /** The other members of the replicas in scope, and where to reach those that are known. */
+  record Companions(long run, List<Long> ids, List<Member> members) {}
+
+  /**
+   * @param silent the companions that did not answer the node that the operator called
+   * @param damagedElsewhere ranges of which one that did answer has a damaged replica
+   */
+  record Word(long run, Scope scope, List<Long> silent, List<Long> damagedElsewhere) {}
+
+  /** {@code detail} says what changed, or else why the replica refused. */
+  record Result(long range, boolean changed, String detail) {}
+
+  /** Leaves out the replicas that waited for nothing. */
+  record Results(List<Result> results) {}
+
+  static final RpcMethod<Scope, Companions> PREPARE =
+      new RpcMethod<>("vouch.prepare", Scope.class, Companions.class);
+  static final RpcMethod<Word, Results> VOUCH = new RpcMethod<>("vouch", Word.class, Results.class);
+
+  private static final Logger LOG = LoggerFactory.getLogger(VouchService.class);
+
+  private final Wiring node;
+  private final ReplicaHost host;
+  private final long run;
+
+  VouchService(Wiring node, ReplicaHost host) {
+    this.node = node;
+    this.host = host;
+    this.run = node.environment().random().nextLong();
+  }
+
+  void serve() {
+    node.calls().serve(PREPARE, this::peers);
+    node.calls().serve(VOUCH, (_, word, reply) -> apply(word, reply));
+  }
+
+  private Companions peers(Scope scope) {
+    List<Long> ids = within(scope).stream().flatMap(this::others).distinct().toList();
+    return new Companions(run, ids, node.book().members(ids));
+  }
+
+  private void apply(Word word, Consumer<@Nullable Results> reply) {
+    Long range = word.scope().range();
+    List<ReplicaView> replicas = within(word.scope());
+    if (word.run() != run) {
+      reply.accept(null);
+    } else if (range != null && replicas.isEmpty()) {
+      reply.accept(new Results(List.of(new Result(range, false, "has no such replica"))));
+    } else if (!word.scope().alone()) {
+      reply.accept(new Results(replicas.stream().flatMap(view -> vouch(view, word)).toList()));
+    } else if (range == null
+        && replicas.stream().flatMap(this::otherVoters).distinct().count() > 1) {
+      String detail = "lacks different voters in different ranges, so name the range";
+      reply.accept(
+          new Results(
+              replicas.stream().map(view -> new Result(view.group(), false, detail)).toList()));
+    } else {
+      List<Result> results = new ArrayList<>();
+      Steps.forAll(
+          replicas,
+          (view, next) -> goOnAlone(view, word, results, next),
+          () -> reply.accept(new Results(results)));
+    }
+  }
+
+  private Stream<Result> vouch(ReplicaView view, Word word) {
+    List<Long> gone = others(view).filter(word.silent()::contains).toList();
+    String change =
+        gone.isEmpty() ? "now votes though it is empty" : "no longer waits for " + names(gone);
+    return describe(view, host.vouch(view.group(), gone), change);
+  }
+
+  private void goOnAlone(ReplicaView view, Word word, List<Result> results, Runnable done) {
+    String change = "goes on without " + names(otherVoters(view).toList());
+    Consumer<VouchOutcome> end =
+        outcome -> {
+          describe(view, outcome, change).forEach(results::add);
+          done.run();
+        };
+    VouchOutcome objection = objectionToGoingAlone(view, word);
+    if (objection == null) {
+      host.goOnAlone(view.group(), end);
+    } else {
+      end.accept(objection);
+    }
+  }
+
+  /** From what the replica cannot see for itself. */
+  private @Nullable VouchOutcome objectionToGoingAlone(ReplicaView view, Word word) {
+    RangeDescriptor listed = node.routes().get(view.group());
+    if (view.leader() != Peers.NOBODY) {
+      return VouchOutcome.NOT_WAITING;
+    } else if (view.voters().size() != 2) {
+      return VouchOutcome.NOT_A_PAIR;
+    } else if (!otherVoters(view).allMatch(word.silent()::contains)) {
+      return VouchOutcome.PEER_ANSWERS;
+    } else if (word.damagedElsewhere().contains(view.group())) {
+      return VouchOutcome.LEARNER_IN_DOUBT;
+    } else if (listed != null
+        && listed.generation() > view.generation()
+        && !listed.voters().equals(view.voters())) {
+      return VouchOutcome.NEWER_MEMBERS;
+    }
+    return null;
+  }
+
+  private static Stream<Result> describe(ReplicaView view, VouchOutcome outcome, String change) {
+    String detail =
+        switch (outcome) {
+          case ACCEPTED -> change;
+          case NOT_WAITING, ASKING -> null;
+          case PEER_ANSWERS -> "waits for a node that is running";
+          case NO_MAJORITY -> "would have no majority without the silent nodes";
+          case DAMAGED -> "had a damaged disk, and may lack what it acknowledged";
+          case NOT_A_PAIR -> "is not one of two voters";
+          case LEARNER_IN_DOUBT ->
+              "has a silent or damaged learner, which may have been given a vote";
+          case NEWER_MEMBERS -> "has missed a change of members";
+        };
+    boolean changed = outcome == VouchOutcome.ACCEPTED;
+    if (changed) {
+      LOG.warn("On an operator's word, the replica of range {} {}", view.group(), detail);
+    }
+    return detail == null ? Stream.empty() : Stream.of(new Result(view.group(), changed, detail));
+  }
+
+  private List<ReplicaView> within(Scope scope) {
+    Long range = scope.range();
+    Stream<ReplicaView> all = host.views().stream();
+    return range != null
+        ? all.filter(view -> view.group() == range).toList()
+        : all.filter(view -> scope.alone() ? isLeaderlessPair(view) : isRecovering(view)).toList();
+  }
+
+  private static boolean isLeaderlessPair(ReplicaView view) {
+    return view.voters().size() == 2 && view.leader() == Peers.NOBODY;
+  }
+
+  private static boolean isRecovering(ReplicaView view) {
+    return view.waitsFor() != ReplicaView.Wait.NOTHING
+        && view.waitsFor() != ReplicaView.Wait.LEADER;
+  }
+
+  private Stream<Long> others(ReplicaView view) {
+    return Stream.of(view.voters(), view.learners(), view.unheard())
+        .flatMap(List::stream)
+        .filter(id -> id != node.self())
+        .distinct();
+  }
+
+  private Stream<Long> otherVoters(ReplicaView view) {
+    return view.voters().stream().filter(id -> id != node.self());
+  }
+
+  private String names(List<Long> ids) {
+    return ids.stream().map(node::nameOf).sorted().collect(joining(", "));
+  }
+}

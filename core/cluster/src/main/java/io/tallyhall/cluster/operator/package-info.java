@@ -1,5 +1,0 @@
-/** Carries out an operator's calls, from whichever node they reach. */
-@NullMarked
-package io.tallyhall.cluster.operator;
-
-import org.jspecify.annotations.NullMarked;

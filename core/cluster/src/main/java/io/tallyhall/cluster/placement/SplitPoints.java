@@ -1,0 +1,56 @@
+package io.tallyhall.cluster.placement;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.replication.ReplicaHost;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Where to split. A range holds either whole workspaces or a slice of one, never both. */
+public final class SplitPoints {
+  private SplitPoints() {}
+
+  /** The starts of {@code ways} slices of equal key width, then of the next workspace, if any. */
+  public static List<Position> spread(Position home, int ways) {
+    List<Position> points = new ArrayList<>(List.of(home));
+    points.addAll(evenly(Bounds.ofWorkspace(home), ways));
+    if (home.workspace() != Position.MAX.workspace()) {
+      points.add(home.lastOfWorkspace().next());
+    }
+    return points;
+  }
+
+  /** The points that cut a slice of one workspace into equal parts. */
+  static List<Position> evenly(Bounds slice, int ways) {
+    long span = slice.last().keyHigh() - slice.first().keyHigh();
+    long step = Long.divideUnsigned(span, ways) + 1;
+    if (Long.compareUnsigned(span, (long) ways * ways) < 0) {
+      return List.of();
+    }
+    return IntStream.range(1, ways)
+        .mapToObj(
+            i -> new Position(slice.first().workspace(), slice.first().keyHigh() + i * step, 0))
+        .toList();
+  }
+
+  /** Those that would really divide the range, in order, and no more than fit in one entry. */
+  static List<Position> inside(Bounds range, Collection<Position> points) {
+    return points.stream()
+        .filter(point -> range.contains(point) && !point.equals(range.first()))
+        .distinct()
+        .sorted()
+        .limit(ReplicaHost.MAX_SPLIT_CHILDREN)
+        .toList();
+  }
+
+  static boolean isSlice(Bounds bounds) {
+    return bounds.first().workspace() == bounds.last().workspace();
+  }
+
+  /** The part of its workspace's keys that a slice has, from 0 to 1. */
+  static double width(Bounds slice) {
+    return (((slice.last().keyHigh() - slice.first().keyHigh()) >>> 32) + 1) / 0x1p32;
+  }
+}

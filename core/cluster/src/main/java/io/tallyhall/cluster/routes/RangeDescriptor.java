@@ -1,0 +1,63 @@
+package io.tallyhall.cluster.routes;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.ReplicaView;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Where one range was at some moment. Ranges only split, so its first position never changes. */
+public record RangeDescriptor(
+    long group,
+    Bounds bounds,
+    long generation,
+    long term,
+    long leader,
+    List<Long> voters,
+    List<Long> learners) {
+
+  /** Null for a replica that is still empty. */
+  public static @Nullable RangeDescriptor of(ReplicaView view) {
+    Bounds bounds = view.bounds();
+    return bounds == null
+        ? null
+        : new RangeDescriptor(
+            view.group(),
+            bounds,
+            view.generation(),
+            view.term(),
+            view.leader(),
+            view.voters(),
+            view.learners());
+  }
+
+  public boolean isNewerThan(@Nullable RangeDescriptor other) {
+    if (other == null) {
+      return true;
+    }
+    if (generation != other.generation) {
+      return generation > other.generation;
+    }
+    return term != other.term
+        ? term > other.term
+        : leader != Peers.NOBODY && other.leader == Peers.NOBODY;
+  }
+
+  /** Voters, then learners. */
+  public List<Long> nodes() {
+    return Stream.concat(voters.stream(), learners.stream()).toList();
+  }
+
+  /** The leader if it seems to answer; otherwise any voter, which may know better. */
+  public long contact(AddressBook book, RandomGenerator random) {
+    if (leader != Peers.NOBODY && book.isReachable(leader)) {
+      return leader;
+    }
+    List<Long> reachable = voters.stream().filter(book::isReachable).toList();
+    List<Long> choices = reachable.isEmpty() ? voters : reachable;
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

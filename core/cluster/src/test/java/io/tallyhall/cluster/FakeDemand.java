@@ -1,0 +1,77 @@
+package io.tallyhall.cluster;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.replication.LedRange;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/** Requests a second and bytes of records per workspace, spread evenly over its keys. */
+final class FakeDemand {
+  private record Use(String name, double rate, long bytes) {}
+
+  private final NavigableMap<Position, Use> workspaces = new TreeMap<>();
+  private final Map<Bounds, Double> rates = new HashMap<>();
+
+  void set(String workspace, double rate, long bytes) {
+    workspaces.put(Position.home(workspace), new Use(workspace, rate, bytes));
+    rates.clear();
+  }
+
+  /** Workspaces named by rank, with Zipf weights. */
+  void setSkewed(int count, double totalRate) {
+    double sum = IntStream.rangeClosed(1, count).mapToDouble(rank -> Math.pow(rank, -0.8)).sum();
+    for (int rank = 1; rank <= count; rank++) {
+      set("w" + rank, totalRate * Math.pow(rank, -0.8) / sum, 0);
+    }
+  }
+
+  double rate(Bounds bounds) {
+    return rates.computeIfAbsent(bounds, _ -> sum(bounds, Use::rate));
+  }
+
+  long bytes(Bounds bounds) {
+    return (long) sum(bounds, Use::bytes);
+  }
+
+  List<LedRange.HotWorkspace> hottest(Bounds bounds, double factor) {
+    return within(bounds).entrySet().stream()
+        .map(
+            e ->
+                new LedRange.HotWorkspace(
+                    e.getValue().name(), e.getKey(), factor * e.getValue().rate()))
+        .sorted(Comparator.comparingDouble(LedRange.HotWorkspace::requestsPerSecond).reversed())
+        .limit(4)
+        .toList();
+  }
+
+  Optional<Position> midpoint(Bounds bounds, boolean byBytes) {
+    ToDoubleFunction<Use> weight = byBytes ? Use::bytes : Use::rate;
+    double left = sum(bounds, weight) / 2;
+    for (Map.Entry<Position, Use> entry : within(bounds).entrySet()) {
+      left -= weight.applyAsDouble(entry.getValue());
+      if (left <= 0) {
+        return Optional.of(entry.getKey());
+      }
+    }
+    return Optional.empty();
+  }
+
+  private double sum(Bounds bounds, ToDoubleFunction<Use> weight) {
+    boolean slice = bounds.first().workspace() == bounds.last().workspace();
+    double width =
+        slice ? (((bounds.last().keyHigh() - bounds.first().keyHigh()) >>> 32) + 1) / 0x1p32 : 1;
+    return width * within(bounds).values().stream().mapToDouble(weight).sum();
+  }
+
+  private NavigableMap<Position, Use> within(Bounds bounds) {
+    return workspaces.subMap(bounds.first().firstOfWorkspace(), true, bounds.last(), true);
+  }
+}

@@ -1,0 +1,109 @@
+package io.tallyhall.cluster.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.platform.Network;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.fake.ManualClock;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class PeerTransportTest {
+  private static final long CLUSTER = 7;
+
+  private final ManualClock clock = new ManualClock();
+  private final List<byte[]> frames = new ArrayList<>();
+  private final List<Network.Lane> lanes = new ArrayList<>();
+  private final List<Integer> received = new ArrayList<>();
+  private final PeerTransport sender = links(1, CLUSTER);
+
+  @Test
+  void aTurnsMessagesShareOneFramePerLane() {
+    sender.send(2, Peers.Topic.RAFT, new byte[] {1});
+    sender.send(2, Peers.Topic.SNAPSHOT, new byte[] {3});
+    sender.send(2, Peers.Topic.RAFT, new byte[] {2});
+    sender.flush();
+    frames.forEach(links(2, CLUSTER)::receive);
+
+    assertThat(lanes).containsExactly(Network.Lane.URGENT, Network.Lane.BULK);
+    assertThat(received).containsExactly(1, 2);
+  }
+
+  @Test
+  void neitherANewIdentityAtTheAddressNorAnotherClusterGetsAnything() {
+    byte[] frame = frame();
+    links(3, CLUSTER).receive(frame);
+    links(2, CLUSTER + 1).receive(frame);
+
+    assertThat(received).isEmpty();
+  }
+
+  @Test
+  void aFrameOfAnotherVersionOrCutShortIsDropped() {
+    byte[] frame = frame();
+    PeerTransport receiver = links(2, CLUSTER);
+    for (int length = 0; length < frame.length; length++) {
+      receiver.receive(Arrays.copyOf(frame, length));
+    }
+    for (int version : List.of(ClusterFormat.OLDEST - 1, ClusterFormat.NEWEST + 1)) {
+      frame[0] = (byte) version;
+      receiver.receive(frame);
+    }
+
+    assertThat(received).isEmpty();
+  }
+
+  @Test
+  void noFlippedBitMakesTheReceiverThrow() {
+    byte[] frame = frame();
+    PeerTransport receiver = links(2, CLUSTER);
+    for (int bit = 0; bit < 8 * frame.length; bit++) {
+      byte[] damaged = frame.clone();
+      damaged[bit / 8] ^= (byte) (1 << bit % 8);
+      receiver.receive(damaged);
+    }
+    received.clear();
+    receiver.receive(frame);
+
+    assertThat(received).containsExactly(1);
+  }
+
+  @Test
+  void theAddressBookForgetsTheLeastRecentlyUsed() {
+    AddressBook book = new AddressBook(clock, member(1));
+    for (long id = 2; id < 2 * AddressBook.CAPACITY; id++) {
+      book.learn(List.of(member(id), member(2)));
+    }
+
+    assertThat(book.members(List.of(2L, 3L))).containsExactly(member(2));
+  }
+
+  private byte[] frame() {
+    sender.send(2, Peers.Topic.RAFT, new byte[] {1});
+    sender.flush();
+    return frames.getFirst();
+  }
+
+  private PeerTransport links(long id, long cluster) {
+    AddressBook book = new AddressBook(clock, member(id));
+    book.learn(List.of(member(2)));
+    PeerTransport links =
+        new PeerTransport(
+            (_, lane, frame) -> {
+              lanes.add(lane);
+              frames.add(frame);
+            },
+            book);
+    links.enter(cluster);
+    links.listen(
+        Peers.Topic.RAFT, (_, message) -> received.add(message.length == 0 ? 0 : (int) message[0]));
+    return links;
+  }
+
+  private static Member member(long id) {
+    return new Member(
+        id, 1, "n" + id, "http", "binary", "peer" + id, "zone", "host", ClusterFormat.NEWEST, 0);
+  }
+}

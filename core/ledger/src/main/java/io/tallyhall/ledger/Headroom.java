@@ -1,0 +1,47 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.plan.Cost;
+
+/** Judges how much of a cost fits. Apply acts on the verdict; a leader uses it to look ahead. */
+final class Headroom {
+  /** From {@link #denyingLimit}: nothing shows that the cost cannot fit. */
+  static final int NONE = -1;
+
+  private Headroom() {}
+
+  static boolean isFree(Account account, int[] limits, Cost cost, long timeMs) {
+    for (int limit : limits) {
+      if (account.peek(limit, timeMs).free() < amountOn(account, limit, cost)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** The first limit on which the cost is known not to fit, in any of the workspace's ranges. */
+  static int denyingLimit(Account account, int[] limits, Cost cost, long timeMs, Proof proof) {
+    for (int limit : limits) {
+      if (room(account, limit, timeMs, proof) < amountOn(account, limit, cost)) {
+        return limit;
+      }
+    }
+    return NONE;
+  }
+
+  /** What is free here does fit, even if it was freed after the proof. */
+  static long mostThatFits(Account account, int limit, long timeMs, Proof proof) {
+    return Math.max(room(account, limit, timeMs, proof), account.peek(limit, timeMs).free());
+  }
+
+  static long amountOn(Account account, int limit, Cost cost) {
+    return cost.on(account.plan().limit(limit).meter());
+  }
+
+  private static long room(Account account, int limit, long timeMs, Proof proof) {
+    return account.isShared() || proof.equals(Proof.WITHHELD)
+        ? proof.room(account.plan(), account.budgetAt(limit, timeMs))
+        : account.peek(limit, timeMs).free();
+  }
+}

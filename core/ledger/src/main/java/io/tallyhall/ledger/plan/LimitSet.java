@@ -1,0 +1,157 @@
+package io.tallyhall.ledger.plan;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every limit that a workspace has had. Home makes each version, and the other holders adopt it
+ * whole. Limits and meters are only ever appended, so their indexes can stand for their names.
+ */
+public final class LimitSet {
+  public static final int MAX_LIVE_LIMITS = 64;
+  public static final int MAX_LIMITS_EVER = 512;
+  public static final LimitSet EMPTY = new LimitSet(0, List.of());
+
+  private final long version;
+  private final List<Limit> limits;
+  private final String[] meters;
+  private final int[][] liveByMeter;
+
+  private LimitSet(long version, List<Limit> limits) {
+    this.version = version;
+    this.limits = List.copyOf(limits);
+    meters = limits.stream().map(limit -> limit.spec().meter()).distinct().toArray(String[]::new);
+    liveByMeter = new int[meters.length][];
+    Arrays.setAll(
+        liveByMeter,
+        meter ->
+            limits.stream()
+                .filter(limit -> limit.live() && limit.meter() == meter)
+                .mapToInt(Limit::id)
+                .toArray());
+  }
+
+  public long version() {
+    return version;
+  }
+
+  /** Deleted limits too. */
+  public List<Limit> limits() {
+    return limits;
+  }
+
+  public Limit limit(int id) {
+    return limits.get(id);
+  }
+
+  /** By name. */
+  public List<Limit> live() {
+    return limits.stream().filter(Limit::live).sorted(Comparator.comparing(Limit::name)).toList();
+  }
+
+  public @Nullable Limit live(String name) {
+    return limits.stream()
+        .filter(limit -> limit.live() && limit.name().equals(name))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** The limit, live or deleted, that a PUT of that name and spec would change. */
+  public @Nullable Limit find(String name, LimitSpec spec) {
+    return limits.stream()
+        .filter(limit -> limit.name().equals(name) && limit.spec().equals(spec))
+        .findAny()
+        .orElse(null);
+  }
+
+  /** The next version of the plan, in which {@code limit} is added or replaces its predecessor. */
+  public LimitSet with(Limit limit) {
+    List<Limit> changed = new ArrayList<>(limits);
+    if (limit.id() == limits.size()) {
+      changed.add(limit);
+    } else {
+      changed.set(limit.id(), limit);
+    }
+    return new LimitSet(version + 1, changed);
+  }
+
+  /** The meter's index; for a new meter, the index that it will get. */
+  public int indexOf(String meter) {
+    int index = 0;
+    while (index < meters.length && !meters[index].equals(meter)) {
+      index++;
+    }
+    return index;
+  }
+
+  /** Null if the plan has never had one of the meters. */
+  public @Nullable Cost costOf(Amounts amounts) {
+    long[] parts = new long[amounts.size()];
+    for (int i = 0; i < parts.length; i++) {
+      int meter = indexOf(amounts.meter(i));
+      if (meter == meters.length) {
+        return null;
+      }
+      parts[i] = Cost.part(meter, amounts.value(i));
+    }
+    return new Cost(parts);
+  }
+
+  public Amounts amountsOf(Cost cost) {
+    if (cost.size() == 1) {
+      return Amounts.of(meters[cost.meter(0)], cost.amount(0));
+    }
+    Map<String, Long> byMeter = new TreeMap<>();
+    for (int i = 0; i < cost.size(); i++) {
+      byMeter.put(meters[cost.meter(i)], cost.amount(i));
+    }
+    return Amounts.of(byMeter);
+  }
+
+  /** The first of these meters that no live limit caps, if there is one. */
+  public @Nullable String uncappedMeter(Amounts amounts) {
+    for (int i = 0; i < amounts.size(); i++) {
+      int meter = indexOf(amounts.meter(i));
+      if (meter == meters.length || liveByMeter[meter].length == 0) {
+        return amounts.meter(i);
+      }
+    }
+    return null;
+  }
+
+  /** The ids of the live limits on the cost's meters; none if a meter has none. Read-only. */
+  public int[] limitsOn(Cost cost) {
+    int[] ids = liveByMeter[cost.meter(0)];
+    for (int i = 1; i < cost.size() && ids.length > 0; i++) {
+      int[] more = liveByMeter[cost.meter(i)];
+      if (more.length == 0) {
+        return more;
+      }
+      ids = Arrays.copyOf(ids, ids.length + more.length);
+      System.arraycopy(more, 0, ids, ids.length - more.length, more.length);
+    }
+    return ids;
+  }
+
+  /** Loads what a decision reads into the cache, from a plan with a limit. */
+  public long warm() {
+    return (long) limits.getFirst().meter() + liveByMeter[0].length;
+  }
+
+  public void write(ByteWriter out) {
+    out.varint(version).list(limits, Limit::write);
+  }
+
+  public static LimitSet read(ByteReader in) {
+    return new LimitSet(in.varint(), in.list(Limit::read));
+  }
+}

@@ -1,0 +1,83 @@
+package io.tallyhall.raft;
+
+import io.tallyhall.raft.Message.Accepted;
+import io.tallyhall.raft.Message.Append;
+import io.tallyhall.raft.Message.Rejected;
+
+/** Takes one leader's entries for one term, and acknowledges them once per sync. */
+final class FollowerState {
+  private final Identity self;
+  private final RaftLog log;
+  private final Durability durability;
+  private final long leader;
+  private final long term;
+  private long round;
+
+  /** The log is known to equal the leader's through here. */
+  private long matched;
+
+  private long acknowledged;
+  private boolean counted;
+  private boolean replyOwed;
+
+  FollowerState(Identity self, RaftLog log, Durability durability, long leader) {
+    this.self = self;
+    this.log = log;
+    this.durability = durability;
+    this.leader = leader;
+    this.term = durability.term();
+  }
+
+  /** False once the replica has moved on to a later term. */
+  boolean isCurrent() {
+    return term == durability.term();
+  }
+
+  void receive(Append append, boolean counts) {
+    round = Math.max(round, append.round());
+    LogId previous = append.previous();
+    if (previous.index() < log.committed()) {
+      matchCommitted();
+    } else if (log.contains(previous)) {
+      accept(append);
+    } else if (previous.index() > log.committed()) {
+      long index = Math.max(log.lastPossibleMatch(previous), log.committed());
+      durability.sendAfterVote(
+          leader,
+          new Rejected(append.term(), append.round(), self.incarnation(), log.idAt(index), counts));
+    }
+    // Otherwise it contradicts a committed entry, so it comes from a leader already deposed.
+  }
+
+  /** What is committed is in every later leader's log. */
+  void matchCommitted() {
+    matched = Math.max(matched, log.committed());
+    replyOwed = true;
+  }
+
+  void flush(boolean counts) {
+    long index = Math.min(matched, log.synced());
+    boolean news = index > acknowledged || counts != counted;
+    if ((replyOwed || news) && index > 0 && isCurrent() && durability.isVoteSynced()) {
+      durability.sendNow(leader, new Accepted(term, round, self.incarnation(), index, counts));
+      acknowledged = index;
+      counted = counts;
+      replyOwed = false;
+    }
+  }
+
+  private void accept(Append append) {
+    long lastSent = append.previous().index();
+    boolean wrote = false;
+    for (Entry entry : append.entries()) {
+      if (entry.index() > log.lastIndex() || !log.contains(entry.id())) {
+        durability.append(entry);
+        wrote = true;
+      }
+      lastSent = entry.index();
+    }
+    matched = Math.max(matched, lastSent);
+    replyOwed |= !wrote;
+    durability.commit(Math.min(append.committed(), matched));
+  }
+}

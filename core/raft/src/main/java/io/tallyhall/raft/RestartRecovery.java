@@ -1,0 +1,248 @@
+package io.tallyhall.raft;
+
+import io.tallyhall.raft.Message.Question;
+import io.tallyhall.raft.Message.Report;
+import io.tallyhall.raft.RecoveryWait.Reason;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a replica whose disk may be an old copy from breaking promises that it has forgotten.
+ *
+ * <p>Whatever it promised, it promised to another member, who remembers. So it first <b>asks</b>
+ * all of them, and until then neither votes nor counts. Then it counts as having voted in the
+ * highest term heard, and is <b>behind</b>: it votes only for logs as recent as the best one heard,
+ * until its own is.
+ */
+final class RestartRecovery {
+
+  private enum Stage {
+    ASKING,
+    BEHIND,
+    DONE
+  }
+
+  private final Identity self;
+  private final RaftLog log;
+  private final Durability durability;
+  private final Map<Long, Report> reports = new TreeMap<>();
+  private final Set<Long> recoveringRuns = new TreeSet<>();
+
+  /** Lost for good, on an operator's word, unless they answer after all. */
+  private final Set<Long> givenUp = new TreeSet<>();
+
+  private boolean votesBesideEmptyVoters;
+  private long round;
+  private Stage stage;
+  private Membership newestSettled = Membership.NONE;
+  private LogId bestLog = LogId.NONE;
+  private List<Long> bestLogOwners = List.of();
+
+  /** No earlier run of this replica can have applied an entry beyond this. */
+  private long doubtfulThrough;
+
+  RestartRecovery(Identity self, RaftLog log, Durability durability, boolean recovering) {
+    this.self = self;
+    this.log = log;
+    this.durability = durability;
+    this.stage = recovering ? Stage.ASKING : Stage.DONE;
+  }
+
+  boolean isAsking() {
+    return stage == Stage.ASKING;
+  }
+
+  boolean isDone() {
+    return stage == Stage.DONE;
+  }
+
+  boolean allowsVoteFor(LogId last) {
+    return isDone() || (stage == Stage.BEHIND && !last.isBefore(bestLog));
+  }
+
+  boolean mayHaveAppliedBefore(long index) {
+    return isAsking() || index <= doubtfulThrough;
+  }
+
+  /**
+   * An empty replica knows of nobody to ask. A group that needs its vote has no leader to fill it,
+   * so the candidate is where it starts.
+   */
+  void askedForVoteBy(long candidate) {
+    if (!isDone() && log.isEmpty()) {
+      askEveryone(List.of(candidate));
+    }
+  }
+
+  /** Those who have answered are asked again: their log or their change may since be gone. */
+  void ask() {
+    if (!isDone() && !log.isEmpty()) {
+      askEveryone(bestLogOwners);
+    }
+  }
+
+  /** Returns true if everyone must be asked again. The caller has taken on the report's term. */
+  boolean hear(long from, Report report) {
+    learnSettled(report.settled());
+    if (report.recoveringRun() != 0 && recoveringRuns.add(report.recoveringRun())) {
+      // What the sender may have forgotten may have reached the others after they answered.
+      startOver();
+      return true;
+    }
+    if (report.question().round() == round) {
+      reports.put(from, report);
+      givenUp.remove(from);
+    }
+    return false;
+  }
+
+  /** Moves on as far as what has been heard and logged allows. */
+  void advance() {
+    if (isDone() || (log.isEmpty() && !mayVoteWhileEmpty())) {
+      return;
+    }
+    learnSettled(log.settledMembership());
+    if (unheard().isEmpty()) {
+      conclude();
+    }
+    if (stage == Stage.BEHIND && !log.last().isBefore(bestLog)) {
+      finish();
+    }
+  }
+
+  void vouch() {
+    doubtfulThrough = 0;
+    finish();
+  }
+
+  VouchOutcome giveUpOn(Collection<Long> gone) {
+    RecoveryWait wait = waitingFor();
+    List<Long> awaited = wait == null ? List.of() : wait.nodes();
+    boolean waitsForEmptyVoter = log.isEmpty() && !votesBesideEmptyVoters && hasEmptyVoter();
+    if (Collections.disjoint(awaited, gone) && !waitsForEmptyVoter) {
+      return awaited.isEmpty() ? VouchOutcome.NOT_WAITING : VouchOutcome.PEER_ANSWERS;
+    }
+    if (memberships().noneMatch(membership -> hasMajorityWithout(gone, membership))) {
+      return VouchOutcome.NO_MAJORITY;
+    }
+    givenUp.addAll(gone);
+    // A lost node may have used a forgotten promise after the others answered.
+    startOver();
+    votesBesideEmptyVoters = true;
+    return VouchOutcome.ACCEPTED;
+  }
+
+  @Nullable RecoveryWait waitingFor() {
+    if (log.isEmpty()) {
+      return new RecoveryWait(Reason.SNAPSHOT, isAsking() ? unheard() : bestLogOwners);
+    }
+    return switch (stage) {
+      case ASKING -> new RecoveryWait(Reason.UNHEARD_VOTERS, unheard());
+      case BEHIND -> new RecoveryWait(Reason.BETTER_LOG, bestLogOwners);
+      case DONE -> null;
+    };
+  }
+
+  private void conclude() {
+    bestLogOwners = ahead();
+    // The change that excuses a removed voter from answering comes after all that it knew of.
+    bestLog =
+        bestLogOwners.stream()
+            .map(this::logOf)
+            .reduce(newestSettled.since(), RestartRecovery::moreRecent);
+    if (isAsking()) {
+      if (durability.vote().votedFor() == Raft.NOBODY) {
+        durability.vote(durability.term(), self.node());
+      }
+      doubtfulThrough = Math.max(bestLog.index(), log.lastIndex());
+      stage = Stage.BEHIND;
+    }
+  }
+
+  private void startOver() {
+    round++;
+    reports.clear();
+  }
+
+  private void askEveryone(List<Long> including) {
+    Set<Long> nodes = new TreeSet<>(including);
+    nodes.addAll(unheard());
+    nodes.addAll(reports.keySet());
+    nodes.addAll(givenUp);
+    nodes.forEach(node -> durability.sendNow(node, new Question(self.incarnation(), round)));
+  }
+
+  /** If another voter is empty too, what was committed may be gone; an operator must decide. */
+  private boolean mayVoteWhileEmpty() {
+    return newestSettled.isVoter(self.node()) && (votesBesideEmptyVoters || !hasEmptyVoter());
+  }
+
+  private boolean hasEmptyVoter() {
+    return newestSettled.voters().stream()
+        .anyMatch(node -> reports.containsKey(node) && logOf(node).equals(LogId.NONE));
+  }
+
+  private boolean hasMajorityWithout(Collection<Long> gone, Membership membership) {
+    return membership.voters().stream()
+            .filter(node -> !gone.contains(node) && !givenUp.contains(node))
+            .count()
+        >= membership.majority();
+  }
+
+  private void finish() {
+    stage = Stage.DONE;
+    recoveringRuns.clear();
+    reports.clear();
+    givenUp.clear();
+  }
+
+  private void learnSettled(Membership settled) {
+    if (newestSettled.since().isBefore(settled.since())) {
+      newestSettled = settled;
+    }
+  }
+
+  /** Learners too: one may have been promoted, and stood for leader, without the others knowing. */
+  private List<Long> unheard() {
+    return memberships()
+        .flatMap(membership -> membership.nodes().stream())
+        .filter(
+            node -> node != self.node() && !reports.containsKey(node) && !givenUp.contains(node))
+        .distinct()
+        .toList();
+  }
+
+  /** Only those who know that they are voters set the bar: nobody else would stand to meet it. */
+  private List<Long> ahead() {
+    return memberships()
+        .flatMap(membership -> membership.voters().stream())
+        .filter(node -> log.last().isBefore(logOf(node)))
+        .distinct()
+        .toList();
+  }
+
+  /** An uncommitted change may be a deposed leader's, so it adds to the settled one. */
+  private Stream<Membership> memberships() {
+    Stream<Membership> latest =
+        Stream.concat(Stream.of(log.membership()), reports.values().stream().map(Report::latest));
+    return Stream.concat(
+        Stream.of(newestSettled),
+        latest.filter(membership -> newestSettled.since().isBefore(membership.since())));
+  }
+
+  private LogId logOf(long node) {
+    Report report = reports.get(node);
+    return report != null && report.latest().isVoter(node) ? report.last() : LogId.NONE;
+  }
+
+  private static LogId moreRecent(LogId one, LogId other) {
+    return one.isBefore(other) ? other : one;
+  }
+}

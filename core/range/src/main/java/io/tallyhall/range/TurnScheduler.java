@@ -1,0 +1,148 @@
+package io.tallyhall.range;
+
+import io.tallyhall.platform.AgreedClock;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.range.leader.LeaderContext;
+import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.periods.NodeCalendar;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The part of {@link LeaderContext} that goes by the turn: its clocks, tasks and starts. */
+abstract class TurnScheduler implements LeaderContext {
+  /**
+   * A commit takes several turns and a census many, so long turns under overload would decide
+   * nothing in time.
+   */
+  private static final int STARTS_PER_TURN = 512;
+
+  private static final int MIN_STARTS_PER_RANGE = 16;
+  private static final long OVERLOAD_MEMORY_NANOS = 2_000_000_000;
+
+  private final Environment node;
+  private final AgreedClock agreedClock;
+  private final NodeCalendar calendar;
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Runnable> nextTurnTasks = new ArrayList<>();
+  private final ArrayDeque<ProposalPipeline> awake = new ArrayDeque<>();
+  private boolean flushRequested;
+  private boolean clocksRead;
+  private int claimants;
+  private int starts;
+  private int startsPerRange = STARTS_PER_TURN;
+  private long turn;
+  private long nanos;
+  private long millis;
+  private long overloadedUntilNanos = Long.MIN_VALUE;
+
+  TurnScheduler(Environment node, AgreedClock agreedClock) {
+    this.node = node;
+    this.agreedClock = agreedClock;
+    this.calendar = new NodeCalendar(node.zones());
+  }
+
+  @Override
+  public NodeCalendar calendar() {
+    return calendar;
+  }
+
+  @Override
+  public long nanos() {
+    readClocks();
+    return nanos;
+  }
+
+  @Override
+  public long millis() {
+    readClocks();
+    return millis;
+  }
+
+  @Override
+  public void soon(Runnable task) {
+    tasks.add(task);
+    requestFlush();
+  }
+
+  @Override
+  public void nextTurn(Runnable task) {
+    nextTurnTasks.add(task);
+    requestFlush();
+  }
+
+  @Override
+  public boolean claimStart(int startedInTurn) {
+    claimants += startedInTurn == 0 ? 1 : 0;
+    // A hot range may use what its quiet neighbours leave, and they are still sure of their
+    // shares.
+    boolean granted = starts < STARTS_PER_TURN || startedInTurn < startsPerRange;
+    starts += granted ? 1 : 0;
+    return granted;
+  }
+
+  @Override
+  public void noteOverload() {
+    overloadedUntilNanos = nanos() + OVERLOAD_MEMORY_NANOS;
+  }
+
+  boolean isOverloaded() {
+    return node.clock().nanos() < overloadedUntilNanos;
+  }
+
+  @Override
+  public long turn() {
+    return turn;
+  }
+
+  @Override
+  public void wake(ProposalPipeline pipeline) {
+    awake.add(pipeline);
+    requestFlush();
+  }
+
+  /** Runs the turn's tasks and proposes what has gathered. */
+  void endTurn() {
+    tasks.addAll(nextTurnTasks);
+    nextTurnTasks.clear();
+    while (!tasks.isEmpty() || !awake.isEmpty()) {
+      if (tasks.isEmpty()) {
+        awake.remove().flush();
+      } else {
+        tasks.remove().run();
+      }
+    }
+    turn++;
+    startsPerRange = Math.max(MIN_STARTS_PER_RANGE, STARTS_PER_TURN / Math.max(1, claimants));
+    claimants = 0;
+    starts = 0;
+    flushRequested = false;
+    clocksRead = false;
+    if (!nextTurnTasks.isEmpty()) {
+      requestFlush();
+    }
+  }
+
+  @Override
+  public void forgetClocks() {
+    clocksRead = false;
+  }
+
+  /** A timer that is due makes the node take another turn, even if this one has flushed already. */
+  private void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      node.timers().after(0, () -> {});
+    }
+  }
+
+  private void readClocks() {
+    if (!clocksRead) {
+      clocksRead = true;
+      nanos = node.clock().nanos();
+      millis = agreedClock.isKnown() ? agreedClock.millis() : 0;
+      // The flush forgets this reading, so it cannot outlast a sleep.
+      requestFlush();
+    }
+  }
+}

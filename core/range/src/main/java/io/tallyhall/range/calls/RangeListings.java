@@ -1,0 +1,99 @@
+package io.tallyhall.range.calls;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.ledger.Hold;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.plan.Limit;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Pages of one range's workspaces, holds and allotments, for operators. */
+public final class RangeListings {
+  private RangeListings() {}
+
+  public static Answer workspaces(Ledger ledger, Request.ListWorkspaces request) {
+    List<Account> visited = new ArrayList<>();
+    // A page ends only between hashes, because the cursor cannot point between their names.
+    ledger
+        .accounts()
+        .scan(
+            request.position(),
+            account ->
+                visited.add(account)
+                    && (visited.size() <= request.max() || account.slot().keyLow() > 0));
+    Position next = after(ledger, Position.MAX);
+    if (visited.size() > request.max() && visited.getLast().slot().keyLow() == 0) {
+      next = visited.removeLast().slot();
+    }
+    return new Answer.Workspaces(
+        visited.stream()
+            .filter(
+                account ->
+                    account.isHome()
+                        && account.hasHadLimits()
+                        && account.holder().compareTo(request.position()) >= 0)
+            .map(Account::name)
+            .toList(),
+        next);
+  }
+
+  public static Answer holds(Ledger ledger, Request.ListHolds request) {
+    Account account = ledger.accounts().find(request.position(), request.workspace());
+    if (account == null) {
+      return HomeCalls.noSuchWorkspace();
+    }
+    List<Hold> visited = new ArrayList<>();
+    ledger
+        .holds()
+        .scan(
+            request.position(),
+            hold ->
+                hold.position().workspace() == account.slot().workspace()
+                    && visited.add(hold)
+                    && visited.size() <= request.max());
+    Position next =
+        visited.size() > request.max()
+            ? visited.removeLast().position()
+            : after(ledger, request.position().lastOfWorkspace());
+    return new Answer.Holds(
+        visited.stream()
+            .filter(
+                hold ->
+                    hold.rank() == account.slot().keyLow() && hold.expiresAtMs() > ledger.timeMs())
+            .map(
+                hold ->
+                    new Answer.OpenHold(
+                        new String(hold.key(), StandardCharsets.UTF_8),
+                        account.plan().amountsOf(hold.cost()),
+                        hold.decidedAtMs(),
+                        hold.expiresAtMs()))
+            .toList(),
+        next);
+  }
+
+  public static Answer allotments(Ledger ledger, long range, Request.ReadAllotments request) {
+    Account account = ledger.accounts().find(request.position(), request.workspace());
+    if (account == null) {
+      return HomeCalls.noSuchWorkspace();
+    }
+    List<Answer.Share> shares = new ArrayList<>();
+    for (Limit limit : account.plan().live()) {
+      BudgetCounters figures = account.preview(limit.id(), ledger.timeMs()).figures();
+      shares.add(new Answer.Share(limit.name(), figures.free(), figures.used()));
+    }
+    return new Answer.Allotments(
+        range, shares, after(ledger, request.position().lastOfWorkspace()));
+  }
+
+  /** The next range's first position, unless this one reaches {@code end}. */
+  private static @Nullable Position after(Ledger ledger, Position end) {
+    Position last = ledger.bounds().last();
+    return last.compareTo(end) < 0 ? last.next() : null;
+  }
+}

@@ -1,0 +1,112 @@
+package io.tallyhall.range.escrow;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.BudgetCounters;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** A census under way. It is complete only when its answers tile the workspace exactly. */
+final class CensusRound {
+  final long id;
+  final long planVersion;
+  final long startedAtNanos;
+  final List<Budget> budgets;
+  final Set<Budget> recalled;
+
+  /** What each holder had parked before any of them was asked. */
+  final Map<Position, Ticket> tickets;
+
+  private final Map<Position, EscrowMessage.Report> answers = new HashMap<>();
+  private final List<EscrowMessage.Report> tiling = new ArrayList<>();
+  private final Set<Position> asked = new TreeSet<>();
+  private @Nullable Position uncovered;
+
+  CensusRound(
+      long id,
+      Account account,
+      long nowNanos,
+      List<Budget> budgets,
+      Set<Budget> recalled,
+      Map<Position, Ticket> tickets) {
+    this.id = id;
+    this.planVersion = account.plan().version();
+    this.startedAtNanos = nowNanos;
+    this.budgets = budgets;
+    this.recalled = recalled;
+    this.tickets = tickets;
+    this.uncovered = account.holder();
+  }
+
+  /** True the first time for each holder. */
+  boolean ask(Position holder) {
+    return asked.add(holder);
+  }
+
+  List<Position> silent() {
+    return asked.stream().filter(holder -> !answers.containsKey(holder)).toList();
+  }
+
+  /** A child that answers is skipped if its parent answered before the split, for both of them. */
+  void accept(EscrowMessage.Report answer) {
+    answers.putIfAbsent(answer.bounds().first(), answer);
+    while (uncovered != null) {
+      EscrowMessage.Report next = answers.get(uncovered);
+      if (next == null) {
+        return;
+      }
+      tiling.add(next);
+      uncovered = successor(next);
+    }
+  }
+
+  /** The holder that follows the sender, or null at the end of the workspace. */
+  static @Nullable Position successor(EscrowMessage.Report report) {
+    Bounds bounds = report.bounds();
+    return bounds.last().compareTo(bounds.first().lastOfWorkspace()) < 0
+        ? bounds.last().next()
+        : null;
+  }
+
+  List<EscrowMessage.Report> tiling() {
+    return tiling;
+  }
+
+  boolean isComplete() {
+    return uncovered == null;
+  }
+
+  /** The caps are home's as they stand now, so no usage that was counted can exceed them. */
+  Census sum(Account account) {
+    Map<Budget, BudgetCounters> sums = new HashMap<>();
+    long earliestMs = Long.MAX_VALUE;
+    long latestMs = 0;
+    for (EscrowMessage.Report answer : tiling) {
+      answer
+          .standings()
+          .forEach(
+              standing -> sums.merge(standing.budget(), standing.figures(), BudgetCounters::plus));
+      earliestMs = Math.min(earliestMs, answer.timeMs());
+      latestMs = Math.max(latestMs, answer.timeMs());
+    }
+    List<Census.Total> totals =
+        budgets.stream()
+            .map(
+                budget ->
+                    new Census.Total(
+                        budget,
+                        account.peek(budget).pool().cap(),
+                        requireNonNull(sums.get(budget))))
+            .toList();
+    return new Census(id, account.plan().version(), earliestMs, latestMs, totals);
+  }
+}

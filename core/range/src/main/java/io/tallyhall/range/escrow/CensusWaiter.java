@@ -1,0 +1,95 @@
+package io.tallyhall.range.escrow;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.RangeCall;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A call at home that waits for a census that begins after it arrived. */
+public abstract class CensusWaiter {
+  /** Names the period of that limit that holds the instant, whether it is stored yet or not. */
+  public record Moment(int limit, long timeMs) {}
+
+  protected final ProposalPipeline pipeline;
+  protected final RangeCall call;
+  final long sinceNanos;
+
+  protected CensusWaiter(ProposalPipeline pipeline, RangeCall call) {
+    this.pipeline = pipeline;
+    this.call = call;
+    this.sinceNanos = pipeline.node().nanos();
+  }
+
+  /** What must be counted, if the call is answered at {@code timeMs}. */
+  protected abstract List<Moment> moments(Account account, long timeMs);
+
+  /** Those of {@link #moments} whose periods are stored. */
+  protected List<Budget> budgets(Account account, long timeMs) {
+    return moments(account, timeMs).stream()
+        .filter(moment -> account.hasPeriod(moment.limit(), moment.timeMs()))
+        .map(moment -> account.budgetAt(moment.limit(), moment.timeMs()))
+        .toList();
+  }
+
+  /** Logs the periods that the answer needs, so that they never change. False if it has refused. */
+  public boolean openPeriods(Account account) {
+    for (Moment moment : moments(account, pipeline.nowMs())) {
+      String unknownZone = pipeline.periods().open(account, moment.limit(), moment.timeMs());
+      if (unknownZone != null) {
+        pipeline.refuseAsBusy(call, unknownZone);
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Null to wait for the next census. The census has every one of {@link #budgets}. */
+  protected abstract @Nullable Answer answer(Account account, Census census, long timeMs);
+
+  /** No census was complete in time. */
+  protected void giveUp() {
+    pipeline.refuseAsBusy(call, "busy: one of the workspace's ranges does not answer");
+  }
+
+  /** Home is elsewhere now. */
+  protected void evict() {
+    pipeline.node().aimAgain(call);
+  }
+
+  /**
+   * For a workspace inside one range, from inside an entry proposed after the call arrived. Null if
+   * the call has been refused instead.
+   */
+  public @Nullable Answer answerLocally(Account account) {
+    if (pipeline.hasOverdueHolds(call.position())) {
+      pipeline.refuseAsBusy(call, ProposalPipeline.EXPIRING);
+      return null;
+    }
+    long timeMs = pipeline.ledger().timeMs();
+    if (!hasPeriods(account, timeMs)) {
+      pipeline.node().aimAgain(call);
+      return null;
+    }
+    return answer(account, Census.local(account, budgets(account, timeMs), timeMs), timeMs);
+  }
+
+  /** False if the period or the plan has changed under the census. */
+  boolean tryAnswer(Account account, Census census, long timeMs) {
+    boolean counted =
+        hasPeriods(account, timeMs)
+            && budgets(account, timeMs).stream().allMatch(budget -> census.total(budget) != null);
+    Answer answer = counted ? answer(account, census, timeMs) : null;
+    if (answer != null) {
+      call.reply(answer);
+    }
+    return answer != null;
+  }
+
+  private boolean hasPeriods(Account account, long timeMs) {
+    return moments(account, timeMs).stream()
+        .allMatch(moment -> account.hasPeriod(moment.limit(), moment.timeMs()));
+  }
+}

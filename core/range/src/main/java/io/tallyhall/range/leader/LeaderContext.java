@@ -1,0 +1,58 @@
+package io.tallyhall.range.leader;
+
+import io.tallyhall.range.periods.NodeCalendar;
+import io.tallyhall.replication.RangeMessenger;
+import io.tallyhall.storage.KeyRecords;
+import java.util.random.RandomGenerator;
+
+/** What the node gives to the leaders of its ranges. */
+public interface LeaderContext {
+  /** Monotonic, read once a turn. */
+  long nanos();
+
+  /** Agreed time, read once a turn; 0 while there is none. */
+  long millis();
+
+  /** Makes the next reading of either clock a fresh one. */
+  void forgetClocks();
+
+  /** At least one, since the caller is one. */
+  int ledRanges();
+
+  MemoryGuard memory();
+
+  /** How many of a range's expired holds may be on their way through its log. */
+  int expiringAtOnce();
+
+  RandomGenerator random();
+
+  NodeCalendar calendar();
+
+  KeyRecords records();
+
+  RangeMessenger messenger();
+
+  /** Runs the task before the node sleeps, and before batches are proposed. */
+  void soon(Runnable task);
+
+  /** Runs the task in the node's next turn, after it has looked at its peers' messages. */
+  void nextTurn(Runnable task);
+
+  /** Whether a range that has started that many calls in this turn may start one more. */
+  boolean claimStart(int startedInTurn);
+
+  /** A request has begun to wait for a census. */
+  void noteParked();
+
+  /** A call has been refused because a range could not get to it in time. */
+  void noteOverload();
+
+  /** Counts the node's turns. */
+  long turn();
+
+  /** Starts the call again with whoever owns its position by then, here or elsewhere. */
+  void aimAgain(RangeCall call);
+
+  /** Asks for a flush of that range before the node sleeps. */
+  void wake(ProposalPipeline pipeline);
+}

@@ -1,0 +1,285 @@
+package io.tallyhall.range.leader;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Holds;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.replication.Replica;
+import java.util.ArrayDeque;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One spell of leading a range, and its way into the log. Steps are applied in the order given.
+ * Reads take the same way as commands: state seen from inside an entry that was proposed after a
+ * call arrived is linearizable, with no lease and no clock.
+ */
+public final class ProposalPipeline {
+  /** A step that has not been proposed by then is answered busy. */
+  public static final long MAX_WAIT_NANOS = 500_000_000;
+
+  public static final String NO_TIME = "busy: this node and its peers have not agreed on the time";
+
+  public static final String EXPIRING = "busy: expired holds are being released";
+
+  private static final int BATCH_STEPS = 1_024;
+  private static final int BATCH_BYTES = 128 << 10;
+
+  /** Beyond this, steps gather until an entry returns, so batches grow with the load. */
+  private static final int SPARSE_ENTRIES_IN_FLIGHT = 2;
+
+  private static final int FULL_ENTRIES_IN_FLIGHT = 8;
+
+  private final Ledger ledger;
+  private final Replica replica;
+  private final LeaderContext node;
+  private final RetrySchedule retrySchedule = new RetrySchedule();
+  private final PeriodOpener periods = new PeriodOpener(this);
+  private final ArrayDeque<EntryBatch.Item> queued = new ArrayDeque<>();
+  private final ArrayDeque<EntryBatch> inFlight = new ArrayDeque<>();
+  private final ByteWriter entry = new ByteWriter();
+  private Runnable roomListener = () -> {};
+  private long floorMs;
+
+  /** Heap set aside for commands that are in no entry yet. */
+  private long promisedBytes;
+
+  /** Escrow waits for the next entry, and other ranges' requests wait for escrow. */
+  private boolean hurried;
+
+  private boolean awake;
+  private boolean over;
+
+  public ProposalPipeline(Ledger ledger, Replica replica, LeaderContext node) {
+    this.ledger = ledger;
+    this.replica = replica;
+    this.node = node;
+  }
+
+  public Ledger ledger() {
+    return ledger;
+  }
+
+  public LeaderContext node() {
+    return node;
+  }
+
+  public PeriodOpener periods() {
+    return periods;
+  }
+
+  public long range() {
+    return replica.group();
+  }
+
+  public boolean owns(Position position) {
+    return !over && ledger.bounds().contains(position);
+  }
+
+  /** Without the time, neither a hold's expiry nor a key's age can be judged. */
+  public boolean knowsTime() {
+    return node.millis() != 0;
+  }
+
+  /** The least that the next entry will be stamped with. */
+  public long nowMs() {
+    return Math.max(node.millis(), Math.max(floorMs, ledger.timeMs()));
+  }
+
+  /** Another range has reached this time, so this one must not decide in an earlier period. */
+  public void catchUpTo(long timeMs) {
+    floorMs = Math.max(floorMs, timeMs);
+  }
+
+  /** Whether a hold of that workspace is overdue in the state as applied so far. */
+  public boolean hasOverdueHolds(Position position) {
+    return ledger.holds().hasOverdue(position, ledger.timeMs());
+  }
+
+  /** Whether a command submitted now could meet a hold of that workspace that is overdue now. */
+  public boolean mayMeetOverdueHolds(Position position) {
+    long nowMs = nowMs();
+    for (EntryBatch batch : inFlight) {
+      if (batch.soonestExpiryMs <= nowMs - Holds.GRACE_MS) {
+        return true;
+      }
+    }
+    return ledger.holds().hasOverdue(position, nowMs);
+  }
+
+  /** The proof for a command that no census has judged. */
+  public Proof initialProof(Position position) {
+    return mayMeetOverdueHolds(position) ? Proof.WITHHELD : Proof.NONE;
+  }
+
+  public void submit(@Nullable Command command, LogStep step) {
+    queued.add(new EntryBatch.Item(command, step, node.nanos()));
+    wake();
+  }
+
+  /** For a command whose effect is read from the ledger afterwards. */
+  public void submit(Command command) {
+    submit(command, _ -> {});
+  }
+
+  /** Runs once all earlier steps are applied, in an entry proposed from now on; or never. */
+  public void afterLog(Runnable action) {
+    hurried = true;
+    submit(null, _ -> action.run());
+  }
+
+  /** Gives a linearizable answer. If {@code read} returns null it has taken the call over. */
+  public void read(RangeCall call, Supplier<@Nullable Answer> read) {
+    submit(
+        null,
+        new CallStep(this, call, false) {
+          @Override
+          public void applied(Outcome outcome) {
+            if (!owns(call.position())) {
+              node.aimAgain(call);
+              return;
+            }
+            Answer answer = read.get();
+            if (answer != null) {
+              call.reply(answer);
+            }
+          }
+        });
+  }
+
+  void promise(long bytes) {
+    promisedBytes += bytes;
+  }
+
+  /** Whether a call started now would go into the next entry. */
+  boolean hasRoom() {
+    return queued.size() < BATCH_STEPS;
+  }
+
+  void whenRoomReturns(Runnable listener) {
+    roomListener = listener;
+  }
+
+  /** Whether more work would only wait too long. */
+  public boolean isCongested() {
+    EntryBatch.Item oldest = queued.peek();
+    return oldest != null && node.nanos() - oldest.queuedAtNanos() > MAX_WAIT_NANOS;
+  }
+
+  /** Refuses a call that changed nothing, with its own time to come back. */
+  public void refuse(RangeCall call, Status status, long notBeforeNanos, String reason) {
+    call.reply(retrySchedule.refusal(status, reason, node.nanos(), notBeforeNanos));
+  }
+
+  public void refuseAsBusy(RangeCall call, String reason) {
+    refuse(call, Status.BUSY, node.nanos(), reason);
+  }
+
+  public RetrySchedule retrySchedule() {
+    return retrySchedule;
+  }
+
+  public void flush() {
+    awake = false;
+    while (!queued.isEmpty()
+        && knowsTime()
+        && replica.canPropose()
+        && inFlight.size() < mostInFlight()) {
+      propose();
+    }
+    hurried &= !queued.isEmpty();
+    roomListener.run();
+  }
+
+  /** Answers those who wait behind a log that takes nothing, and tries the log again. */
+  public boolean tick() {
+    if (isCongested()) {
+      for (int left = queued.size(); left > 0; left--) {
+        EntryBatch.Item item = queued.remove();
+        if (!shedIfLate(item)) {
+          queued.add(item);
+        }
+      }
+    }
+    flush();
+    if (queued.isEmpty()) {
+      // What is left was for commands that were shed or parked.
+      node.memory().release(takePromised());
+    }
+    return !queued.isEmpty();
+  }
+
+  public void apply(EntryBatch batch) {
+    if (!batch.equals(inFlight.poll())) {
+      throw new AssertionError("range " + range() + " applied its proposals out of order");
+    }
+    node.memory().release(batch.promisedBytes);
+    batch.applyTo(ledger);
+    if (!queued.isEmpty()) {
+      wake();
+    }
+  }
+
+  public void end() {
+    over = true;
+    node.memory().release(takePromised());
+    inFlight.forEach(batch -> node.memory().release(batch.promisedBytes));
+    while (!inFlight.isEmpty()) {
+      inFlight.remove().items.forEach(item -> item.step().abandoned(true));
+    }
+    while (!queued.isEmpty()) {
+      queued.remove().step().abandoned(false);
+    }
+  }
+
+  private long takePromised() {
+    long bytes = promisedBytes;
+    promisedBytes = 0;
+    return bytes;
+  }
+
+  private int mostInFlight() {
+    return hurried || queued.size() >= BATCH_STEPS
+        ? FULL_ENTRIES_IN_FLIGHT
+        : SPARSE_ENTRIES_IN_FLIGHT;
+  }
+
+  private void propose() {
+    EntryBatch batch = new EntryBatch(nowMs(), entry);
+    while (!queued.isEmpty() && batch.items.size() < BATCH_STEPS && entry.size() < BATCH_BYTES) {
+      EntryBatch.Item item = queued.remove();
+      if (!shedIfLate(item)) {
+        batch.add(item, entry);
+      }
+    }
+    if (!batch.items.isEmpty()) {
+      batch.promisedBytes = takePromised();
+      inFlight.add(batch);
+      replica.propose(entry.toArray(), batch);
+    }
+  }
+
+  private boolean shedIfLate(EntryBatch.Item item) {
+    long deadline = item.step().deadlineNanos();
+    long now = node.nanos();
+    boolean late =
+        deadline != Long.MAX_VALUE
+            && (now > deadline || now - item.queuedAtNanos() > MAX_WAIT_NANOS);
+    if (late) {
+      item.step().shed();
+    }
+    return late;
+  }
+
+  private void wake() {
+    if (!awake) {
+      awake = true;
+      node.wake(this);
+    }
+  }
+}

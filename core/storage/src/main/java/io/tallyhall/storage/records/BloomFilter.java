@@ -1,0 +1,106 @@
+package io.tallyhall.storage.records;
+
+import io.tallyhall.api.bytes.Prefetch;
+import io.tallyhall.platform.Memory;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Bloom filter off the heap in which a key has one cache line, and one bit in each of its eight
+ * words. A look-up therefore costs one cache miss a file, and those misses can overlap.
+ */
+final class BloomFilter {
+  static final int LINE_BYTES = 64;
+
+  private static final ValueLayout.OfLong WORD =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final int BITS_PER_WORD_CHOICE = 6;
+  private static final int LARGE_FILE_BITS = 17;
+  private static final int SMALL_FILE_BITS = 24;
+  private static final long SMALL_FILE_RECORDS = 2 << 20;
+  private static final long COLLECTED_BYTES = 16 << 10;
+
+  private final @Nullable Arena owner;
+  private final MemorySegment words;
+  private final long lines;
+
+  /** Tiny filters are left to the collector, which spares all threads a handshake. */
+  BloomFilter(Memory memory, long bytes) {
+    owner = bytes > COLLECTED_BYTES ? Arena.ofShared() : null;
+    words = memory.allocate(owner == null ? Arena.ofAuto() : owner, bytes);
+    lines = bytes / LINE_BYTES;
+  }
+
+  /** Small files are many but hold few of the records, so they can afford more bits. */
+  static BloomFilter forRecords(Memory memory, long records) {
+    long bits = records * (records <= SMALL_FILE_RECORDS ? SMALL_FILE_BITS : LARGE_FILE_BITS);
+    return new BloomFilter(memory, (bits / (LINE_BYTES * Byte.SIZE) + 1) * LINE_BYTES);
+  }
+
+  /** Loads each key's line, with the cache misses overlapping. The result means nothing. */
+  long warm(long[] hashes, int count) {
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += words.get(WORD, lineOf(hashes[i]));
+    }
+    return touched;
+  }
+
+  void addAll(long[] hashes, int count) {
+    Prefetch.keep(warm(hashes, count));
+    for (int i = 0; i < count; i++) {
+      long line = lineOf(hashes[i]);
+      long choices = Row.mix(hashes[i]);
+      for (int word = 0; word < LINE_BYTES; word += Long.BYTES) {
+        words.set(WORD, line + word, words.get(WORD, line + word) | 1L << choices);
+        choices >>>= BITS_PER_WORD_CHOICE;
+      }
+    }
+  }
+
+  /** 1 if the key's first three bits are set, else 0. No branch here waits for memory. */
+  long firstBits(long hash) {
+    long line = lineOf(hash);
+    long choices = Row.mix(hash);
+    return (words.get(WORD, line) >>> choices)
+        & (words.get(WORD, line + Long.BYTES) >>> (choices >>> BITS_PER_WORD_CHOICE))
+        & (words.get(WORD, line + 2 * Long.BYTES) >>> (choices >>> (2 * BITS_PER_WORD_CHOICE)))
+        & 1;
+  }
+
+  boolean mayHold(long hash) {
+    long line = lineOf(hash);
+    long choices = Row.mix(hash);
+    long all = 1;
+    for (int word = 0; word < LINE_BYTES; word += Long.BYTES) {
+      all &= words.get(WORD, line + word) >>> choices;
+      choices >>>= BITS_PER_WORD_CHOICE;
+    }
+    return all != 0;
+  }
+
+  long bytes() {
+    return words.byteSize();
+  }
+
+  void copyTo(long offset, byte[] target, int length) {
+    MemorySegment.copy(words, ValueLayout.JAVA_BYTE, offset, target, 0, length);
+  }
+
+  void copyFrom(long offset, byte[] source, int length) {
+    MemorySegment.copy(source, 0, words, ValueLayout.JAVA_BYTE, offset, length);
+  }
+
+  void free() {
+    if (owner != null) {
+      owner.close();
+    }
+  }
+
+  private long lineOf(long hash) {
+    return Math.unsignedMultiplyHigh(hash, lines) * LINE_BYTES;
+  }
+}

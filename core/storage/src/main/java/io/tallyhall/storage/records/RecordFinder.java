@@ -1,0 +1,151 @@
+package io.tallyhall.storage.records;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.DiskFailures;
+import io.tallyhall.storage.KeyRecords;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Looks a key up in the files: filters on the decision thread, blocks in a worker. */
+final class RecordFinder {
+  private static final int MAX_WAITING_READS = 8_192;
+  private static final int READS_PER_JOB = 8;
+
+  private record Read(
+      Position position,
+      List<RecordFile> candidates,
+      KeyRecords.@Nullable Stored recent,
+      long damageBefore,
+      KeyRecords.Lookup lookup) {}
+
+  private record Result(Read read, KeyRecords.@Nullable Stored newest, List<BadBlock> badBlocks) {}
+
+  private final Workers workers;
+  private final Catalog catalog;
+  private final FlushedTables kept;
+  private List<Read> gathered = new ArrayList<>();
+  private int jobs;
+  private int waitingReads;
+  private long reads;
+
+  RecordFinder(Workers workers, Catalog catalog, FlushedTables kept) {
+    this.kept = kept;
+    this.workers = workers;
+    this.catalog = catalog;
+  }
+
+  long reads() {
+    return reads;
+  }
+
+  /** Answers with the newest of {@code recent} and what the files hold. */
+  void find(
+      Position position, long hash, KeyRecords.@Nullable Stored recent, KeyRecords.Lookup lookup) {
+    List<RecordFile> candidates = candidates(position, hash);
+    if (candidates == null) {
+      answer(recent, lookup);
+      return;
+    }
+    KeyRecords.Stored known = recent != null ? recent : kept.find(position, hash);
+    if (known != null) {
+      candidates.removeIf(
+          file -> file.summary.newestMs() - known.endedAtMs() < KeyRecords.MIN_REUSE_MS);
+    }
+    if (candidates.isEmpty()) {
+      answer(known, lookup);
+    } else if (waitingReads == MAX_WAITING_READS) {
+      lookup.unavailable();
+    } else {
+      readLater(new Read(position, candidates, known, catalog.damageCount(), lookup));
+    }
+  }
+
+  private @Nullable List<RecordFile> candidates(Position position, long hash) {
+    BloomFilter[] filters = catalog.filters();
+    List<RecordFile> candidates = null;
+    for (int base = 0; base < filters.length; base += Long.SIZE) {
+      // A first pass without branches lets the cache misses of all the filters overlap.
+      long possible = 0;
+      for (int i = base; i < Math.min(filters.length, base + Long.SIZE); i++) {
+        possible |= filters[i].firstBits(hash) << i;
+      }
+      for (; possible != 0; possible &= possible - 1) {
+        int i = base + Long.numberOfTrailingZeros(possible);
+        if (filters[i].mayHold(hash)
+            && catalog.files().get(i).summary.bounds().contains(position)) {
+          candidates = candidates == null ? new ArrayList<>(2) : candidates;
+          candidates.add(catalog.files().get(i));
+        }
+      }
+    }
+    return candidates;
+  }
+
+  /** Waking a thread costs more than a cached read, so reads gather while a job is under way. */
+  private void readLater(Read read) {
+    waitingReads++;
+    reads++;
+    catalog.retain(read.candidates());
+    gathered.add(read);
+    if (jobs == 0 || gathered.size() == READS_PER_JOB) {
+      submitGathered();
+    }
+  }
+
+  private void submitGathered() {
+    List<Read> batch = gathered;
+    gathered = new ArrayList<>();
+    jobs++;
+    workers.submit(
+        Workers.Lane.READ,
+        () -> batch.stream().map(RecordFinder::read).toList(),
+        results -> {
+          jobs--;
+          if (!gathered.isEmpty()) {
+            submitGathered();
+          }
+          results.forEach(this::finish);
+        },
+        DiskFailures::stopUnlessFull);
+  }
+
+  private void finish(Result result) {
+    Read read = result.read();
+    waitingReads--;
+    catalog.report(result.badBlocks());
+    catalog.release(read.candidates());
+    if (!result.badBlocks().isEmpty() && catalog.damageCount() != read.damageBefore()) {
+      read.lookup().unavailable();
+    } else {
+      answer(result.newest(), read.lookup());
+    }
+  }
+
+  private static Result read(Read read) {
+    Position position = read.position();
+    KeyRecords.Stored newest = read.recent();
+    List<BadBlock> badBlocks = new ArrayList<>();
+    for (RecordFile file : read.candidates()) {
+      FileCursor cursor = new FileCursor(file, new Bounds(position, position), badBlocks);
+      int order = -1;
+      while (order < 0 && cursor.next()) {
+        order = cursor.compareTo(position);
+      }
+      if (order == 0 && (newest == null || cursor.endedAtMs > newest.endedAtMs())) {
+        newest = cursor.stored();
+      }
+    }
+    return new Result(read, newest, badBlocks);
+  }
+
+  private static void answer(KeyRecords.@Nullable Stored record, KeyRecords.Lookup lookup) {
+    if (record == null) {
+      lookup.absent();
+    } else {
+      lookup.found(record);
+    }
+  }
+}

@@ -1,0 +1,270 @@
+package io.tallyhall.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.server.net.CallerMemory;
+import io.tallyhall.server.security.Access;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One request on its way to a response. It is judged by its headers before any of its body is kept.
+ * After a refusal the body is read and dropped, since many clients read only once they have sent.
+ */
+final class HttpExchange {
+  private static final Logger log = LoggerFactory.getLogger(HttpExchange.class);
+  private static final int MAX_BODY_BYTES = 1 << 20;
+
+  /** Bodies up to this size are never refused because of large ones. */
+  private static final int SMALL_BODY_BYTES = 4_096;
+
+  private static final String RESENT_HEADER = "tallyhall-resent";
+
+  private final HttpApi api;
+  private final HttpRequest head;
+  private final Channel channel;
+  private final CallerMemory.Share memory;
+  private final ForwardedCalls forwarded;
+  private final Runnable answered;
+
+  /** Null once the request runs or has ended. */
+  private @Nullable ByteWriter body = new ByteWriter(0);
+
+  private Routes.@Nullable Found route;
+  private @Nullable Access access;
+  private @Nullable FullHttpResponse response;
+  private boolean awaitsContinue;
+  private boolean ended;
+  private long heldBytes;
+  private int quotaTaken;
+
+  HttpExchange(
+      HttpApi api,
+      HttpRequest head,
+      Channel channel,
+      CallerMemory.Share memory,
+      Forwarder forwarder,
+      Runnable answered) {
+    this.api = api;
+    this.head = head;
+    this.channel = channel;
+    this.memory = memory;
+    this.forwarded = new ForwardedCalls(forwarder, memory, this::fail);
+    this.answered = answered;
+    hold(RequestHead.bytes(head));
+  }
+
+  /** Answers at once unless the body is wanted. */
+  void admit(Access caller) {
+    access = caller;
+    FullHttpResponse refusal = RequestHead.refuse(head);
+    if (refusal != null) {
+      refuseAndClose(refusal);
+      return;
+    }
+    RequestHead.toOriginForm(head);
+    try {
+      refusal = judge(caller);
+    } catch (InvalidRequestException e) {
+      refusal = invalid(e);
+    }
+    if (refusal == null) {
+      awaitsContinue = HttpUtil.is100ContinueExpected(head);
+    } else if (HttpUtil.is100ContinueExpected(head)) {
+      refuseAndClose(refusal);
+    } else {
+      respond(refusal);
+    }
+  }
+
+  /** Whether the caller sends its body only after a 100 Continue, and has had none. */
+  boolean awaitsContinue() {
+    return awaitsContinue && !ended;
+  }
+
+  void continued() {
+    awaitsContinue = false;
+  }
+
+  void append(ByteBuf piece) {
+    int length = piece.readableBytes();
+    if (body == null || length == 0) {
+      return;
+    }
+    if (length > MAX_BODY_BYTES - body.size()) {
+      respond(tooLarge());
+      return;
+    }
+    body.raw(ByteBufUtil.getBytes(piece), 0, length);
+    hold(length);
+  }
+
+  /** Starts the request, once it has arrived whole. Later calls do nothing. */
+  void run() {
+    if (body == null || route == null || access == null) {
+      return;
+    }
+    byte[] content = body.toArray();
+    body = null;
+    if (content.length > SMALL_BODY_BYTES) {
+      if (!api.bufferedBytes.tryTake(content.length)) {
+        respond(Reply.busy("this node has too many large requests under way"));
+        return;
+      }
+      quotaTaken = content.length;
+      heldBytes -= content.length;
+      memory.giveBack(content.length);
+    }
+    try {
+      HttpCall call =
+          new HttpCall(
+              head.headers(),
+              route.parameters(),
+              content,
+              access,
+              forwarded,
+              channel.eventLoop(),
+              this::respond);
+      route.endpoint().handler().accept(call);
+    } catch (InvalidRequestException e) {
+      respond(invalid(e));
+    } catch (RuntimeException | OutOfMemoryError e) {
+      fail(e);
+    }
+  }
+
+  void refuseAndClose(FullHttpResponse refusal) {
+    HttpUtil.setKeepAlive(refusal, false);
+    respond(refusal);
+  }
+
+  boolean isAnswered() {
+    return response != null;
+  }
+
+  /** Once, to be written. */
+  FullHttpResponse takeResponse() {
+    FullHttpResponse taken = requireNonNull(response);
+    response = null;
+    memory.giveBack(heldBytes);
+    return taken;
+  }
+
+  /** Frees everything, for a request whose answer will not be written. */
+  void abandon() {
+    end();
+    memory.giveBack(heldBytes);
+    if (response != null) {
+      response.release();
+      response = null;
+    }
+  }
+
+  private void hold(long bytes) {
+    heldBytes += bytes;
+    memory.take(bytes);
+  }
+
+  private @Nullable FullHttpResponse judge(Access caller) {
+    Answer refusal = api.tokens.areRequired() ? null : BrowserGuard.refuse(head.headers());
+    if (refusal != null) {
+      return Reply.of(refusal);
+    }
+    return switch (api.routes.match(head.method(), head.uri())) {
+      case Routes.Missing missing -> noRoute(missing.allowed());
+      case Routes.Found found -> {
+        route = found;
+        refusal = found.endpoint().guard().refuse(caller);
+        if (refusal != null) {
+          yield Reply.of(refusal);
+        }
+        yield HttpUtil.getContentLength(head, 0L) > MAX_BODY_BYTES ? tooLarge() : null;
+      }
+    };
+  }
+
+  private void respond(FullHttpResponse first) {
+    if (ended) {
+      first.release();
+      return;
+    }
+    end();
+    HttpHeaders headers = first.headers();
+    if (!HttpUtil.isKeepAlive(head)) {
+      HttpUtil.setKeepAlive(first, false);
+    } else if (!head.protocolVersion().isKeepAliveDefault()
+        && !headers.contains(HttpHeaderNames.CONNECTION)) {
+      headers.set(HttpHeaderNames.CONNECTION, HttpHeaderValues.KEEP_ALIVE);
+    }
+    String resent = forwarded.resentMask();
+    if (resent != null) {
+      headers.set(RESENT_HEADER, resent);
+    }
+    if (head.method().equals(HttpMethod.HEAD)) {
+      response = first.replace(Unpooled.EMPTY_BUFFER);
+      first.release();
+    } else {
+      response = first;
+    }
+    answered.run();
+  }
+
+  private void end() {
+    if (!ended) {
+      ended = true;
+      body = null;
+      forwarded.end();
+      api.bufferedBytes.giveBack(quotaTaken);
+    }
+  }
+
+  /** Without memory for an answer, closing is the only way to say that the outcome is unknown. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void fail(Throwable cause) {
+    log.error(
+        "Failed to serve {}", String.join("/", requireNonNull(route).endpoint().segments()), cause);
+    if (cause instanceof OutOfMemoryError) {
+      channel.close();
+    } else {
+      respond(Reply.refusal(Status.UNKNOWN, "the node failed to serve this call; see its log"));
+    }
+  }
+
+  private static FullHttpResponse noRoute(List<String> allowed) {
+    if (allowed.isEmpty()) {
+      return Reply.refusal(Status.NOT_FOUND, "no such endpoint");
+    }
+    String methods = String.join(", ", allowed);
+    FullHttpResponse refusal =
+        Reply.invalid(HttpResponseStatus.METHOD_NOT_ALLOWED, "the method must be " + methods);
+    refusal.headers().set(HttpHeaderNames.ALLOW, methods);
+    return refusal;
+  }
+
+  private static FullHttpResponse invalid(InvalidRequestException cause) {
+    return Reply.refusal(Status.INVALID, String.valueOf(cause.getMessage()));
+  }
+
+  private static FullHttpResponse tooLarge() {
+    return Reply.invalid(
+        HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "the body must be at most 1 MiB");
+  }
+}

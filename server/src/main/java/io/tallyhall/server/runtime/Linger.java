@@ -1,0 +1,62 @@
+package io.tallyhall.server.runtime;
+
+/**
+ * How long a busy node's decision thread gathers work between turns. A wake-up, a frame and a sync
+ * each cost more than many decisions, so under load it takes turns on a beat.
+ */
+public final class Linger {
+  /** Asks for a gap that follows the number of peers. */
+  public static final int AUTOMATIC = -1;
+
+  /** A turn may write to and read from every peer, which takes about a fifth of this. */
+  private static final long NANOS_PER_PEER = 50_000;
+
+  /** Near capacity the fixed cost of a turn is what limits the rate, whatever the peers. */
+  private static final double NANOS_PER_REQUEST_A_SECOND = 1.5;
+
+  private static final long MAX_GAP_FOR_RATE_NANOS = 600_000;
+  private static final long MIN_GAP_NANOS = 200_000;
+  private static final long MAX_GAP_NANOS = 1_500_000;
+  private static final long WINDOW_NANOS = 20_000_000;
+
+  private final int turnMicros;
+  private long gapNanos;
+  private int underWay;
+  private long overlapping;
+  private long windowStartNanos;
+
+  public Linger(int turnMicros) {
+    this.turnMicros = turnMicros;
+  }
+
+  /** A request that finds the node idle has nothing to share a turn with, so it does not count. */
+  void requestStarted() {
+    overlapping += underWay++ > 0 ? 1 : 0;
+  }
+
+  void requestAnswered() {
+    underWay--;
+  }
+
+  /** Ends a turn, and returns the earliest time for the next. */
+  long endTurn(long startNanos, long nowNanos, int peers) {
+    long elapsed = nowNanos - windowStartNanos;
+    if (elapsed >= WINDOW_NANOS) {
+      long gap =
+          turnMicros == AUTOMATIC
+              ? gapFor(peers, overlapping * 1e9 / elapsed)
+              : turnMicros * 1_000L;
+      // Waiting is worth its delay only if it gathers another request.
+      gapNanos = overlapping * gap >= elapsed ? gap : 0;
+      windowStartNanos = nowNanos;
+      overlapping = 0;
+    }
+    return startNanos + gapNanos;
+  }
+
+  private static long gapFor(int peers, double requestsPerSecond) {
+    long forRate =
+        Math.min(MAX_GAP_FOR_RATE_NANOS, (long) (requestsPerSecond * NANOS_PER_REQUEST_A_SECOND));
+    return Math.clamp(Math.max(forRate, peers * NANOS_PER_PEER), MIN_GAP_NANOS, MAX_GAP_NANOS);
+  }
+}

@@ -1,0 +1,57 @@
+package io.tallyhall.server.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class LingerTest {
+  private static final long STEP_NANOS = 1_000_000;
+
+  private Linger linger = new Linger(Linger.AUTOMATIC);
+  private long now;
+
+  @Test
+  void aLoneCallerIsNeverKeptWaiting() {
+    long gap = -1;
+    for (int step = 0; step < 100; step++) {
+      for (int call = 0; call < 20; call++) {
+        linger.requestStarted();
+        linger.requestAnswered();
+      }
+      gap = turn(7);
+    }
+    assertThat(gap).isZero();
+  }
+
+  @Test
+  void theGapGrowsWithPeersAndRateUpToABound() {
+    assertThat(gapAt(2, 2)).as("too few requests to gather another").isZero();
+    assertThat(gapAt(20, 2)).isEqualTo(200_000);
+    assertThat(gapAt(20, 12)).isEqualTo(600_000);
+    assertThat(gapAt(20, 100)).isEqualTo(1_500_000);
+    assertThat(gapAt(2_000, 2)).isEqualTo(600_000);
+  }
+
+  @Test
+  void aGivenGapIsKept() {
+    linger = new Linger(3_000);
+    assertThat(gapAt(20, 2)).isEqualTo(3_000_000);
+  }
+
+  private long gapAt(int requestsPerStep, int peers) {
+    long gap = -1;
+    for (int step = 0; step < 100; step++) {
+      for (int call = 0; call < requestsPerStep; call++) {
+        linger.requestStarted();
+      }
+      gap = turn(peers);
+    }
+    return gap;
+  }
+
+  private long turn(int peers) {
+    long start = now;
+    now += STEP_NANOS;
+    return linger.endTurn(start, start, peers) - start;
+  }
+}

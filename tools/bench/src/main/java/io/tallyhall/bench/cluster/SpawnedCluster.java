@@ -1,0 +1,105 @@
+package io.tallyhall.bench.cluster;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Writer;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** A {@code tallyhall dev --testing} that lives as long as the run. */
+final class SpawnedCluster implements AutoCloseable {
+  private static final int PORTS_PER_NODE = 3;
+
+  final Path dir;
+
+  private final Process dev;
+  private final boolean temporary;
+
+  SpawnedCluster(ClusterOptions options, int nodes) throws IOException {
+    Path given = options.dir;
+    temporary = given == null;
+    dir = given == null ? Files.createTempDirectory("tallyhall-bench") : given;
+    List<String> command = new ArrayList<>(options.launcher);
+    command.addAll(
+        List.of(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            "io.tallyhall.cli.Main",
+            "dev",
+            "--testing",
+            "--nodes=" + nodes,
+            "--dir=" + dir.toAbsolutePath(),
+            "--port="
+                + (options.port == 0 ? freePorts(PORTS_PER_NODE * nodes + 1) : options.port)));
+    options.jvmOptions.forEach(option -> command.add("--jvm-option=" + option));
+    if (!options.nodeOptions.isEmpty()) {
+      command.add("--");
+      command.addAll(options.nodeOptions);
+    }
+    dev = new ProcessBuilder(command).redirectErrorStream(true).start();
+  }
+
+  void awaitReady() throws IOException {
+    BufferedReader output = dev.inputReader(StandardCharsets.UTF_8);
+    StringBuilder said = new StringBuilder();
+    for (String line = output.readLine(); line != null; line = output.readLine()) {
+      if (line.startsWith("ready")) {
+        Thread.ofPlatform().daemon().start(() -> discard(output));
+        return;
+      }
+      said.append('\n').append(line);
+    }
+    throw new IOException("the cluster did not start:" + said);
+  }
+
+  /** The data is of no further use, so nobody waits for leadership to be handed over. */
+  @Override
+  public void close() {
+    List<ProcessHandle> nodes = dev.descendants().toList();
+    nodes.forEach(ProcessHandle::destroyForcibly);
+    dev.destroy();
+    nodes.forEach(TargetProcess::awaitEnd);
+    TargetProcess.awaitEnd(dev.toHandle());
+  }
+
+  void deleteIfTemporary() throws IOException {
+    if (temporary) {
+      Folders.delete(dir);
+    }
+  }
+
+  private static void discard(BufferedReader output) {
+    try {
+      output.transferTo(Writer.nullWriter());
+    } catch (IOException closed) {
+      // The process is gone.
+    }
+  }
+
+  /** The first of that many free ports in a row, below those that the system hands out. */
+  private static int freePorts(int count) throws IOException {
+    for (int tries = 0; tries < 100; tries++) {
+      int first = ThreadLocalRandom.current().nextInt(15_000, 28_000);
+      if (IntStream.range(first, first + count).allMatch(SpawnedCluster::isFree)) {
+        return first;
+      }
+    }
+    throw new IOException("found no " + count + " free ports in a row; give --port");
+  }
+
+  private static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      return true;
+    } catch (IOException inUse) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,197 @@
+package io.tallyhall.bench.load;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.bench.stats.CallKind;
+import io.tallyhall.bench.stats.CallStats;
+import io.tallyhall.bench.workload.Client;
+import io.tallyhall.client.LoopClient;
+import io.tallyhall.routing.AttemptListener;
+
+/** One request, sent by one caller until it gets a final answer or its deadline passes. */
+abstract class LoadCall {
+  final GroupLoad load;
+  final Position position;
+
+  private final Request request;
+  private final CallStats figures;
+  private final long startAt;
+  private final int caller;
+  private int attempts;
+  private int retries;
+  private boolean refused;
+  private boolean ended;
+
+  LoadCall(GroupLoad load, CallKind kind, Request request, Position position, long startAt) {
+    this.load = load;
+    this.request = request;
+    this.position = position;
+    this.startAt = startAt;
+    figures = load.stats.of(kind, startAt, load.lane.warmupNanos);
+    caller = load.lane.jitter.nextInt(load.callers.size());
+  }
+
+  /** An attempt is about to leave. */
+  void sending(long now) {}
+
+  /** Every answer comes here, even one that the caller no longer waits for. */
+  abstract void audit(Answer answer, long sentAt, long now);
+
+  /** The caller has its final answer. */
+  void decided(Answer answer, boolean afterRefusal, long now) {}
+
+  /** The caller has its final answer, or has given up. */
+  void ended() {}
+
+  final void start() {
+    Lane lane = load.lane;
+    figures.offered++;
+    figures.lag.record(lane.now() - startAt);
+    lane.unfinished++;
+    Client.Hedge hedge = load.client.hedge();
+    if (hedge != null && lane.jitter.nextDouble() < hedge.share()) {
+      lane.timers.at(lane.now() + Lane.nanos(hedge.afterMs()), this::hedge);
+    }
+    new Attempt(true).send(caller);
+  }
+
+  private void hedge() {
+    if (!ended) {
+      int others = load.callers.size() - 1;
+      int other = caller + 1 + (others == 0 ? 0 : load.lane.jitter.nextInt(others));
+      new Attempt(false).send(other % load.callers.size());
+    }
+  }
+
+  private void retryLater(long hintMs, long now) {
+    double nextMs = load.client.retry().nextAtMs(now / 1e6, retries++, hintMs, load.lane.jitter);
+    load.lane.timers.at(Math.min(Lane.nanos(nextMs), deadline()), this::retry);
+  }
+
+  private void retry() {
+    long now = load.lane.now();
+    if (!ended && now >= deadline()) {
+      giveUp();
+    } else if (!ended) {
+      load.stats.retries.count(now);
+      new Attempt(true).send(caller);
+    }
+  }
+
+  private void finish(Answer answer, long now) {
+    if (!isFinal(answer.status())) {
+      load.stats.unexpected.merge(answer.status().name(), 1L, Long::sum);
+      giveUp();
+    } else if (now > deadline()) {
+      giveUp();
+    } else {
+      figures.waits.record(now - startAt);
+      figures.denied += answer.status() == Status.DENIED ? 1 : 0;
+      decided(answer, refused, now);
+      end();
+    }
+  }
+
+  private void giveUp() {
+    figures.waits.recordUndecided();
+    end();
+  }
+
+  private void end() {
+    ended = true;
+    ended();
+    load.lane.unfinished--;
+    if (refused) {
+      figures.refused++;
+      figures.furtherAttemptsOfRefused += attempts - 1;
+    }
+  }
+
+  private long deadline() {
+    return startAt + Lane.nanos(load.client.deadlineMs());
+  }
+
+  private static boolean isFinal(Status status) {
+    return switch (status) {
+      case NO_LIMIT, NOT_FOUND, TOO_OLD, INVALID, UNAUTHORIZED, FORBIDDEN -> false;
+      default -> true;
+    };
+  }
+
+  /** Its timer is the caller's timeout. A hedge that fails starts no retries of its own. */
+  private final class Attempt extends TimerWheel.Timer implements AttemptListener {
+    private final boolean primary;
+    private long sentAt;
+    private boolean timedOut;
+
+    Attempt(boolean primary) {
+      this.primary = primary;
+    }
+
+    void send(int from) {
+      Lane lane = load.lane;
+      sentAt = lane.now();
+      attempts++;
+      figures.attempts++;
+      sending(sentAt);
+      LoopClient client = load.callers.get(from);
+      if (lane.settings.libraryResends()) {
+        long leftMs = Math.max(1, (deadline() - sentAt) / 1_000_000);
+        client.resender().send(request, position, leftMs, this::answered);
+      } else {
+        lane.timers.at(timeoutAt(), this);
+        client.router().attempt(request, position, (long) Math.ceil(load.client.timeoutMs()), this);
+      }
+    }
+
+    @Override
+    public void answered(Answer answer) {
+      Lane lane = load.lane;
+      long now = lane.now();
+      cancel();
+      audit(answer, sentAt, now);
+      if (ended || timedOut) {
+        return;
+      }
+      double lost = load.client.lostReplies();
+      if (lost > 0 && lane.jitter.nextDouble() < lost) {
+        lane.timers.at(timeoutAt(), this);
+      } else if (answer instanceof Answer.Retry retry) {
+        count(retry.status(), now);
+        if (primary) {
+          retryLater(retry.retryAfterMs(), now);
+        }
+      } else {
+        finish(answer, now);
+      }
+    }
+
+    @Override
+    void fire() {
+      timedOut = true;
+      if (!ended) {
+        figures.timeouts++;
+        if (primary) {
+          retryLater(0, load.lane.now());
+        }
+      }
+    }
+
+    private long timeoutAt() {
+      return Math.min(sentAt + Lane.nanos(load.client.timeoutMs()), deadline());
+    }
+
+    private void count(Status status, long now) {
+      if (status == Status.UNKNOWN) {
+        figures.timeouts++;
+        return;
+      }
+      figures.moving += status == Status.MOVING ? 1 : 0;
+      figures.busy += status == Status.BUSY ? 1 : 0;
+      load.stats.refusals.count(now);
+      refused = true;
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package io.tallyhall.bench.report;
+
+import io.tallyhall.bench.audit.AuditSettings;
+import io.tallyhall.bench.audit.Findings;
+import io.tallyhall.bench.audit.LimitEvidence;
+import io.tallyhall.bench.json.StrictJson;
+import io.tallyhall.bench.stats.CallKind;
+import io.tallyhall.bench.stats.GroupStats;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * All that one generator process has to say: histograms and counts, its own findings, and its
+ * evidence on the few limits that it shared with other parts. It holds no keys.
+ *
+ * @param clients sets of connections that its callers had
+ * @param nodeCpuS CPU time of all nodes after the warm-up; measured by the first part only
+ */
+public record PartResult(
+    int format,
+    Setting setting,
+    int part,
+    int nodes,
+    int clients,
+    double nodeCpuS,
+    Map<String, GroupStats> groups,
+    Map<String, List<Spread>> spreads,
+    List<Happening> events,
+    List<String> skipped,
+    Findings findings,
+    List<LimitEvidence> shared) {
+  public static final int FORMAT = 1;
+
+  /** What all parts of a run have in common. */
+  public record Setting(
+      String workload,
+      double scale,
+      double durationS,
+      double warmupS,
+      int rehearsalS,
+      long startedAtMs,
+      int parts,
+      boolean libraryResends,
+      AuditSettings audit) {}
+
+  /** A workspace's ranges, the nodes that lead them, and the nodes that have replicas of them. */
+  public record Spread(int ranges, long leaders, long nodes) {}
+
+  public record Happening(double atS, String what, double tookS) {}
+
+  public PartResult {
+    if (format != FORMAT) {
+      throw new IllegalArgumentException("a part has format " + format + ", not " + FORMAT);
+    }
+  }
+
+  public static PartResult read(Path file) throws IOException {
+    try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
+      return StrictJson.MAPPER.readValue(in, PartResult.class);
+    } catch (IOException e) {
+      throw new IOException(file + " is not a part that bench wrote: " + e, e);
+    }
+  }
+
+  /** Calls of every kind that got no final answer before their deadline. */
+  public long undecided() {
+    return groups.values().stream()
+        .flatMap(stats -> Stream.of(CallKind.values()).map(stats::total))
+        .mapToLong(calls -> calls.waits.undecided())
+        .sum();
+  }
+
+  public void write(Path file) throws IOException {
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+      StrictJson.MAPPER.writeValue(out, this);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.tallyhall.bench.report;
+
+import io.tallyhall.bench.audit.Findings;
+import io.tallyhall.bench.audit.LimitEvidence;
+import io.tallyhall.bench.stats.CallKind;
+import io.tallyhall.bench.stats.GroupStats;
+import io.tallyhall.bench.stats.Waits;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** Adds up the parts of a run one at a time, then judges the limits that they shared. */
+public final class ReportMerger {
+  private final PartResult first;
+  private final Set<Integer> seen = new TreeSet<>();
+  private final Map<List<String>, LimitEvidence> shared = new LinkedHashMap<>();
+  private final Map<String, GroupStats> groups = new LinkedHashMap<>();
+  private final Map<String, List<PartResult.Spread>> spreads = new HashMap<>();
+  private final List<PartResult.Happening> events = new ArrayList<>();
+  private final List<String> skipped = new ArrayList<>();
+  private final Findings findings = new Findings();
+
+  private double nodeCpuS;
+  private int clients;
+
+  public ReportMerger(PartResult first) {
+    this.first = first;
+    add(first);
+  }
+
+  public void add(PartResult part) {
+    if (!part.setting().equals(first.setting())) {
+      throw new IllegalArgumentException(
+          "parts of two runs: " + first.setting() + " and " + part.setting());
+    }
+    if (!seen.add(part.part())) {
+      throw new IllegalArgumentException("part " + part.part() + " is given twice");
+    }
+    for (LimitEvidence limit : part.shared()) {
+      LimitEvidence known = shared.putIfAbsent(List.of(limit.workspace, limit.name), limit);
+      if (known != null) {
+        known.add(limit);
+      }
+    }
+    part.groups()
+        .forEach((name, stats) -> groups.computeIfAbsent(name, _ -> new GroupStats()).add(stats));
+    spreads.putAll(part.spreads());
+    part.events().stream()
+        .filter(
+            event ->
+                events.stream()
+                    .noneMatch(
+                        it ->
+                            it.what().equals(event.what())
+                                && Math.abs(it.atS() - event.atS()) < 0.1))
+        .toList()
+        .forEach(events::add);
+    skipped.addAll(part.skipped());
+    findings.add(part.findings());
+
+    nodeCpuS += part.nodeCpuS();
+    clients += part.clients();
+  }
+
+  public Report report() {
+    PartResult.Setting setting = first.setting();
+    int seconds = (int) Math.ceil(setting.durationS());
+    List<Integer> missing =
+        IntStream.rangeClosed(1, setting.parts()).boxed().filter(it -> !seen.contains(it)).toList();
+    if (missing.isEmpty()) {
+      shared.values().forEach(limit -> limit.judge(setting.audit(), seconds, findings));
+    } else {
+      skipped.add("parts " + missing + " are missing, so shared workspaces were not audited");
+    }
+    if (findings.keysInDoubt > 0) {
+      skipped.add("the outcome of " + findings.keysInDoubt + " keys was never learned");
+    }
+    Map<String, GroupReport> reports = new LinkedHashMap<>();
+    groups.forEach(
+        (name, stats) -> {
+          reports.put(
+              name,
+              GroupReport.of(
+                  stats, findings.tally(name), spreads.getOrDefault(name, List.of()), setting));
+          if (!stats.unexpected.isEmpty()) {
+            skipped.add(name + " got answers that decide nothing: " + stats.unexpected);
+          }
+        });
+    long decisions = groups.values().stream().mapToLong(it -> it.timedDecisions).sum();
+    double timedS = setting.durationS() - setting.warmupS();
+    Waits lag = new Waits();
+    groups.values().stream()
+        .flatMap(stats -> stats.afterWarmup(CallKind.DECISIONS, setting.warmupS()).stream())
+        .forEach(calls -> lag.add(calls.lag));
+    events.sort(Comparator.comparingDouble(PartResult.Happening::atS));
+    return new Report(
+        setting.workload(),
+        setting.scale(),
+        skipped.isEmpty(),
+        findings.violations(),
+        Math.round(decisions / timedS),
+        decisions == 0 ? 0 : GroupReport.rounded(nodeCpuS * 1e6 / decisions),
+        GroupReport.rounded(nodeCpuS / timedS),
+        first.nodes(),
+        setting.durationS(),
+        setting.warmupS(),
+        setting.rehearsalS(),
+        Instant.ofEpochMilli(setting.startedAtMs()).toString(),
+        skipped,
+        new Report.AuditSummary(
+            findings.keys, findings.keysInDoubt, findings.counts, findings.examples),
+        new Report.GeneratorSummary(
+            setting.parts(),
+            clients,
+            setting.libraryResends(),
+            lag.percentileMs(50),
+            lag.percentileMs(99),
+            lag.percentileMs(100)),
+        events,
+        reports);
+  }
+}

@@ -1,0 +1,47 @@
+package io.tallyhall.bench.run;
+
+import io.tallyhall.bench.load.Generator;
+import io.tallyhall.bench.report.PartResult;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** What was done to the cluster during a run, from any thread. */
+public final class EventLog {
+  /** An action that takes a while. */
+  public interface Action {
+    void run() throws IOException, InterruptedException;
+  }
+
+  final List<PartResult.Happening> done = new CopyOnWriteArrayList<>();
+
+  /** Whatever makes the run incomplete. */
+  final List<String> skipped = new CopyOnWriteArrayList<>();
+
+  private final Generator generator;
+  private final PrintStream out;
+
+  EventLog(Generator generator, PrintStream out) {
+    this.generator = generator;
+    this.out = out;
+  }
+
+  public void perform(String what, Action action) {
+    double atS = generator.now() / 1e9;
+    out.printf(Locale.ROOT, "%6.1f  -> %s%n", atS, what);
+    try {
+      action.run();
+      done.add(new PartResult.Happening(atS, what, generator.now() / 1e9 - atS));
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      skip(what + ": " + Objects.requireNonNullElse(e.getMessage(), "it did not end in time"));
+    }
+  }
+
+  public void skip(String why) {
+    out.println("SKIPPED " + why);
+    skipped.add(why);
+  }
+}

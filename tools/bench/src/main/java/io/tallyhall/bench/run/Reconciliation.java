@@ -1,0 +1,108 @@
+package io.tallyhall.bench.run;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.bench.audit.KeyStory;
+import io.tallyhall.bench.load.Generator;
+import io.tallyhall.bench.load.Lane;
+import io.tallyhall.bench.load.UnmeasuredCall;
+import io.tallyhall.bench.plan.GroupPlan;
+import io.tallyhall.bench.plan.RunPlan;
+import io.tallyhall.bench.plan.Tenant;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** After the load: learns the outcome of every key still in doubt or held, then reads all usage. */
+final class Reconciliation {
+  /** A hold that would take longer than this to expire is released instead. */
+  private static final long LONGEST_WAIT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final int ROUNDS_OF_QUESTIONS = 5;
+  private static final int PERIODS_READABLE = 39;
+
+  private final RunPlan plan;
+  private final Generator generator;
+
+  Reconciliation(RunPlan plan, Generator generator) {
+    this.plan = plan;
+    this.generator = generator;
+  }
+
+  void settleKeys() throws InterruptedException {
+    long latest = generator.now() + LONGEST_WAIT_NANOS;
+    List<Long> expiries =
+        generator.onLanes(
+            lane ->
+                lane.witness.openKeys().stream()
+                    .mapToLong(KeyStory::expiresBy)
+                    .filter(at -> at <= latest)
+                    .reduce(0, Math::max));
+    generator.sleepUntil(Collections.max(expiries) / 1e9);
+    for (int round = 0; round < ROUNDS_OF_QUESTIONS; round++) {
+      generator.run(
+          lane -> lane.witness.openKeys().stream().flatMap(story -> ask(lane, story)).iterator());
+    }
+  }
+
+  /** The part that finishes last reads shared workspaces after all others' calls have ended. */
+  void readUsage() {
+    generator.runForTenants(this::reads);
+  }
+
+  private static Stream<UnmeasuredCall> ask(Lane lane, KeyStory story) {
+    Request.Decide question = story.question();
+    if (question == null) {
+      return Stream.of();
+    }
+    story.sent(question, lane.now());
+    return Stream.of(
+        new UnmeasuredCall(
+            question,
+            (answer, sentAt, now) -> {
+              story.answered(question, answer, sentAt, now);
+              if (answer instanceof Answer.Retry) {
+                throw UnmeasuredCall.failure(question, answer);
+              }
+            }));
+  }
+
+  private Stream<UnmeasuredCall> reads(Lane lane, GroupPlan group, Tenant tenant) {
+    double nowS = lane.now() / 1e9;
+    Set<Long> instants = new TreeSet<>();
+    for (int limit = 0; limit < group.group.limits().size(); limit++) {
+      LimitSpec spec = group.specs.get(limit);
+      long anchorMs = requireNonNull(spec.anchorMs());
+      if (spec.period() == PeriodKind.MINUTE) {
+        long minutes = Math.floorDiv(plan.epochMs(nowS) - anchorMs, 60_000);
+        LongStream.range(0, PERIODS_READABLE)
+            .map(back -> anchorMs + (minutes - back) * 60_000 - 1)
+            .filter(at -> at >= plan.epochMs(0))
+            .forEach(instants::add);
+      } else if (anchorMs >= plan.epochMs(0)) {
+        instants.add(anchorMs - 1);
+      }
+    }
+    return Stream.concat(
+        instants.stream().map(at -> read(lane, tenant, at)), Stream.of(read(lane, tenant, null)));
+  }
+
+  private static UnmeasuredCall read(Lane lane, Tenant tenant, @Nullable Long atMs) {
+    return UnmeasuredCall.expecting(
+        Status.OK,
+        new Request.ReadUsage(tenant.workspace(), atMs),
+        (answer, sentAt, now) ->
+            lane.witness.readAtEnd(
+                tenant.account, (Answer.Usage) answer, atMs == null, sentAt, now));
+  }
+}

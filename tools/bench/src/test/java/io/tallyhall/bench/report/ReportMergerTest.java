@@ -1,0 +1,110 @@
+package io.tallyhall.bench.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
+import io.tallyhall.bench.BenchCommand;
+import io.tallyhall.bench.audit.Account;
+import io.tallyhall.bench.audit.Audit;
+import io.tallyhall.bench.audit.AuditSettings;
+import io.tallyhall.bench.audit.KeyStory;
+import io.tallyhall.bench.audit.Violation;
+import io.tallyhall.bench.stats.CallKind;
+import io.tallyhall.bench.stats.GroupStats;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+/** Two parts that each look fine alone, written to files and merged. */
+class ReportMergerTest {
+  private static final AuditSettings SETTINGS = new AuditSettings(true, 0, 1_000, 5_000);
+  private static final PartResult.Setting SETTING =
+      new PartResult.Setting("test", 1, 2, 0, 0, 0, 2, false, SETTINGS);
+
+  @org.junit.jupiter.api.io.TempDir Path folder;
+
+  @Test
+  void anOverchargeSpreadOverPartsShowsInTheMerge() throws IOException {
+    ReportMerger merger = new ReportMerger(part(1, 60));
+    merger.add(part(2, 41));
+    Report report = merger.report();
+    assertThat(report.audit().byPromise()).isEqualTo(Map.of(Violation.Promise.P5, 1L));
+    assertThat(report.sound()).isFalse();
+  }
+
+  @Test
+  void figuresAddUpAndAnUndecidedRequestCountsAsInfinite() throws IOException {
+    ReportMerger merger = new ReportMerger(part(1, 60));
+    merger.add(part(2, 40));
+    Report report = merger.report();
+    assertThat(report.sound()).isTrue();
+    GroupReport group = report.groups().get("g");
+    assertThat(List.of(group.decided(), group.undecided())).containsExactly(2L, 2L);
+    assertThat(group.p99MsBySecond().getFirst()).isBetween(2.0, 2.02);
+    assertThat(group.worstSecondP99Ms()).isEqualTo(1e9);
+  }
+
+  @Test
+  void undecidedRequestsFailAMergeUnlessAllowed() throws IOException {
+    part(1, 60);
+    part(2, 40);
+    String one = folder + "/part1";
+    String two = folder + "/part2";
+    assertThat(new CommandLine(new BenchCommand()).execute("merge", one, two)).isOne();
+    assertThat(new CommandLine(new BenchCommand()).execute("merge", one, two, "--allow-undecided"))
+        .isZero();
+  }
+
+  @Test
+  void aMissingPartMakesTheRunIncomplete() throws IOException {
+    assertThat(new ReportMerger(part(1, 60)).report().skipped())
+        .singleElement()
+        .asString()
+        .contains("[2]");
+  }
+
+  @Test
+  void aPartGivenTwiceIsRefused() throws IOException {
+    PartResult part = part(1, 60);
+    assertThatThrownBy(() -> new ReportMerger(part).add(part)).hasMessage("part 1 is given twice");
+  }
+
+  private PartResult part(int number, long charged) throws IOException {
+    Audit audit = new Audit(SETTINGS);
+    Account account = audit.account("hot", "g", true);
+    account.put("tokens", LimitSpec.of("tokens", PeriodKind.LIFETIME), 100, 0).acknowledge(0);
+    Request.Decide charge =
+        Request.Decide.charge("hot", "k" + number, Amounts.of("tokens", charged));
+    KeyStory story = audit.witness().newKey(account, charge.key());
+    story.sent(charge, 1_000_000);
+    story.answered(charge, new Answer.Allowed(1, null, false), 1_000_000, 2_000_000);
+    GroupStats stats = new GroupStats();
+    stats.of(CallKind.DECISIONS, 0, 0).waits.record(number * 1_000_000L);
+    stats.of(CallKind.DECISIONS, 1_500_000_000, 0).waits.recordUndecided();
+    Audit.Verdict verdict = audit.finish(2);
+    Path file = folder.resolve("part" + number);
+    new PartResult(
+            PartResult.FORMAT,
+            SETTING,
+            number,
+            3,
+            1,
+            0,
+            Map.of("g", stats),
+            Map.of(),
+            List.of(),
+            List.of(),
+            verdict.findings(),
+            verdict.shared())
+        .write(file);
+    return PartResult.read(file);
+  }
+}

@@ -1,0 +1,251 @@
+package io.tallyhall.simulation.load;
+
+import static io.tallyhall.simulation.world.World.MICRO;
+import static io.tallyhall.simulation.world.World.MILLI;
+import static io.tallyhall.simulation.world.World.SECOND;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
+import io.tallyhall.simulation.history.History;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** A seeded mix of every call, with resends, hedges and settlements racing each other. */
+public final class RandomWorkload {
+  private static final int FLOOD_KEYS = 2_500;
+  private static final int HOLDS_FOR_THE_REST = 24;
+  private static final int MOST_WORKSPACES = 8;
+
+  private final World world;
+  private final SeededRandom dice;
+  private final Callers callers;
+  private final List<Workspace> workspaces = new ArrayList<>();
+
+  /** Signed up in this round. They are audited with it, and used in the next. */
+  private final List<Workspace> newcomers = new ArrayList<>();
+
+  private final List<Key> keys = new ArrayList<>();
+  private final double reserveShare;
+  private final double recordShare;
+  private final double changeShare;
+  private final double grantShare;
+  private int settledKeys;
+  private int keysMade;
+  private boolean running;
+
+  public RandomWorkload(World world, SimulatedCluster cluster, History history) {
+    this.world = world;
+    this.dice = world.newDice();
+    this.callers = new Callers(world, cluster, history);
+    for (int i = dice.pickInt(1, 1, 2, 2, 3, 6); i > 0; i--) {
+      workspaces.add(new Workspace("w" + dice.between(100, 999) + "-" + i, world, callers, false));
+    }
+    reserveShare = dice.pickInt(0, 30, 60, 90) / 100.0;
+    recordShare = dice.pickInt(0, 10, 50) / 100.0;
+    changeShare = dice.pickInt(0, 1, 5) / 100.0;
+    grantShare = dice.pickInt(0, 1, 5) / 100.0;
+  }
+
+  public List<String> workspaces() {
+    return workspaces.stream().map(workspace -> workspace.name).toList();
+  }
+
+  public void putMissingLimits() {
+    workspaces.addAll(newcomers);
+    newcomers.clear();
+    workspaces.forEach(Workspace::putMissingLimits);
+  }
+
+  /** Makes about that many new keys, in bursts, spread over the duration. */
+  public void start(int newKeys, long durationNanos) {
+    running = true;
+    workspaces.forEach(Workspace::forgetGrants);
+    for (int left = newKeys; left > 0; ) {
+      long burstAt = dice.between(0, durationNanos);
+      long spread = dice.scaleBetween(100 * MICRO, 200 * MILLI);
+      for (long i = dice.scaleBetween(1, 40); i > 0; i--, left--) {
+        later(burstAt + dice.between(0, spread), this::arrive);
+      }
+    }
+  }
+
+  /** Holds that end in the same instant, more than a small sweep takes, and that nobody settles. */
+  public void abandonHolds(long afterNanos) {
+    later(
+        afterNanos,
+        () -> {
+          Workspace workspace = workspaces.getFirst();
+          long ttlMs = dice.scaleBetween(100, 3_000);
+          for (long left = dice.scaleBetween(10, 200); left > 0; left--) {
+            Request.Decide reserve =
+                admission(workspace, Op.RESERVE, workspace.someAmounts(), ttlMs);
+            keys.add(new Key(callers, dice, reserve, Amounts.NONE));
+            keys.getLast().admit();
+          }
+        });
+  }
+
+  /** Enough requests in a few milliseconds to fill batches and queues, and to be refused. */
+  public void flood(long afterNanos) {
+    for (int i = 0; i < FLOOD_KEYS; i++) {
+      later(afterNanos + dice.between(0, MILLI), () -> newKey(workspaces.getFirst()));
+    }
+  }
+
+  public void stop() {
+    running = false;
+  }
+
+  /** Follows every key and grant since the last call to its outcome. */
+  public void settleKeys() {
+    keys.subList(settledKeys, keys.size()).forEach(Key::settle);
+    workspaces.forEach(Workspace::settleGrants);
+    settledKeys = keys.size();
+  }
+
+  public void askForEveryKey() {
+    keys.forEach(Key::askUntilAnswered);
+  }
+
+  /** Reads every period from an instant until now. */
+  public void auditSince(long epochMs) {
+    for (Workspace workspace : workspaces) {
+      for (long at = world.epochMillis() - 1_000; at > epochMs - 60_000; at -= 60_000) {
+        workspace.audit(at);
+      }
+    }
+  }
+
+  public void spendTheRest() {
+    for (Workspace workspace : workspaces) {
+      workspace.spendTheRest(
+          (amounts, done) -> callers.insist(admission(workspace, Op.CHARGE, amounts, 0), done));
+    }
+  }
+
+  /**
+   * Reserves all that remains of each workspace, in many holds that nobody settles.
+   *
+   * @return checks and charges half of that, which fits only once most of them are swept
+   */
+  public Runnable holdTheRest(long ttlMs) {
+    List<Request.Decide> afterwards = new ArrayList<>();
+    for (Workspace workspace : workspaces) {
+      workspace.spendTheRest(
+          (rest, _) -> {
+            for (int i = 0; i < HOLDS_FOR_THE_REST; i++) {
+              Amounts piece = divided(rest, HOLDS_FOR_THE_REST);
+              callers.insist(admission(workspace, Op.RESERVE, piece, ttlMs), _ -> {});
+            }
+            afterwards.add(Request.Decide.check(workspace.name, divided(rest, 2)));
+            afterwards.add(admission(workspace, Op.CHARGE, divided(rest, 2), 0));
+          });
+    }
+    return () -> afterwards.forEach(request -> callers.insist(request, _ -> {}));
+  }
+
+  public boolean isIdle() {
+    return callers.areIdle();
+  }
+
+  /** Whether every node that is still running has answered all that reached it. */
+  public boolean nothingIsUnanswered() {
+    return callers.nothingIsUnanswered();
+  }
+
+  public String describe() {
+    return callers.describe();
+  }
+
+  private void arrive() {
+    Workspace workspace = dice.chance(0.5) ? workspaces.getFirst() : dice.pick(workspaces);
+    newKey(workspace);
+    maybe(changeShare, workspace::changeALimit);
+    maybe(changeShare / 2, this::signUp);
+    maybe(grantShare, workspace::grant);
+    maybe(0.12, workspace::read);
+    maybe(0.02, workspace::browse);
+    maybe(
+        0.06,
+        () -> callers.call(Request.Decide.check(workspace.name, workspace.someAmounts()), _ -> {}));
+    maybe(0.3, () -> dice.pick(keys).askAgain());
+  }
+
+  private void signUp() {
+    int count = workspaces.size() + newcomers.size();
+    if (count < MOST_WORKSPACES) {
+      newcomers.add(new Workspace("late-" + count, world, callers, true));
+      newcomers.getLast().putMissingLimits();
+    }
+  }
+
+  private void newKey(Workspace workspace) {
+    boolean reserves = dice.chance(reserveShare);
+    Amounts amounts = workspace.someAmounts();
+    // An open hold of 0 would keep its period from being final, with nothing to show for it.
+    boolean outlivesRound = dice.chance(0.05) && !amounts.toMap().containsValue(0L);
+    long ttlMs = outlivesRound ? Rules.MAX_TTL_MS / 2 : dice.scaleBetween(5, 10_000);
+    Key key =
+        new Key(
+            callers,
+            dice,
+            reserves
+                ? admission(workspace, Op.RESERVE, amounts, ttlMs)
+                    .ownedBy(dice.chance(0.3) ? "first" : "")
+                : admission(
+                    workspace, dice.chance(recordShare) ? Op.RECORD : Op.CHARGE, amounts, 0),
+            commitOf(amounts));
+    keys.add(key);
+    key.admit();
+    while (dice.chance(reserves ? 0.65 : 0.3)) {
+      boolean racesExpiry = reserves && ttlMs < 10_000 && dice.chance(0.2);
+      later(
+          racesExpiry
+              ? ttlMs * MILLI + dice.between(-3 * MILLI, 3 * MILLI)
+              : dice.scaleBetween(20 * MICRO, 3 * SECOND),
+          key::followUp);
+    }
+  }
+
+  private Request.Decide admission(Workspace workspace, Op op, Amounts amounts, long ttlMs) {
+    return new Request.Decide(
+        op, workspace.name, "k" + ++keysMade, amounts, ttlMs, false, world.epochMillis());
+  }
+
+  /** The whole hold, or on each meter anything from nothing to three times as much. */
+  private Amounts commitOf(Amounts held) {
+    Map<String, Long> amounts = held.toMap();
+    amounts.replaceAll((_, amount) -> dice.between(0, dice.chance(0.5) ? amount : 3 * amount + 1));
+    return dice.chance(0.2) ? Amounts.NONE : Amounts.of(amounts);
+  }
+
+  private static Amounts divided(Amounts whole, int parts) {
+    Map<String, Long> amounts = whole.toMap();
+    amounts.replaceAll((_, amount) -> amount / parts);
+    return Amounts.of(amounts);
+  }
+
+  private void maybe(double probability, Runnable action) {
+    if (dice.chance(probability)) {
+      action.run();
+    }
+  }
+
+  /** Dropped if this round of load has been stopped by then. */
+  private void later(long delayNanos, Runnable action) {
+    int round = settledKeys;
+    world.after(
+        delayNanos,
+        () -> {
+          if (running && round == settledKeys) {
+            action.run();
+          }
+        });
+  }
+}

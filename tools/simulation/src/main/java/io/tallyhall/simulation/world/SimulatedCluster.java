@@ -1,0 +1,202 @@
+package io.tallyhall.simulation.world;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.node.NodeSettings;
+import io.tallyhall.node.Tuning;
+import io.tallyhall.platform.Network;
+import io.tallyhall.replication.ReplicaListener;
+import io.tallyhall.replication.ReplicaView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+
+/** Machines that run the production {@link Node}, and the wires between them. */
+public final class SimulatedCluster {
+  private static final int MAX_SEEDS = 3;
+
+  private final World world;
+  private final SimulatedNetwork wires;
+  private final int founders;
+  private final int replicas;
+  private final Tuner tuner;
+  private final ForkCheck forkCheck = new ForkCheck();
+  private final List<Machine> machines = new ArrayList<>();
+  private final Map<String, Machine> byAddress = new HashMap<>();
+  private BiConsumer<FaultPoint, Machine> onMoment = (_, _) -> {};
+
+  /** Gives the tuning of a machine's next process, which must report to the listener. */
+  public interface Tuner {
+    Tuning tune(Machine machine, ReplicaListener listener);
+  }
+
+  /** Adds the founders without starting them. */
+  public SimulatedCluster(World world, int founders, int replicas, long latencyNanos, Tuner tuner) {
+    this.world = world;
+    this.wires = new SimulatedNetwork(world, latencyNanos);
+    this.founders = founders;
+    this.replicas = replicas;
+    this.tuner = tuner;
+    for (int i = 0; i < founders; i++) {
+      addMachine();
+    }
+  }
+
+  /** A machine with an empty disk, not yet started. */
+  public Machine addMachine() {
+    int index = machines.size();
+    String name = name(index);
+    NodeSettings settings =
+        new NodeSettings(
+            name,
+            name + ":1",
+            name + ":2",
+            peerAddress(index),
+            "zone" + index % replicas,
+            name,
+            IntStream.range(0, Math.min(founders, MAX_SEEDS))
+                .mapToObj(SimulatedCluster::peerAddress)
+                .toList(),
+            index < founders ? founders : 0,
+            replicas,
+            NodeSettings.MIN_RETENTION_MS,
+            true);
+    Machine machine = new Machine(this, world, settings);
+    machines.add(machine);
+    byAddress.put(settings.peer(), machine);
+    byAddress.put(settings.binary(), machine);
+    return machine;
+  }
+
+  /** Retired ones included. */
+  public List<Machine> machines() {
+    return machines;
+  }
+
+  public List<Machine> machinesInService() {
+    return machines.stream().filter(machine -> !machine.isRetired()).toList();
+  }
+
+  public Machine at(String address) {
+    return requireNonNull(byAddress.get(address), address);
+  }
+
+  public int replicas() {
+    return replicas;
+  }
+
+  public SimulatedNetwork wires() {
+    return wires;
+  }
+
+  /** Cuts a machine off from all the others, until the action returned is run. */
+  public Runnable isolate(Machine machine) {
+    List<Runnable> repairs = new ArrayList<>();
+    for (Machine other : machines) {
+      repairs.add(wires.cut(machine, other));
+      repairs.add(wires.cut(other, machine));
+    }
+    return () -> repairs.forEach(Runnable::run);
+  }
+
+  /** Those that a wipe, an older disk or the loss of their machine has ended. */
+  public Set<Long> goneIdentities() {
+    Set<Long> gone = new TreeSet<>();
+    machines.forEach(machine -> gone.addAll(machine.formerIdentities()));
+    return gone;
+  }
+
+  public boolean isReady() {
+    return machinesInService().stream().allMatch(Machine::isReady);
+  }
+
+  /** Whether every group has its full number of replicas, each running and taking full part. */
+  public boolean isWhole() {
+    Map<Long, Long> copies = new HashMap<>();
+    for (Machine machine : machines) {
+      for (ReplicaView replica : machine.replicas()) {
+        boolean sound = replica.waitsFor() == ReplicaView.Wait.NOTHING;
+        copies.merge(replica.group(), sound ? 1L : 0, Long::sum);
+      }
+    }
+    int size = machinesInService().size();
+    int wanted = Math.min(replicas, size % 2 == 0 ? size - 1 : size);
+    return copies.values().stream().allMatch(count -> count >= wanted);
+  }
+
+  /** The listener is called from inside a node's turn, so it may only schedule. */
+  public void onMoment(BiConsumer<FaultPoint, Machine> listener) {
+    onMoment = listener;
+  }
+
+  /** Freezes every machine and wire while time passes. */
+  public void leap(long nanos) {
+    world.trace(() -> "time leaps by " + Duration.ofNanos(nanos));
+    world.leap(nanos);
+    machines.forEach(machine -> machine.input(_ -> {}));
+  }
+
+  /** Every node's state, to explain a lack of progress. */
+  public String describe() {
+    StringBuilder text = new StringBuilder();
+    for (Machine machine : machinesInService()) {
+      SimulatedProcess process = machine.process();
+      text.append("\n  ").append(machine.name());
+      text.append(
+          process == null
+              ? " is down"
+              : " id "
+                  + process.node().id()
+                  + (machine.isReady() ? " " : " NOT READY ")
+                  + process.node().stats());
+      machine.replicas().forEach(replica -> text.append("\n    ").append(replica));
+    }
+    return text.toString();
+  }
+
+  void reached(FaultPoint moment, Machine machine) {
+    world.reached("moment " + moment);
+    onMoment.accept(moment, machine);
+  }
+
+  Network networkOf(Machine sender) {
+    return (address, lane, frame) -> {
+      world.observe(frame);
+      if (lane == Network.Lane.BULK) {
+        reached(FaultPoint.SNAPSHOT, sender);
+      }
+      wires.send(sender, at(address), lane, frame);
+    };
+  }
+
+  Tuning tuningOf(Machine machine) {
+    return tuner.tune(
+        machine,
+        new ReplicaListener() {
+          @Override
+          public void changed(ReplicaView replica) {
+            machine.replicaChanged(replica);
+            forkCheck.check(machine, replica);
+          }
+
+          @Override
+          public void dropped(ReplicaView last) {
+            machine.replicaDropped(last);
+          }
+        });
+  }
+
+  private static String name(int index) {
+    return "n" + (index + 1);
+  }
+
+  private static String peerAddress(int index) {
+    return name(index) + ":3";
+  }
+}

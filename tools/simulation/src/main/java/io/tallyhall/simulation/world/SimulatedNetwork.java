@@ -1,0 +1,126 @@
+package io.tallyhall.simulation.world;
+
+import static io.tallyhall.simulation.world.World.MICRO;
+import static io.tallyhall.simulation.world.World.MILLI;
+
+import io.tallyhall.platform.Network;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The network. Frames between two machines keep their order unless it is told to reorder. */
+public final class SimulatedNetwork {
+  private record Link(String from, String to) {}
+
+  private record Connection(Link link, Network.Lane lane) {}
+
+  private record Hold(Machine from, long until, List<Runnable> arrivals) {}
+
+  private final World world;
+  private final SeededRandom dice;
+  private final long latency;
+  private final Map<Link, Integer> cuts = new HashMap<>();
+  private final Map<Connection, Long> clearAt = new HashMap<>();
+  private final List<Hold> holds = new ArrayList<>();
+  private double loss;
+  private double duplication;
+  private double reordering;
+
+  SimulatedNetwork(World world, long latency) {
+    this.world = world;
+    this.dice = world.newDice();
+    this.latency = latency;
+  }
+
+  public void setLoss(double probability) {
+    loss = probability;
+  }
+
+  public void setDuplication(double probability) {
+    duplication = probability;
+  }
+
+  public void setReordering(double probability) {
+    reordering = probability;
+  }
+
+  /** Loses what one machine sends to another, until the action returned is run. */
+  public Runnable cut(Machine from, Machine to) {
+    Link link = new Link(from.name(), to.name());
+    cuts.merge(link, 1, Integer::sum);
+    return () -> cuts.computeIfPresent(link, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  /** Holds back what one machine sends to another for a while, in order. */
+  public void stall(Machine from, Machine to, long nanos) {
+    for (Network.Lane lane : Network.Lane.values()) {
+      Connection connection = new Connection(new Link(from.name(), to.name()), lane);
+      clearAt.merge(connection, world.elapsed() + nanos, Math::max);
+    }
+  }
+
+  /**
+   * Keeps what a machine sends for a while, until the action returned is run. Later frames overtake
+   * these, as when an old connection delivers after a new one.
+   */
+  public Runnable holdBack(Machine from, long nanos) {
+    Hold hold = new Hold(from, world.elapsed() + nanos, new ArrayList<>());
+    holds.add(hold);
+    return () -> {
+      holds.remove(hold);
+      hold.arrivals().forEach(arrival -> world.after(0, arrival));
+    };
+  }
+
+  /** One trip between a caller and a node. Callers reach both sides of a partition. */
+  public void carry(Runnable arrival) {
+    if (!dice.chance(loss / 2)) {
+      world.after(trip() + detour(), arrival);
+    }
+  }
+
+  /** One trip that is neither lost nor held up. */
+  public long trip() {
+    return dice.between(latency / 2, latency * 3 / 2);
+  }
+
+  void send(Machine from, Machine to, Network.Lane lane, byte[] frame) {
+    Link link = new Link(from.name(), to.name());
+    if (cuts.containsKey(link) || dice.chance(loss)) {
+      return;
+    }
+    for (Hold hold : holds) {
+      if (hold.from().equals(from) && world.elapsed() < hold.until()) {
+        hold.arrivals().add(() -> arrive(from, to, frame));
+        return;
+      }
+    }
+    long arrival = world.elapsed() + trip() + frame.length * MICRO / 1_000;
+    long delay = clearAt.merge(new Connection(link, lane), arrival, Math::max) - world.elapsed();
+    if (dice.chance(duplication)) {
+      byte[] copy = frame.clone();
+      world.after(delay + dice.scaleBetween(MICRO, 2_000 * MILLI), () -> arrive(from, to, copy));
+    }
+    world.after(delay + detour(), () -> arrive(from, to, frame));
+  }
+
+  /** Tells one machine that its connection to another was reset or refused. */
+  public void reset(Machine told, Machine other) {
+    if (!cuts.containsKey(new Link(other.name(), told.name()))) {
+      world.after(trip(), () -> told.input(node -> node.connectionLost(other.settings().peer())));
+    }
+  }
+
+  private void arrive(Machine from, Machine to, byte[] frame) {
+    if (to.refusesConnections()) {
+      reset(from, to);
+    } else {
+      to.input(node -> node.receive(frame));
+    }
+  }
+
+  private long detour() {
+    return dice.chance(reordering) ? dice.scaleBetween(100 * MICRO, 2_000 * MILLI) : 0;
+  }
+}

@@ -1,0 +1,206 @@
+package io.tallyhall.simulation.world;
+
+import static io.tallyhall.simulation.world.World.MICRO;
+import static io.tallyhall.simulation.world.World.MILLI;
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.node.Node;
+import io.tallyhall.node.Tuning;
+import io.tallyhall.platform.Clock;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Network;
+import io.tallyhall.platform.Timers;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.storage.records.RecordStore;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One life of a node's process: the driver loop, the worker threads and the monotonic clock. */
+public final class SimulatedProcess implements Workers, Clock {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final World world;
+  private final Machine machine;
+  private final SeededRandom dice;
+  private final long[] laneClearAt = new long[Lane.values().length];
+  private final Queue<Runnable> whilePaused = new ArrayDeque<>();
+  private final List<Runnable> onExit = new ArrayList<>();
+  private final List<Runnable> onDeath = new ArrayList<>();
+  private @Nullable Node node;
+  private boolean alive = true;
+  private boolean paused;
+  private long nanosOrigin;
+  private long asleepSince = NEVER;
+  private long turnAt = NEVER;
+
+  SimulatedProcess(World world, Machine machine) {
+    this.world = world;
+    this.machine = machine;
+    this.dice = world.newDice();
+    this.nanosOrigin = dice.between(0, 1L << 50);
+  }
+
+  void open(Network network, Tuning tuning) {
+    run(
+        () -> {
+          Environment environment =
+              new Environment(
+                      this, new Timers(this), dice.random().split(), network, machine.disk(), this)
+                  .withZones(machine.zones());
+          try {
+            node = Node.open(machine.settings(), environment, tuning);
+            machine.opened(node.id());
+            turnSoon();
+          } catch (IOException e) {
+            machine.refusedToStart(e);
+          }
+        });
+  }
+
+  public long id() {
+    return node().id();
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  /** Gives the decision thread something to do, followed by a turn. */
+  public void input(Consumer<Node> input) {
+    run(
+        () -> {
+          input.accept(node());
+          turnSoon();
+        });
+  }
+
+  /** Runs if the process ends on a machine that stays up to close its connections. */
+  public void onExit(Runnable action) {
+    onExit.add(action);
+  }
+
+  /** Runs when the process ends in any way. */
+  public void onDeath(Runnable action) {
+    onDeath.add(action);
+  }
+
+  @Override
+  public long nanos() {
+    return nanosOrigin + world.nanos();
+  }
+
+  @Override
+  public long wallMillis() {
+    return world.epochMillis() + machine.clockErrorMs();
+  }
+
+  @Override
+  public <T extends @Nullable Object> void submit(
+      Lane lane, Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
+    long start = Math.max(world.elapsed(), lane == Lane.READ ? 0 : laneClearAt[lane.ordinal()]);
+    long work = start + machine.diskDelay(dice) / 2;
+    long end = work + machine.diskDelay(dice) / 2 + (lane == Lane.MERGE ? 5 * MILLI : 0);
+    laneClearAt[lane.ordinal()] = end;
+    Runnable[] callback = new Runnable[1];
+    world.after(work - world.elapsed(), () -> run(() -> callback[0] = work(job, done, failed)));
+    world.after(end - world.elapsed(), () -> input(_ -> callback[0].run()));
+  }
+
+  Node node() {
+    return requireNonNull(node);
+  }
+
+  /** Reports the storage paths that this process has taken. */
+  void countPaths() {
+    if (node != null) {
+      RecordStore.Stats records = node.stats().records();
+      world.reached("record files merged", records.merges());
+      world.reached("record read from disk", records.reads());
+    }
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  boolean isPaused() {
+    return paused;
+  }
+
+  void sleep() {
+    pause();
+    asleepSince = world.nanos();
+  }
+
+  void resume() {
+    if (asleepSince != NEVER) {
+      nanosOrigin -= world.nanos() - asleepSince;
+      asleepSince = NEVER;
+    }
+    paused = false;
+    while (!paused && !whilePaused.isEmpty()) {
+      run(whilePaused.remove());
+    }
+  }
+
+  void end(boolean closingConnections) {
+    alive = false;
+    onDeath.forEach(Runnable::run);
+    if (closingConnections) {
+      onExit.forEach(Runnable::run);
+    }
+  }
+
+  private static <T extends @Nullable Object> Runnable work(
+      Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
+    try {
+      T result = job.run();
+      return () -> done.accept(result);
+    } catch (IOException e) {
+      return () -> failed.accept(e);
+    }
+  }
+
+  private void run(Runnable step) {
+    if (!alive) {
+      return;
+    }
+    if (paused) {
+      whilePaused.add(step);
+      return;
+    }
+    try {
+      step.run();
+    } catch (RuntimeException | AssertionError e) {
+      machine.stoppedBy(e);
+    }
+  }
+
+  /** A short wait lets several inputs share a turn, as they do under load. */
+  private void turnSoon() {
+    turnAfter(dice.between(MICRO, 60 * MICRO));
+  }
+
+  private void turnAfter(long delay) {
+    long due = world.elapsed() + delay;
+    if (due < turnAt) {
+      turnAt = due;
+      world.after(delay, () -> run(() -> turnIfStillDue(due)));
+    }
+  }
+
+  private void turnIfStillDue(long due) {
+    if (turnAt == due) {
+      turnAt = NEVER;
+      long next = node().turn();
+      if (next != NEVER) {
+        turnAfter(Math.max(next, nanos() + 10 * MICRO) - nanos());
+      }
+    }
+  }
+}
