@@ -24,11 +24,11 @@
     <module>core/cluster</module>
     <module>core/node</module>
     <module>server</module>
-    <module>tools/bench</module>
-    <module>tools/fuzz</module>
-    <module>tools/keybench</module>
-    <module>tools/simulation</module>
-    <module>tools/cli</module>
+    <module>bench/load</module>
+    <module>testing/fuzz</module>
+    <module>bench/keystore</module>
+    <module>testing/simulation</module>
+    <module>cli</module>
   </modules>
 
   <properties>
@@ -245,14 +245,14 @@
       <!-- Its database drivers are no part of the product. -->
       <id>yardstick</id>
       <modules>
-        <module>tools/yardstick</module>
+        <module>bench/yardstick</module>
       </modules>
     </profile>
     <profile>
       <!-- Kept out of the launcher's build, which should only be quick. -->
       <id>checks</id>
       <modules>
-        <module>tools/yardstick</module>
+        <module>bench/yardstick</module>
       </modules>
       <build>
         <plugins>

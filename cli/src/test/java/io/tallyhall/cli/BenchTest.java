@@ -32,7 +32,7 @@ class BenchTest {
     JsonNode report =
         passes(
             "bench",
-            "../../workloads/every-feature.json",
+            "../workloads/every-feature.json",
             "--nodes=4",
             QUICK_START,
             NO_WARM_UP,
@@ -59,7 +59,7 @@ class BenchTest {
       for (int part = 1; part <= 2; part++) {
         String[] arguments = {
           "bench",
-          "../../workloads/peer-hot.json",
+          "../workloads/peer-hot.json",
           "--scale=0.0005",
           "--duration=2",
           "--warmup=0",
@@ -82,7 +82,7 @@ class BenchTest {
     Path hasty = folder.resolve("hasty.json");
     Files.writeString(
         hasty,
-        Files.readString(Path.of("../../workloads/peer-hot.json"))
+        Files.readString(Path.of("../workloads/peer-hot.json"))
             .replaceAll("(timeout|deadline)_ms\": \\d+", "$1_ms\": 0.001"));
     String[] run = {"bench", hasty.toString(), "--scale=0.00002", "--duration=1", "--warmup=0"};
     try (TestCluster cluster = TestCluster.start(folder.resolve("nodes"), 1)) {

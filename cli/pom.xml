@@ -5,7 +5,7 @@
     <groupId>io.tallyhall</groupId>
     <artifactId>tallyhall</artifactId>
     <version>0.1.0</version>
-    <relativePath>../../pom.xml</relativePath>
+    <relativePath>../pom.xml</relativePath>
   </parent>
   <artifactId>tallyhall-cli</artifactId>
   <description>The tallyhall command</description>
