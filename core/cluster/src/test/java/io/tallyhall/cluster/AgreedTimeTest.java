@@ -109,7 +109,7 @@ class AgreedTimeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {2 * 3_600_000, TWO_DAYS, YEAR})
+  @ValueSource(longs = {2 * 3_600_000, TWO_DAYS, YEAR, -YEAR})
   void aJumpOfEveryClockIsRefusedUntilTheyComeBack(long skew) {
     decideSomething();
     cluster.nodes.forEach(node -> node.skewMillis = skew);
@@ -121,9 +121,9 @@ class AgreedTimeTest {
   }
 
   @Test
-  void aSmallJumpOfEveryClockIsFollowedAndSoIsTheWayBackFromTheDistantPast() {
+  void aSmallJumpOfEveryClockIsFollowedAndSoIsTheWayBackFromThePast() {
     decideSomething();
-    for (long skew : new long[] {1_800_000, -YEAR, 1_800_000}) {
+    for (long skew : new long[] {1_800_000, -YEAR / 3, 1_800_000}) {
       cluster.nodes.forEach(node -> node.skewMillis = skew);
       cluster.run(9_000);
       assertThat(cluster.nodes).allMatch(node -> Math.abs(error(node) - skew) < 10);

@@ -4,8 +4,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * How far ahead the agreed time may jump. A range's time never goes back, so a false jump that is
- * followed once would stop its periods and holds until the true time caught up.
+ * How far the agreed time may jump. A range's time never goes back, so a false jump that is
+ * followed once would stop its periods and holds until the true time caught up. After a jump far
+ * back, a range that was not in use would charge a past period, and soon forget the keys.
  *
  * @param runningMillis the largest jump that a node follows once it has known the time
  * @param localStampMillis the latest time in any local range; 0 if none has been used
@@ -19,8 +20,15 @@ public record JumpLimit(long runningMillis, LongSupplier localStampMillis) {
 
   /** {@code expectedMillis} is the time by the monotonic clock, or {@link #NEVER_KNOWN}. */
   boolean allows(long proposedMillis, long expectedMillis, long stampMillis) {
-    long limit =
-        expectedMillis == NEVER_KNOWN ? Math.max(runningMillis, DOWNTIME_MILLIS) : runningMillis;
-    return stampMillis == 0 || proposedMillis - Math.max(stampMillis, expectedMillis) <= limit;
+    if (stampMillis == 0) {
+      return true;
+    }
+    long atStart = Math.max(runningMillis, DOWNTIME_MILLIS);
+    if (expectedMillis == NEVER_KNOWN) {
+      return proposedMillis - stampMillis <= atStart;
+    }
+    // The way back from any false time that was accepted at the start stays open.
+    return proposedMillis - Math.max(stampMillis, expectedMillis) <= runningMillis
+        && Math.min(stampMillis, expectedMillis) - proposedMillis <= atStart;
   }
 }

@@ -172,7 +172,7 @@ public final class MajorityClock implements AgreedClock {
             || jumpLimit.allows(agreed + now, expected, latestStampMillis());
     if (!believable && !refusingJump) {
       LOG.error(
-          "Most clocks say {}, which is too far ahead to be believed. Set them right or, if they"
+          "Most clocks say {}, which is too far off to be believed. Set them right or, if they"
               + " are right, restart the nodes; after 180 days, with --max-clock-jump-hours",
           Instant.ofEpochMilli(agreed + now));
     }
