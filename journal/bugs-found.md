@@ -95,6 +95,8 @@ All were found by the simulation's demand for progress.
 | Sign-ups, and DELETEs of workspaces that did not exist, filled every replica's heap, again at each restart | Only holds were thought of as growing. Simulated nodes have no heap of their own, and every benchmark made its workspaces once, on large heaps |
 | A workspace of over 16 MiB could never be copied to a new replica (P9) | An image's pieces were assumed to be small, but one account was one piece. No test had more than a few grants, and the fake networks carry frames of any size |
 | One workspace's holds stopped its neighbours reserving | The bound was by range. Its one test had one workspace, and the simulation never reached it |
+| `drain` or `remove` could answer `conflict` after its own lost try had taken effect | P6 was applied to calls on keys and limits. The directory's retries were thought harmless because each change can be repeated |
+| A jump of all clocks a year back was followed | A range's rising time was taken to guard against it, but an unused range has no time yet |
 
 ## What the pattern says
 

@@ -39,7 +39,8 @@ larger jumps, because laptops sleep and tests step through months. For those, an
 forgets nothing until a new time has lasted ten minutes.
 
 What remains: a false jump within the limit is followed, and the ranges' periods and holds then stand still until the
-true time catches up.
+true time catches up. A jump back is refused only beyond 180 days and only by a running node, since it may be the way
+back from a false time. After a smaller one, a range that had been idle for long dates its keys too early, and forgets them early.
 
 ## Grants
 
