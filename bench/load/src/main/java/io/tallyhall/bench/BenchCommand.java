@@ -68,20 +68,17 @@ public final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--part needs --report, and leaves --html to bench merge");
     }
     try (TargetCluster cluster = TargetCluster.open(clusterOptions, Run.nodesFor(workload))) {
-      PartResult outcome =
-          new Run(workload, runOptions, cluster, System.out).perform(Run.Sideshow.NONE);
+      PartResult result =
+          new Run(workload, runOptions, cluster, System.out).perform(Run.Script.NONE);
       if (whole) {
-        return reportOptions.publish(new ReportMerger(outcome).report(), cluster);
+        return reportOptions.publish(new ReportMerger(result).report(), cluster);
       }
-      outcome.write(requireNonNull(reportOptions.json));
-      outcome
-          .findings()
-          .examples
-          .forEach(violation -> System.out.println("VIOLATION " + violation));
+      result.write(requireNonNull(reportOptions.json));
+      result.findings().examples.forEach(violation -> System.out.println("VIOLATION " + violation));
       System.out.println(
           "wrote part " + runOptions.part + "; 'tallyhall bench merge' gives the verdict");
       return reportOptions.exitCode(
-          outcome.skipped().isEmpty() && outcome.findings().violations() == 0, outcome.undecided());
+          result.skipped().isEmpty() && result.findings().violations() == 0, result.undecided());
     }
   }
 }

@@ -60,12 +60,12 @@ public final class ChaosCommand implements Callable<Integer> {
     System.out.println("seed " + seed);
     Workload workload = BuiltIn.workload("chaos").lasting(seconds, 0);
     try (TargetCluster cluster = TargetCluster.open(clusterOptions, DEFAULT_NODES)) {
-      PartResult outcome =
+      PartResult result =
           new Run(workload, runOptions, cluster, System.out)
               .perform(
-                  (plan, generator, happenings) ->
-                      new RandomFaults(plan, cluster, generator, happenings, seed).run());
-      return reportOptions.publish(new ReportMerger(outcome).report(), cluster);
+                  (plan, generator, eventLog) ->
+                      new RandomFaults(plan, cluster, generator, eventLog, seed).run());
+      return reportOptions.publish(new ReportMerger(result).report(), cluster);
     }
   }
 }

@@ -64,16 +64,16 @@ public final class DemoCommand implements Callable<Integer> {
     runOptions.check(clusterOptions);
     reportOptions.check();
     try (TargetCluster cluster = TargetCluster.open(clusterOptions, 3)) {
-      PartResult outcome =
+      PartResult result =
           new Run(BuiltIn.workload("demo"), runOptions, cluster, System.out)
               .perform(DemoCommand::narrate);
-      Report report = new ReportMerger(outcome).report();
+      Report report = new ReportMerger(result).report();
       sumUp(report);
       return reportOptions.publish(report, cluster);
     }
   }
 
-  private static void narrate(RunPlan plan, Generator generator, EventLog happenings)
+  private static void narrate(RunPlan plan, Generator generator, EventLog eventLog)
       throws InterruptedException {
     for (Caption caption : CAPTIONS) {
       generator.sleepUntil(caption.atS());

@@ -31,7 +31,7 @@ final class ReportOptions {
       description = "Pass even if requests got no final answer, as under deliberate overload.")
   boolean allowUndecided;
 
-  /** A long run should not end by finding that its report has nowhere to go. */
+  /** Checks the paths before the run, which may be long. */
   void check() {
     Stream.of(json, html)
         .filter(Objects::nonNull)

@@ -16,7 +16,7 @@ public final class Admin {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(10);
 
-  /** The node understood and said no, so asking another is pointless. */
+  /** A 4xx answer, which another node would also give. */
   public static final class RefusedException extends IOException {
     public RefusedException(String message) {
       super(message);

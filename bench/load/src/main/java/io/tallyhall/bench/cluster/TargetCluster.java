@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The nodes that a run uses, and what can be asked of them as a whole. */
 public final class TargetCluster implements AutoCloseable {
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Pattern CPU_METRIC =
       Pattern.compile("(?m)^process_cpu_seconds_total (\\S+)");
 
@@ -200,10 +200,10 @@ public final class TargetCluster implements AutoCloseable {
   }
 
   private String onAnyNode(Call call) throws IOException, InterruptedException {
-    long giveUpAt = System.nanoTime() + PATIENCE.toNanos();
+    long giveUpAt = System.nanoTime() + TIMEOUT.toNanos();
     while (true) {
       List<TargetNode> well =
-          servers.stream().filter(it -> it.isRunning() && it.troubles.get() == 0).toList();
+          servers.stream().filter(it -> it.isRunning() && it.activeFaults.get() == 0).toList();
       try {
         if (well.isEmpty()) {
           throw new IOException("no node is running");

@@ -12,7 +12,7 @@ public final class TargetNode {
   public final String binary;
 
   /** How many pauses and partitions are on it now; admin calls go to nodes with none. */
-  public final AtomicInteger troubles = new AtomicInteger();
+  public final AtomicInteger activeFaults = new AtomicInteger();
 
   final @Nullable TargetProcess process;
 

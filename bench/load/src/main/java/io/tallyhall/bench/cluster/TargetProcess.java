@@ -18,7 +18,7 @@ public final class TargetProcess {
   private final Path log;
   private @Nullable ProcessHandle process;
   private boolean startedHere;
-  private long cpuNanosOfTheDead;
+  private long earlierCpuNanos;
 
   TargetProcess(JsonNode entry, Instant listedAt, List<String> launcher) {
     command =
@@ -27,7 +27,7 @@ public final class TargetProcess {
             .toList();
     data = Path.of(entry.required("data").asText());
     log = Path.of(entry.required("log").asText());
-    // A stale file must not get a stranger with the same pid killed.
+    // The file may be stale, and its pid now another process's.
     process =
         ProcessHandle.of(entry.required("pid").asLong())
             .filter(
@@ -43,7 +43,7 @@ public final class TargetProcess {
   /** Stops it as a crash would. */
   public synchronized void kill() {
     if (process != null) {
-      cpuNanosOfTheDead = cpuNanos();
+      earlierCpuNanos = cpuNanos();
       process.destroyForcibly();
       awaitEnd(process);
       process = null;
@@ -102,9 +102,9 @@ public final class TargetProcess {
     signal("-CONT");
   }
 
-  /** Of all its incarnations. */
+  /** Summed over all its restarts. */
   synchronized long cpuNanos() {
-    return cpuNanosOfTheDead
+    return earlierCpuNanos
         + (process == null ? 0 : process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos());
   }
 

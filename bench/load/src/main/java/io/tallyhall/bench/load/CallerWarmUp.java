@@ -36,17 +36,18 @@ final class CallerWarmUp {
   }
 
   CompletableFuture<Void> run() {
-    return throwAway(THROWAWAYS_PER_CALLER * lane.callers.size())
+    return runThrowaways(THROWAWAYS_PER_CALLER * lane.callers.size())
         .thenCompose(
             _ ->
                 all(
                     lane.groups.values().stream()
                         .flatMap(
                             load ->
-                                load.callers.stream().map(caller -> greet(caller, load.plan)))));
+                                load.callers.stream()
+                                    .map(caller -> learnRoutes(caller, load.plan)))));
   }
 
-  private CompletableFuture<Void> throwAway(int count) {
+  private CompletableFuture<Void> runThrowaways(int count) {
     if (count == 0 || lane.now() > stopAt) {
       return CompletableFuture.completedFuture(null);
     }
@@ -59,12 +60,12 @@ final class CallerWarmUp {
         .thenComposeAsync(
             _ -> {
               caller.close();
-              return throwAway(count - 1);
+              return runThrowaways(count - 1);
             },
             lane.loop);
   }
 
-  private static CompletableFuture<Void> greet(LoopClient caller, GroupPlan group) {
+  private static CompletableFuture<Void> learnRoutes(LoopClient caller, GroupPlan group) {
     return lookUp(caller, i -> group.tenants.get(i % group.tenants.size()).workspace());
   }
 

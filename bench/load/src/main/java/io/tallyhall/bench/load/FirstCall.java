@@ -20,9 +20,9 @@ import java.util.random.RandomGenerator;
  */
 final class FirstCall extends KeyedCall {
   /** A call to make some time after the decision. */
-  private record Sequel(Decide request, long delayNanos) {}
+  private record FollowUp(Decide request, long delayNanos) {}
 
-  private List<Sequel> sequels = List.of();
+  private List<FollowUp> followUps = List.of();
 
   private FirstCall(GroupLoad load, Decide request, KeyStory story, long startAt) {
     super(load, CallKind.DECISIONS, request, request.position(), story, startAt);
@@ -35,7 +35,7 @@ final class FirstCall extends KeyedCall {
     long amount = load.plan.group.amount().draw(draws);
     long asked = holds == null ? amount : amount + holds.extra().draw(draws);
     Decide request = load.newRequest(tenant, op, asked, startAt);
-    KeyStory story = load.lane.witness.newKey(tenant.account, request.key());
+    KeyStory story = load.lane.recorder.newKey(tenant.account, request.key());
     FirstCall call = new FirstCall(load, request, story, startAt);
     if (holds != null) {
       call.planSettlement(holds, amount);
@@ -63,12 +63,12 @@ final class FirstCall extends KeyedCall {
     if (afterRefusal) {
       load.stats.lastRefusedDecidedAt = now;
     }
-    for (int i = 0; i < sequels.size(); i++) {
-      Sequel sequel = sequels.get(i);
-      if (sequel.request().op() == decide.op()) {
-        resendAt(now + sequel.delayNanos(), sequel.request());
+    for (int i = 0; i < followUps.size(); i++) {
+      FollowUp followUp = followUps.get(i);
+      if (followUp.request().op() == decide.op()) {
+        resendAt(now + followUp.delayNanos(), followUp.request());
       } else if (answer.status() == Status.ALLOWED) {
-        settleAt(now + sequel.delayNanos(), sequel.request());
+        settleAt(now + followUp.delayNanos(), followUp.request());
       }
     }
   }
@@ -122,9 +122,9 @@ final class FirstCall extends KeyedCall {
   }
 
   private void then(Decide request, long delayNanos) {
-    if (sequels.isEmpty()) {
-      sequels = new ArrayList<>(2);
+    if (followUps.isEmpty()) {
+      followUps = new ArrayList<>(2);
     }
-    sequels.add(new Sequel(request, delayNanos));
+    followUps.add(new FollowUp(request, delayNanos));
   }
 }

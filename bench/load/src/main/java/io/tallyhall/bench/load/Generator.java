@@ -40,10 +40,10 @@ public final class Generator implements AutoCloseable {
   private static final int MOST_PER_S_PER_CALLER = 150_000;
 
   private static final double MOST_UNEVEN = 1.4;
-  private static final int ERRANDS_UNDER_WAY = 16_384;
+  private static final int UNMEASURED_UNDER_WAY = 16_384;
 
-  /** Makes one workspace's errands, on the thread of the lane that will send them. */
-  public interface TenantErrands {
+  /** Makes one workspace's unmeasured calls, on the thread of the lane that will send them. */
+  public interface TenantCalls {
     Stream<UnmeasuredCall> of(Lane lane, GroupPlan group, Tenant tenant);
   }
 
@@ -117,28 +117,30 @@ public final class Generator implements AutoCloseable {
     return lanes.stream().mapToInt(lane -> lane.callers.size()).sum();
   }
 
-  /** Runs each lane's errands, which it makes on its own thread, and waits for all. */
-  public void run(Function<Lane, Iterator<UnmeasuredCall>> errands) {
-    int window = ERRANDS_UNDER_WAY / lanes.size();
+  /** Runs each lane's unmeasured calls, which it makes on its own thread, and waits for all. */
+  public void run(Function<Lane, Iterator<UnmeasuredCall>> calls) {
+    int window = UNMEASURED_UNDER_WAY / lanes.size();
     onLanes(
             lane -> {
-              UnmeasuredCalls runner = new UnmeasuredCalls(lane, errands.apply(lane), window);
+              UnmeasuredCalls runner = new UnmeasuredCalls(lane, calls.apply(lane), window);
               runner.fill();
               return runner.done;
             })
         .forEach(Generator::await);
   }
 
-  /** Runs the errands of each workspace that this process sends to, spread over the lanes. */
-  public void runForTenants(TenantErrands errands) {
-    run(lane -> plan.groups.stream().flatMap(group -> errandsOn(lane, group, errands)).iterator());
+  /**
+   * Runs the unmeasured calls of each workspace that this process sends to, spread over the lanes.
+   */
+  public void runForTenants(TenantCalls calls) {
+    run(lane -> plan.groups.stream().flatMap(group -> callsOn(lane, group, calls)).iterator());
   }
 
-  private Stream<UnmeasuredCall> errandsOn(Lane lane, GroupPlan group, TenantErrands errands) {
+  private Stream<UnmeasuredCall> callsOn(Lane lane, GroupPlan group, TenantCalls calls) {
     List<Tenant> ours = group.ours();
     return IntStream.iterate(lane.index, i -> i < ours.size(), i -> i + lanes.size())
         .mapToObj(ours::get)
-        .flatMap(tenant -> errands.of(lane, group, tenant));
+        .flatMap(tenant -> calls.of(lane, group, tenant));
   }
 
   /** Has every caller learn routes and open connections, as one that was already running would. */
@@ -173,9 +175,8 @@ public final class Generator implements AutoCloseable {
   }
 
   /** How a group stands shortly after one of its seconds. */
-  public SecondSample peek(String group, int second) {
-    return onLanes(
-            lane -> Optional.ofNullable(lane.groups.get(group)).map(it -> it.glimpse(second)))
+  public SecondSample sample(String group, int second) {
+    return onLanes(lane -> Optional.ofNullable(lane.groups.get(group)).map(it -> it.sample(second)))
         .stream()
         .flatMap(Optional::stream)
         .reduce(SecondSample::plus)
@@ -211,7 +212,7 @@ public final class Generator implements AutoCloseable {
           onLanes(
               lane -> {
                 lane.callers.forEach(LoopClient::close);
-                lane.errandClient.close();
+                lane.unmeasuredClient.close();
                 return lane;
               });
       loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
@@ -228,7 +229,7 @@ public final class Generator implements AutoCloseable {
 
   private void pace() {
     while (!closed) {
-      lanes.forEach(Lane::nudge);
+      lanes.forEach(Lane::wake);
       LockSupport.parkNanos(PACE_NANOS);
     }
   }

@@ -62,7 +62,7 @@ final class GroupLoad {
     new LoadCall(this, CallKind.RESENDS, request, request.position(), startAt) {
       @Override
       void audit(Answer answer, long sentAt, long now) {
-        lane.witness.replayed(tenant.account, key, answer);
+        lane.recorder.replayed(tenant.account, key, answer);
       }
     }.start();
   }
@@ -87,11 +87,11 @@ final class GroupLoad {
   }
 
   void sendOrphan(Tenant tenant, Decide request, long startAt) {
-    KeyStory story = lane.witness.newKey(tenant.account, request.key());
+    KeyStory story = lane.recorder.newKey(tenant.account, request.key());
     new KeyedCall(this, CallKind.RESENDS, request, request.position(), story, startAt).start();
   }
 
-  SecondSample glimpse(int second) {
+  SecondSample sample(int second) {
     return new SecondSample(
         stats.inSecond(CallKind.DECISIONS, second, lane.warmupNanos / 1e9),
         stats.decisions.inSecond(second),
@@ -121,7 +121,7 @@ final class GroupLoad {
     new LoadCall(this, CallKind.READS, request, request.position(), startAt) {
       @Override
       void audit(Answer answer, long sentAt, long now) {
-        lane.witness.checked(tenant.account, amounts, answer, sentAt, now);
+        lane.recorder.checked(tenant.account, amounts, answer, sentAt, now);
       }
     }.start();
   }
@@ -132,7 +132,7 @@ final class GroupLoad {
       @Override
       void audit(Answer answer, long sentAt, long now) {
         if (answer instanceof Answer.Usage usage) {
-          lane.witness.read(tenant.account, usage, true, sentAt, now);
+          lane.recorder.read(tenant.account, usage, true, sentAt, now);
         }
       }
     }.start();

@@ -20,17 +20,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** One event loop of the generator. Apart from {@link #nudge}, it is used only on that loop. */
+/** One event loop of the generator. Apart from {@link #wake}, it is used only on that loop. */
 public final class Lane {
   /** Key numbers start above any history's, and each lane of each part has a span of its own. */
   private static final int KEY_NUMBER_BITS = 40;
 
   public final int index;
-  public final HistoryRecorder witness;
+  public final HistoryRecorder recorder;
 
   final EventLoop loop;
   final LoadSettings settings;
-  final LoopClient errandClient;
+  final LoopClient unmeasuredClient;
   final TimerWheel timers = new TimerWheel();
   final RandomGenerator jitter;
   final Map<String, GroupLoad> groups = new LinkedHashMap<>();
@@ -45,7 +45,7 @@ public final class Lane {
   private final RunPlan plan;
   private final SplittableRandom seeds;
   private final List<Arrivals> arrivals = new ArrayList<>();
-  private final AtomicBoolean nudged = new AtomicBoolean();
+  private final AtomicBoolean woken = new AtomicBoolean();
   private final Runnable turn = this::turn;
   private final Runnable rearm = this::rearm;
   private long zeroNanos = System.nanoTime();
@@ -63,8 +63,8 @@ public final class Lane {
         new SplittableRandom(new SplittableRandom(plan.workload.seed()).nextLong() + stream)
             .split();
     jitter = seeds.split();
-    witness = plan.audit.witness();
-    errandClient = newClient();
+    recorder = plan.audit.witness();
+    unmeasuredClient = newClient();
     warmupNanos = nanos(plan.workload.warmupS() * 1_000);
     endNanos = nanos(plan.workload.durationS() * 1_000);
   }
@@ -100,9 +100,9 @@ public final class Lane {
             seeds.split(),
             load::arrive));
     for (Event.Replay replay : plan.workload.events(Event.Replay.class, group.group)) {
-      RateCurve pulse = RateCurve.pulse(replay.atS(), replay.atS() + replay.forS(), replay.rate());
+      RateCurve burst = RateCurve.burst(replay.atS(), replay.atS() + replay.forS(), replay.rate());
       arrivals.add(
-          new Arrivals(pulse, _ -> share / plan.part.of(), 1, endS, seeds.split(), load::replay));
+          new Arrivals(burst, _ -> share / plan.part.of(), 1, endS, seeds.split(), load::replay));
     }
   }
 
@@ -112,8 +112,8 @@ public final class Lane {
   }
 
   /** From any thread: has the lane start what is due. */
-  void nudge() {
-    if (nudged.compareAndSet(false, true)) {
+  void wake() {
+    if (woken.compareAndSet(false, true)) {
       loop.execute(turn);
     }
   }
@@ -143,7 +143,7 @@ public final class Lane {
   }
 
   private void rearm() {
-    nudged.set(false);
+    woken.set(false);
   }
 
   LoopClient newClient() {

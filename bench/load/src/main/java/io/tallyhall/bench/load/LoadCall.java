@@ -16,7 +16,7 @@ abstract class LoadCall {
   final Position position;
 
   private final Request request;
-  private final CallStats figures;
+  private final CallStats stats;
   private final long startAt;
   private final int caller;
   private int attempts;
@@ -29,7 +29,7 @@ abstract class LoadCall {
     this.request = request;
     this.position = position;
     this.startAt = startAt;
-    figures = load.stats.of(kind, startAt, load.lane.warmupNanos);
+    stats = load.stats.of(kind, startAt, load.lane.warmupNanos);
     caller = load.lane.jitter.nextInt(load.callers.size());
   }
 
@@ -47,8 +47,8 @@ abstract class LoadCall {
 
   final void start() {
     Lane lane = load.lane;
-    figures.offered++;
-    figures.lag.record(lane.now() - startAt);
+    stats.offered++;
+    stats.lag.record(lane.now() - startAt);
     lane.unfinished++;
     Client.Hedge hedge = load.client.hedge();
     if (hedge != null && lane.jitter.nextDouble() < hedge.share()) {
@@ -87,15 +87,15 @@ abstract class LoadCall {
     } else if (now > deadline()) {
       giveUp();
     } else {
-      figures.waits.record(now - startAt);
-      figures.denied += answer.status() == Status.DENIED ? 1 : 0;
+      stats.waits.record(now - startAt);
+      stats.denied += answer.status() == Status.DENIED ? 1 : 0;
       decided(answer, refused, now);
       end();
     }
   }
 
   private void giveUp() {
-    figures.waits.recordUndecided();
+    stats.waits.recordUndecided();
     end();
   }
 
@@ -104,8 +104,8 @@ abstract class LoadCall {
     ended();
     load.lane.unfinished--;
     if (refused) {
-      figures.refused++;
-      figures.furtherAttemptsOfRefused += attempts - 1;
+      stats.refused++;
+      stats.furtherAttemptsOfRefused += attempts - 1;
     }
   }
 
@@ -134,7 +134,7 @@ abstract class LoadCall {
       Lane lane = load.lane;
       sentAt = lane.now();
       attempts++;
-      figures.attempts++;
+      stats.attempts++;
       sending(sentAt);
       LoopClient client = load.callers.get(from);
       if (lane.settings.libraryResends()) {
@@ -172,7 +172,7 @@ abstract class LoadCall {
     void fire() {
       timedOut = true;
       if (!ended) {
-        figures.timeouts++;
+        stats.timeouts++;
         if (primary) {
           retryLater(0, load.lane.now());
         }
@@ -185,11 +185,11 @@ abstract class LoadCall {
 
     private void count(Status status, long now) {
       if (status == Status.UNKNOWN) {
-        figures.timeouts++;
+        stats.timeouts++;
         return;
       }
-      figures.moving += status == Status.MOVING ? 1 : 0;
-      figures.busy += status == Status.BUSY ? 1 : 0;
+      stats.moving += status == Status.MOVING ? 1 : 0;
+      stats.busy += status == Status.BUSY ? 1 : 0;
       load.stats.refusals.count(now);
       refused = true;
     }

@@ -3,7 +3,7 @@ package io.tallyhall.bench.load;
 import io.tallyhall.bench.stats.CallStats;
 
 /**
- * A look at one second of a running group.
+ * A sample of one second of a running group.
  *
  * @param started the first-time requests that were meant to start in it, as far as they have got
  * @param decisions heard during it, like {@code refusals}

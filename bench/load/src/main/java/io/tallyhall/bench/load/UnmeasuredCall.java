@@ -21,7 +21,7 @@ public record UnmeasuredCall(Request request, Listener listener) {
     return new UncheckedIOException(message, new IOException(message));
   }
 
-  /** An errand that must end in that status. */
+  /** A call that must end in that status. */
   public static UnmeasuredCall expecting(Status status, Request request, Listener listener) {
     return new UnmeasuredCall(
         request,

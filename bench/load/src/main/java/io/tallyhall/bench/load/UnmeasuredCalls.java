@@ -3,21 +3,21 @@ package io.tallyhall.bench.load;
 import java.util.Iterator;
 import java.util.concurrent.CompletableFuture;
 
-/** Works through errands on a lane, with a bounded number under way. */
+/** Works through unmeasured calls on a lane, with a bounded number under way. */
 final class UnmeasuredCalls {
   private static final long TIMEOUT_MS = 60_000;
 
   final CompletableFuture<Void> done = new CompletableFuture<>();
 
   private final Lane lane;
-  private final Iterator<UnmeasuredCall> errands;
+  private final Iterator<UnmeasuredCall> calls;
   private final int window;
   private int underWay;
   private boolean filling;
 
-  UnmeasuredCalls(Lane lane, Iterator<UnmeasuredCall> errands, int window) {
+  UnmeasuredCalls(Lane lane, Iterator<UnmeasuredCall> calls, int window) {
     this.lane = lane;
-    this.errands = errands;
+    this.calls = calls;
     this.window = window;
   }
 
@@ -28,8 +28,8 @@ final class UnmeasuredCalls {
     }
     filling = true;
     try {
-      while (underWay < window && !done.isDone() && errands.hasNext()) {
-        send(errands.next());
+      while (underWay < window && !done.isDone() && calls.hasNext()) {
+        send(calls.next());
       }
     } catch (RuntimeException e) {
       done.completeExceptionally(e);
@@ -40,18 +40,18 @@ final class UnmeasuredCalls {
     }
   }
 
-  private void send(UnmeasuredCall errand) {
+  private void send(UnmeasuredCall call) {
     long sentAt = lane.now();
     underWay++;
-    lane.errandClient
+    lane.unmeasuredClient
         .resender()
         .send(
-            errand.request(),
+            call.request(),
             TIMEOUT_MS,
             answer -> {
               underWay--;
               try {
-                errand.listener().answered(answer, sentAt, lane.now());
+                call.listener().answered(answer, sentAt, lane.now());
               } catch (RuntimeException e) {
                 done.completeExceptionally(e);
               }

@@ -33,7 +33,7 @@ public record PartResult(
     double nodeCpuS,
     Map<String, GroupStats> groups,
     Map<String, List<Spread>> spreads,
-    List<Happening> events,
+    List<PerformedEvent> events,
     List<String> skipped,
     Findings findings,
     List<LimitEvidence> shared) {
@@ -54,7 +54,7 @@ public record PartResult(
   /** A workspace's ranges, the nodes that lead them, and the nodes that have replicas of them. */
   public record Spread(int ranges, long leaders, long nodes) {}
 
-  public record Happening(double atS, String what, double tookS) {}
+  public record PerformedEvent(double atS, String what, double tookS) {}
 
   public PartResult {
     if (format != FORMAT) {

@@ -24,7 +24,7 @@ public record Report(
     List<String> skipped,
     AuditSummary audit,
     GeneratorSummary generator,
-    List<PartResult.Happening> events,
+    List<PartResult.PerformedEvent> events,
     Map<String, GroupReport> groups) {
 
   public record AuditSummary(

@@ -23,7 +23,7 @@ public final class ReportMerger {
   private final Map<List<String>, LimitEvidence> shared = new LinkedHashMap<>();
   private final Map<String, GroupStats> groups = new LinkedHashMap<>();
   private final Map<String, List<PartResult.Spread>> spreads = new HashMap<>();
-  private final List<PartResult.Happening> events = new ArrayList<>();
+  private final List<PartResult.PerformedEvent> events = new ArrayList<>();
   private final List<String> skipped = new ArrayList<>();
   private final Findings findings = new Findings();
 
@@ -99,7 +99,7 @@ public final class ReportMerger {
     groups.values().stream()
         .flatMap(stats -> stats.afterWarmup(CallKind.DECISIONS, setting.warmupS()).stream())
         .forEach(calls -> lag.add(calls.lag));
-    events.sort(Comparator.comparingDouble(PartResult.Happening::atS));
+    events.sort(Comparator.comparingDouble(PartResult.PerformedEvent::atS));
     return new Report(
         setting.workload(),
         setting.scale(),

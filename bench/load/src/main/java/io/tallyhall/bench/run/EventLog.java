@@ -16,7 +16,7 @@ public final class EventLog {
     void run() throws IOException, InterruptedException;
   }
 
-  final List<PartResult.Happening> done = new CopyOnWriteArrayList<>();
+  final List<PartResult.PerformedEvent> done = new CopyOnWriteArrayList<>();
 
   /** Whatever makes the run incomplete. */
   final List<String> skipped = new CopyOnWriteArrayList<>();
@@ -34,7 +34,7 @@ public final class EventLog {
     out.printf(Locale.ROOT, "%6.1f  -> %s%n", atS, what);
     try {
       action.run();
-      done.add(new PartResult.Happening(atS, what, generator.now() / 1e9 - atS));
+      done.add(new PartResult.PerformedEvent(atS, what, generator.now() / 1e9 - atS));
     } catch (IOException | InterruptedException | RuntimeException e) {
       skip(what + ": " + Objects.requireNonNullElse(e.getMessage(), "it did not end in time"));
     }

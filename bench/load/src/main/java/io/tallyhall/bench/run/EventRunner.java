@@ -31,7 +31,7 @@ final class EventRunner {
   private final RunPlan plan;
   private final TargetCluster cluster;
   private final Generator generator;
-  private final EventLog happenings;
+  private final EventLog eventLog;
   private final ExecutorService threads;
   private final Shards shards;
   private final Faults faults;
@@ -40,12 +40,12 @@ final class EventRunner {
       RunPlan plan,
       TargetCluster cluster,
       Generator generator,
-      EventLog happenings,
+      EventLog eventLog,
       ExecutorService threads) {
     this.plan = plan;
     this.cluster = cluster;
     this.generator = generator;
-    this.happenings = happenings;
+    this.eventLog = eventLog;
     this.threads = threads;
     shards = new Shards(plan, cluster);
     faults = new Faults(cluster);
@@ -57,7 +57,7 @@ final class EventRunner {
         generator.sleepUntil(event.atS());
         fire(event);
       } catch (IOException | InterruptedException | RuntimeException e) {
-        happenings.skip(event + ": " + e.getMessage());
+        eventLog.skip(event + ": " + e.getMessage());
       }
     }
   }
@@ -97,9 +97,9 @@ final class EventRunner {
     String name = server.name;
     switch (fault) {
       // These three return at once, and the next event must see what they did.
-      case Event.Kill _ -> happenings.perform("kill " + name, server.process()::kill);
-      case Event.Restart _ -> happenings.perform("restart " + name, server.process()::restart);
-      case Event.Wipe _ -> happenings.perform("wipe " + name, server.process()::wipe);
+      case Event.Kill _ -> eventLog.perform("kill " + name, server.process()::kill);
+      case Event.Restart _ -> eventLog.perform("restart " + name, server.process()::restart);
+      case Event.Wipe _ -> eventLog.perform("wipe " + name, server.process()::wipe);
       case Event.Pause pause -> begin("pause " + name, () -> faults.pause(server, pause.forS()));
       case Event.Partition cut ->
           begin(
@@ -148,6 +148,6 @@ final class EventRunner {
   }
 
   private void begin(String what, EventLog.Action action) {
-    threads.execute(() -> happenings.perform(what, action));
+    threads.execute(() -> eventLog.perform(what, action));
   }
 }

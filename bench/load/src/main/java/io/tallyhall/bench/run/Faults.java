@@ -40,13 +40,13 @@ public final class Faults {
 
   private static void during(TargetNode server, double forS, Step begin, Step end)
       throws IOException, InterruptedException {
-    server.troubles.incrementAndGet();
+    server.activeFaults.incrementAndGet();
     try {
       begin.run();
       Thread.sleep(millis(forS));
     } finally {
       end.run();
-      server.troubles.decrementAndGet();
+      server.activeFaults.decrementAndGet();
     }
   }
 

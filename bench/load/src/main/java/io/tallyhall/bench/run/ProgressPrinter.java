@@ -46,8 +46,8 @@ final class ProgressPrinter {
       generator.sleepUntil(second + 1 + SETTLE_S);
       for (GroupPlan group : plan.groups) {
         String name = group.group.name();
-        SecondSample glimpse = generator.peek(name, second);
-        CallStats calls = glimpse.started();
+        SecondSample sample = generator.sample(name, second);
+        CallStats calls = sample.started();
         LongStream.range(calls.waits.undecided(), calls.offered - calls.waits.decided())
             .forEach(_ -> calls.waits.recordUndecided());
         List<PartResult.Spread> spread = spreads.getOrDefault(name, List.of());
@@ -55,11 +55,11 @@ final class ProgressPrinter {
             format,
             second,
             name,
-            Report.count(glimpse.decisions()),
+            Report.count(sample.decisions()),
             millis(calls, 50),
             millis(calls, 99),
-            Report.count(glimpse.waiting()),
-            Report.count(glimpse.refusals()),
+            Report.count(sample.waiting()),
+            Report.count(sample.refusals()),
             Report.count(calls.denied),
             spread.isEmpty() ? "" : spread.getLast().ranges());
       }

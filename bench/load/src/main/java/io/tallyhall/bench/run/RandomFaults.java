@@ -38,14 +38,14 @@ public final class RandomFaults {
     KILL_DURING_MOVE
   }
 
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final long[] SKEWS_MS = {-172_800_000, -5_000, 5_000, 172_800_000};
   private static final int MOST_WAYS = 24;
 
   private final RunPlan plan;
   private final TargetCluster cluster;
   private final Generator generator;
-  private final EventLog happenings;
+  private final EventLog eventLog;
   private final Faults faults;
   private final Shards shards;
   private final Random random;
@@ -54,11 +54,11 @@ public final class RandomFaults {
 
   /** Splits and moves fall on the plan's first group. */
   public RandomFaults(
-      RunPlan plan, TargetCluster cluster, Generator generator, EventLog happenings, long seed) {
+      RunPlan plan, TargetCluster cluster, Generator generator, EventLog eventLog, long seed) {
     this.plan = plan;
     this.cluster = cluster;
     this.generator = generator;
-    this.happenings = happenings;
+    this.eventLog = eventLog;
     faults = new Faults(cluster);
     shards = new Shards(plan, cluster);
     random = new Random(seed);
@@ -89,21 +89,20 @@ public final class RandomFaults {
       case KILL_ONE -> crash(List.of(victim), forS);
       case KILL_TWO -> crash(shuffled.subList(0, 2), forS);
       case KILL_ALL -> crash(shuffled, forS / 4);
-      case FREEZE -> happenings.perform("freeze " + name, () -> faults.pause(victim, forS));
+      case FREEZE -> eventLog.perform("freeze " + name, () -> faults.pause(victim, forS));
       case CUT_OFF -> {
         Event.CutFrom from = Event.CutFrom.values()[random.nextInt(Event.CutFrom.values().length)];
-        happenings.perform(
+        eventLog.perform(
             "cut " + name + " off from " + from.name().toLowerCase(Locale.ROOT),
             () -> faults.partition(victim, from, forS));
       }
       case SKEW -> {
         long ms = SKEWS_MS[random.nextInt(SKEWS_MS.length)];
-        happenings.perform(
-            "skew " + name + " by " + ms + " ms", () -> faults.skew(victim, ms, forS));
+        eventLog.perform("skew " + name + " by " + ms + " ms", () -> faults.skew(victim, ms, forS));
       }
-      case WIPE -> happenings.perform("wipe " + name, victim.process()::wipe);
+      case WIPE -> eventLog.perform("wipe " + name, victim.process()::wipe);
       case RESTORE ->
-          happenings.perform("restore " + name + " from an old copy", () -> restore(victim, forS));
+          eventLog.perform("restore " + name + " from an old copy", () -> restore(victim, forS));
       case KILL_DURING_SPLIT -> {
         ways = Math.min(MOST_WAYS, ways + 1 + random.nextInt(2));
         crashDuring("split to " + ways, () -> SetUp.split(cluster, hot, ways, 0), forS);
@@ -116,7 +115,7 @@ public final class RandomFaults {
   }
 
   private void crash(List<TargetNode> victims, double forS) {
-    happenings.perform(
+    eventLog.perform(
         "kill and restart " + victims.stream().map(it -> it.name).collect(Collectors.joining(", ")),
         () -> {
           for (TargetNode victim : victims) {
@@ -133,7 +132,7 @@ public final class RandomFaults {
       throws IOException, InterruptedException {
     String role = random.nextBoolean() ? "leader:" : "follower:";
     TargetNode victim = shards.choose(role + hot.group.name(), 0);
-    Thread changing = Thread.startVirtualThread(() -> happenings.perform(what, change));
+    Thread changing = Thread.startVirtualThread(() -> eventLog.perform(what, change));
     Thread.sleep(random.nextInt(100));
     crash(List.of(victim), forS);
     changing.join();
@@ -151,20 +150,20 @@ public final class RandomFaults {
   }
 
   private void awaitHealth() throws IOException, InterruptedException {
-    long giveUpAt = System.nanoTime() + PATIENCE.toNanos();
-    // Status is gathered from reports, so a single good look may be a stale one.
-    for (int goodLooks = 0; goodLooks < 3; ) {
+    long giveUpAt = System.nanoTime() + TIMEOUT.toNanos();
+    // Status is gathered from reports, so a single healthy answer may be stale.
+    for (int healthyAnswers = 0; healthyAnswers < 3; ) {
       Thread.sleep(300);
-      Optional<String> trouble = trouble();
-      goodLooks = trouble.isEmpty() ? goodLooks + 1 : 0;
-      if (trouble.isPresent() && System.nanoTime() - giveUpAt > 0) {
+      Optional<String> problem = problem();
+      healthyAnswers = problem.isEmpty() ? healthyAnswers + 1 : 0;
+      if (problem.isPresent() && System.nanoTime() - giveUpAt > 0) {
         throw new IOException(
-            "the cluster did not heal in " + PATIENCE.toSeconds() + " s: " + trouble.get());
+            "the cluster did not heal in " + TIMEOUT.toSeconds() + " s: " + problem.get());
       }
     }
   }
 
-  private Optional<String> trouble() throws IOException, InterruptedException {
+  private Optional<String> problem() throws IOException, InterruptedException {
     for (TargetNode server : cluster.servers) {
       if (!server.isRunning()) {
         throw new IOException(server.name + " stopped by itself");

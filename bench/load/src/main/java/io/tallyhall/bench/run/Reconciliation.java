@@ -44,14 +44,14 @@ final class Reconciliation {
     List<Long> expiries =
         generator.onLanes(
             lane ->
-                lane.witness.openKeys().stream()
+                lane.recorder.openKeys().stream()
                     .mapToLong(KeyStory::expiresBy)
                     .filter(at -> at <= latest)
                     .reduce(0, Math::max));
     generator.sleepUntil(Collections.max(expiries) / 1e9);
     for (int round = 0; round < ROUNDS_OF_QUESTIONS; round++) {
       generator.run(
-          lane -> lane.witness.openKeys().stream().flatMap(story -> ask(lane, story)).iterator());
+          lane -> lane.recorder.openKeys().stream().flatMap(story -> ask(lane, story)).iterator());
     }
   }
 
@@ -102,7 +102,7 @@ final class Reconciliation {
         Status.OK,
         new Request.ReadUsage(tenant.workspace(), atMs),
         (answer, sentAt, now) ->
-            lane.witness.readAtEnd(
+            lane.recorder.readAtEnd(
                 tenant.account, (Answer.Usage) answer, atMs == null, sentAt, now));
   }
 }

@@ -22,11 +22,11 @@ import java.util.concurrent.TimeUnit;
 
 /** One process's part in one run of a workload. */
 public final class Run {
-  /** Something done beside the workload's own events, for as long as the load lasts. */
-  public interface Sideshow {
-    Sideshow NONE = (_, _, _) -> {};
+  /** Runs beside the workload's own events, for as long as the load lasts. */
+  public interface Script {
+    Script NONE = (_, _, _) -> {};
 
-    void run(RunPlan plan, Generator generator, EventLog happenings)
+    void run(RunPlan plan, Generator generator, EventLog eventLog)
         throws IOException, InterruptedException;
   }
 
@@ -41,7 +41,7 @@ public final class Run {
   private static final long EXPIRY_SLACK_NANOS = 1_500_000_000;
 
   private static final int REQUESTS_PER_S_PER_LANE = 15_000;
-  private static final Duration PATIENCE_FOR_EVENTS = Duration.ofMinutes(3);
+  private static final Duration EVENTS_TIMEOUT = Duration.ofMinutes(3);
 
   private final Workload workload;
   private final RunOptions options;
@@ -70,7 +70,7 @@ public final class Run {
   }
 
   /** Where limits are anchored to time zero and set-up overruns it, all starts again, later. */
-  public PartResult perform(Sideshow sideshow) throws IOException, InterruptedException {
+  public PartResult perform(Script script) throws IOException, InterruptedException {
     HeapRoom.prepare(peakRate(), workload.durationS());
     if (options.rehearsalS > 0) {
       rehearse();
@@ -96,9 +96,9 @@ public final class Run {
         new SetUp(plan, cluster, generator, out).run();
         long earliestMs = System.currentTimeMillis() + LEAD_MS;
         if (!given && !RunPlan.needsFixedZero(workload)) {
-          return load(plan, generator, earliestMs, sideshow);
+          return load(plan, generator, earliestMs, script);
         } else if (earliestMs <= zeroMs) {
-          return load(plan, generator, zeroMs, sideshow);
+          return load(plan, generator, zeroMs, script);
         } else if (given) {
           throw new IOException(
               "set-up ended " + (earliestMs - zeroMs) + " ms too late for --start-at");
@@ -137,19 +137,19 @@ public final class Run {
             cluster.clientSettings(), lanes(), options.libraryResends, options.shareConnections));
   }
 
-  private PartResult load(RunPlan plan, Generator generator, long zeroMs, Sideshow sideshow)
+  private PartResult load(RunPlan plan, Generator generator, long zeroMs, Script script)
       throws InterruptedException {
-    EventLog happenings = new EventLog(generator, out);
+    EventLog eventLog = new EventLog(generator, out);
     ProgressPrinter progress = new ProgressPrinter(plan, cluster, generator, out);
     plan.startsAt(zeroMs);
     generator.start(zeroMs);
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     Future<?> events =
-        threads.submit(new EventRunner(plan, cluster, generator, happenings, threads)::run);
+        threads.submit(new EventRunner(plan, cluster, generator, eventLog, threads)::run);
     Future<Double> cpu = threads.submit(() -> part.first() ? cpuAfterWarmup(generator) : 0);
-    threads.execute(() -> attempt(happenings, () -> sideshow.run(plan, generator, happenings)));
+    threads.execute(() -> attempt(eventLog, () -> script.run(plan, generator, eventLog)));
     if (part.first()) {
-      threads.execute(() -> attempt(happenings, progress::watchRanges));
+      threads.execute(() -> attempt(eventLog, progress::watchRanges));
     }
     progress.print();
     out.println("arrivals are over; waiting for retries, holds and events");
@@ -157,14 +157,14 @@ public final class Run {
       Thread.sleep(50);
     }
     threads.shutdown();
-    if (!threads.awaitTermination(PATIENCE_FOR_EVENTS.toSeconds(), TimeUnit.SECONDS)) {
+    if (!threads.awaitTermination(EVENTS_TIMEOUT.toSeconds(), TimeUnit.SECONDS)) {
       threads.shutdownNow();
     }
     threads.close();
-    Reconciliation windUp = new Reconciliation(plan, generator);
-    attempt(happenings, windUp::settleKeys);
+    Reconciliation reconciliation = new Reconciliation(plan, generator);
+    attempt(eventLog, reconciliation::settleKeys);
     Thread.sleep(part.of() == 1 ? 0 : (long) Math.ceil(3 * options.clockErrorMs));
-    attempt(happenings, windUp::readUsage);
+    attempt(eventLog, reconciliation::readUsage);
     generator.close();
     out.println("auditing");
     Audit.Verdict verdict = plan.audit.finish(workload.seconds());
@@ -188,8 +188,8 @@ public final class Run {
         cpu.state() == Future.State.SUCCESS ? cpu.resultNow() : 0,
         generator.stats(),
         progress.spreads,
-        happenings.done,
-        happenings.skipped,
+        eventLog.done,
+        eventLog.skipped,
         verdict.findings(),
         verdict.shared());
   }
@@ -208,11 +208,11 @@ public final class Run {
         .sum();
   }
 
-  private static void attempt(EventLog happenings, EventLog.Action action) {
+  private static void attempt(EventLog eventLog, EventLog.Action action) {
     try {
       action.run();
     } catch (IOException | InterruptedException | RuntimeException e) {
-      happenings.skip(e.toString());
+      eventLog.skip(e.toString());
     }
   }
 

@@ -145,8 +145,8 @@ final class SetUp {
     }
     if (group.keeps(tenant)) {
       // Both fall in the period that is current now; the closing reads hold the cluster to that.
-      lane.witness.spentBefore(tenant.account, Amounts.of(history), System.currentTimeMillis());
-      lane.witness.spentBefore(tenant.account, Amounts.of(spent), System.currentTimeMillis());
+      lane.recorder.spentBefore(tenant.account, Amounts.of(history), System.currentTimeMillis());
+      lane.recorder.spentBefore(tenant.account, Amounts.of(spent), System.currentTimeMillis());
     }
     if (spent.isEmpty()) {
       return Stream.of();

@@ -15,7 +15,7 @@ import java.util.Random;
 /**
  * Takes a shard to other servers one replica at a time, the leader's first and with the stall. With
  * no spare server it moves the leadership alone. The cluster's own balancing may move the same
- * shard meanwhile, so each step is aimed from a fresh look.
+ * shard meanwhile, so each step is planned from a fresh listing.
  */
 final class ShardMove {
   private static final int MOST_CONFLICTS = 20;

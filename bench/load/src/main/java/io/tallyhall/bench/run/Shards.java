@@ -65,7 +65,7 @@ final class Shards {
     moves.remove(group);
   }
 
-  /** Aims a move of the group's busiest shard. */
+  /** Plans a move of the group's busiest shard. */
   ShardMove move(Event.Move event) throws IOException, InterruptedException {
     ShardMove move =
         new ShardMove(
@@ -74,7 +74,7 @@ final class Shards {
     return move;
   }
 
-  /** A split's children are born on their parent's servers, and spread from there. */
+  /** A split's children start on their parent's servers, and spread from there. */
   private TargetNode receiver(String group, double atS) throws IOException, InterruptedException {
     ShardMove move = moves.get(group);
     if (move != null) {

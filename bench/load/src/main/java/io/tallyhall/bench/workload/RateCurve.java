@@ -35,7 +35,7 @@ public final class RateCurve {
   }
 
   /** That rate between two times, and none outside. */
-  public static RateCurve pulse(double fromS, double toS, double rate) {
+  public static RateCurve burst(double fromS, double toS, double rate) {
     return new RateCurve(
         List.of(
             new double[] {fromS, 0},

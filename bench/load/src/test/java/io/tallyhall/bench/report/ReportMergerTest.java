@@ -41,7 +41,7 @@ class ReportMergerTest {
   }
 
   @Test
-  void figuresAddUpAndAnUndecidedRequestCountsAsInfinite() throws IOException {
+  void countsAddUpAndAnUndecidedRequestCountsAsInfinite() throws IOException {
     ReportMerger merger = new ReportMerger(part(1, 60));
     merger.add(part(2, 40));
     Report report = merger.report();

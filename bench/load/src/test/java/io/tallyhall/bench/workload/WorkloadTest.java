@@ -74,7 +74,7 @@ class WorkloadTest {
     assertThat(curve.arrivals(0, 8)).isEqualTo(20 + 40 + 10);
     assertThat(curve.after(0, 35)).isCloseTo(3, within(1e-9));
     assertThat(curve.after(3, 30)).isCloseTo(7, within(1e-9));
-    assertThat(RateCurve.pulse(1, 2, 10).after(0, 11)).isInfinite();
+    assertThat(RateCurve.burst(1, 2, 10).after(0, 11)).isInfinite();
   }
 
   @Test
