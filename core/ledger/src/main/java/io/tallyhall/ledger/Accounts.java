@@ -106,7 +106,7 @@ public final class Accounts {
     measure(account);
   }
 
-  /** Brings the sum up to date with an account here that has changed by more than its figures. */
+  /** Brings the sum up to date with an account here that has changed by more than its counters. */
   void measure(Account account) {
     footprint = footprint.minus(account.footprint()).plus(account.measure());
   }

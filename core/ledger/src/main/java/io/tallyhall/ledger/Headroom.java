@@ -4,7 +4,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.plan.Cost;
 
-/** Judges how much of a cost fits. Apply acts on the verdict; a leader uses it to look ahead. */
+/** Works out how much of a cost fits, for apply and for a leader that predicts its result. */
 final class Headroom {
   /** From {@link #denyingLimit}: nothing shows that the cost cannot fit. */
   static final int NONE = -1;

@@ -1,6 +1,6 @@
 package io.tallyhall.ledger;
 
-/** What a used key stands for. */
+/** The state of a used key: an open hold, or a finished record. */
 public sealed interface KeyState extends Outcome permits Hold, KeyRecord {
   long decidedAtMs();
 }

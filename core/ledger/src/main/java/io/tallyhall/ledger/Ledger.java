@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one range, and what each command does to it. */
 public final class Ledger {
-  /** Takes each record in the step that makes its decision, so neither exists without the other. */
+  /** Receives each record in the same step that applies its decision. */
   public interface RecordSink {
     void put(Position position, long endedAtMs, KeyRecord record);
   }
@@ -60,12 +60,12 @@ public final class Ledger {
     return holds;
   }
 
-  /** An estimate, which nothing that is applied depends on. */
+  /** An estimate. No command's outcome depends on it. */
   public long heapBytes() {
     return accounts.footprint().bytes() + holds.heapBytes();
   }
 
-  /** A range's time never goes back, whatever a new leader's clock says. */
+  /** Ignores an earlier stamp, which a new leader with a slow clock may give. */
   public void advanceTo(long stampMs) {
     timeMs = Math.max(timeMs, stampMs);
   }

@@ -2,7 +2,7 @@ package io.tallyhall.ledger;
 
 import io.tallyhall.api.Answer;
 
-/** What applying a command came to. Only the leader that proposed it looks. */
+/** The result of applying a command. Only the leader that proposed it reads it. */
 public sealed interface Outcome permits KeyState, Outcome.Plain, Outcome.Changed {
   /** Outcomes without details. All but {@code DONE} changed nothing. */
   enum Plain implements Outcome {

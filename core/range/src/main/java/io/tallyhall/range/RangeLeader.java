@@ -6,6 +6,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.ledger.Accounts;
 import io.tallyhall.ledger.Ledger;
+import io.tallyhall.range.calls.HoldSweeper;
 import io.tallyhall.range.calls.HomeCalls;
 import io.tallyhall.range.calls.KeyCalls;
 import io.tallyhall.range.calls.RangeListings;
@@ -26,6 +27,7 @@ final class RangeLeader implements LedRange {
   private final Intake intake;
   private final Escrow escrow;
   private final KeyCalls keyCalls;
+  private final HoldSweeper sweeper;
   private final HomeCalls homeCalls;
   private final Rate started;
   private RangeLoadMeter load;
@@ -36,6 +38,7 @@ final class RangeLeader implements LedRange {
     intake = new Intake(pipeline, this::start);
     escrow = new Escrow(pipeline);
     keyCalls = new KeyCalls(pipeline, escrow);
+    sweeper = new HoldSweeper(pipeline, keyCalls::isCommitting);
     homeCalls = new HomeCalls(pipeline, escrow);
     started = new Rate(pipeline.node().nanos());
     load = new RangeLoadMeter(pipeline.node().nanos());
@@ -64,7 +67,7 @@ final class RangeLeader implements LedRange {
       return;
     }
     started.count();
-    keyCalls.sweep();
+    sweeper.sweep();
     Ledger ledger = pipeline.ledger();
     switch (call.request()) {
       case Request.Decide check when check.op() == Op.CHECK -> homeCalls.check(call, check);
@@ -83,10 +86,10 @@ final class RangeLeader implements LedRange {
     }
   }
 
-  void receive(Position to, byte[] letter) {
+  void receive(Position to, byte[] message) {
     if (pipeline.knowsTime()) {
-      keyCalls.sweep();
-      escrow.receive(to, letter);
+      sweeper.sweep();
+      escrow.receive(to, message);
     }
   }
 
@@ -96,22 +99,22 @@ final class RangeLeader implements LedRange {
     started.tick(pipeline.node().nanos());
     // Not the rate of arrivals: refused callers would then call each other back ever sooner.
     pipeline.retrySchedule().setSpareRate(started.recentPeak());
-    keyCalls.sweep();
+    sweeper.sweep();
     boolean escrowActive = escrow.tick();
     boolean callsWait = intake.tick();
-    return pipeline.tick() || callsWait || escrowActive || keyCalls.isExpiring();
+    return pipeline.tick() || callsWait || escrowActive || sweeper.isBusy();
   }
 
-  void narrowed() {
+  void afterSplit() {
     load = new RangeLoadMeter(pipeline.node().nanos());
-    intake.scatter();
-    escrow.evictStrangers();
+    intake.redispatchAll();
+    escrow.evictUnowned();
   }
 
   void resign() {
     pipeline.end();
-    intake.scatter();
-    escrow.evictStrangers();
+    intake.redispatchAll();
+    escrow.evictUnowned();
   }
 
   @Override

@@ -69,7 +69,7 @@ public final class RangeMachine implements StateMachine {
     List<StateMachine> machines = new ArrayList<>();
     ledger.split(children).forEach(child -> machines.add(new RangeMachine(child, service)));
     if (leader != null) {
-      leader.narrowed();
+      leader.afterSplit();
     }
     return machines;
   }
@@ -125,7 +125,7 @@ public final class RangeMachine implements StateMachine {
   }
 
   private static Balance balance(Account account, Limit limit, Allotment allotment) {
-    BudgetCounters figures = allotment.figures();
+    BudgetCounters counters = allotment.counters();
     Collection<TransferTotals> links = allotment.links().values();
     return new Balance(
         account.name(),
@@ -134,9 +134,9 @@ public final class RangeMachine implements StateMachine {
         allotment.period().startMs(),
         allotment.period().endMs(),
         allotment.pool().cap(),
-        figures.free(),
-        figures.held(),
-        figures.used(),
+        counters.free(),
+        counters.held(),
+        counters.used(),
         links.stream().mapToLong(link -> link.given().longValue()).sum(),
         links.stream().mapToLong(link -> link.received().longValue()).sum());
   }

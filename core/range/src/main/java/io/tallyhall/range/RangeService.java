@@ -36,7 +36,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All of a node's ranges: takes calls and letters to the ones that it leads. Decision thread only.
+ * All of a node's ranges: takes calls and messages to the ones that it leads. Decision thread only.
  */
 public final class RangeService {
   private static final long QUICK_TICK_MS = 20;
@@ -49,7 +49,7 @@ public final class RangeService {
   private final RangeMessenger messenger;
   private final Function<Position, @Nullable Route> routes;
   private final AtomicLong latestStampMs = new AtomicLong();
-  private final Node context;
+  private final NodeContext context;
   private final Version1 version1;
   private final TreeMap<Position, RangeLeader> byFirstPosition = new TreeMap<>();
   private final Map<Long, RangeLeader> byRange = new HashMap<>();
@@ -70,12 +70,14 @@ public final class RangeService {
     this.records = records;
     this.messenger = messenger;
     this.routes = routes;
-    context = new Node(agreedClock);
+    context = new NodeContext(agreedClock);
     version1 = new Version1(context.calendar(), () -> version1Uses++);
     environment.timers().every(IDLE_TICK_MS, this::tick);
   }
 
-  /** Before any range is led. The budget comes from the host, which needs {@link #machines}. */
+  /**
+   * Before any range is led. The memory budget comes from the host, which needs {@link #machines}.
+   */
   public void start(StateBudget budget, int mostExpiringAtOnce) {
     memory = new MemoryGuard(budget);
     expiringAtOnce = mostExpiringAtOnce;
@@ -115,11 +117,11 @@ public final class RangeService {
   }
 
   /** False if this node does not lead that position. */
-  public boolean deliver(Position to, byte[] letter) {
+  public boolean deliver(Position to, byte[] message) {
     RangeLeader leader = leaderOf(to);
     if (leader != null) {
       tickQuickly();
-      leader.receive(to, letter);
+      leader.receive(to, message);
     }
     return leader != null;
   }
@@ -219,8 +221,8 @@ public final class RangeService {
     }
   }
 
-  private final class Node extends TurnScheduler {
-    Node(AgreedClock agreedClock) {
+  private final class NodeContext extends TurnScheduler {
+    NodeContext(AgreedClock agreedClock) {
       super(environment, agreedClock);
     }
 
@@ -260,7 +262,7 @@ public final class RangeService {
     }
 
     @Override
-    public void aimAgain(RangeCall call) {
+    public void redispatch(RangeCall call) {
       soon(() -> dispatch(call));
     }
   }

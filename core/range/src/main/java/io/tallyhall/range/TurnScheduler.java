@@ -9,7 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The part of {@link LeaderContext} that goes by the turn: its clocks, tasks and starts. */
+/** The per-turn part of {@link LeaderContext}: cached clocks, deferred tasks and start quotas. */
 abstract class TurnScheduler implements LeaderContext {
   /**
    * A commit takes several turns and a census many, so long turns under overload would decide

@@ -29,7 +29,7 @@ class AgainstPlainModelTest {
     Random random = new Random(seed);
     Rig rig = new Rig();
     PlainModel model = new PlainModel();
-    List<Rig.Mail> seen = new ArrayList<>();
+    List<Rig.SentMessage> seen = new ArrayList<>();
     rig.delivers = seen::add;
     for (int step = 0; step < 300; step++) {
       Request request = step < 2 ? put(LIMITS.get(step), 400) : draw(random, step);

@@ -90,7 +90,7 @@ class EscrowTest {
   @Test
   void budgetInTransitDoesNotArriveAfterACut() {
     Rig rig = Rig.withLimit(1_000, 2);
-    List<Rig.Mail> delayed = new ArrayList<>();
+    List<Rig.SentMessage> delayed = new ArrayList<>();
     rig.delivers = mail -> mail.to().keyHigh() == 0 || !delayed.add(mail);
     assertThat(rig.charge(rig.keyIn(1), 700).status()).isEqualTo(Status.BUSY);
     assertThat(delayed).isNotEmpty();
@@ -201,7 +201,7 @@ class EscrowTest {
   @Test
   void aParentThatHasNotAppliedItsSplitIgnoresBudgetMeantForTheChild() {
     Rig ahead = Rig.withLimit(1_000, 2);
-    List<Rig.Mail> sent = new ArrayList<>();
+    List<Rig.SentMessage> sent = new ArrayList<>();
     ahead.delivers = sent::add;
     ahead.charge(ahead.keyIn(1), 700);
 
@@ -214,7 +214,7 @@ class EscrowTest {
   void aHolderWithAnOlderPlanIgnoresANoticeMeantForItsSuccessor() {
     Rig ahead = Rig.withLimit(1_000, 2);
     ahead.put("requests", 10);
-    List<Rig.Mail> sent = new ArrayList<>();
+    List<Rig.SentMessage> sent = new ArrayList<>();
     ahead.delivers = sent::add;
     ahead.usage();
 

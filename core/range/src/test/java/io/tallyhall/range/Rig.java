@@ -36,7 +36,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   static final int EXPIRING_AT_ONCE = 20;
   static final long START_MS = Instant.parse("2027-01-15T00:00:00Z").toEpochMilli();
 
-  record Mail(Position to, byte[] letter) {}
+  record SentMessage(Position to, byte[] message) {}
 
   /** One range, with a follower that applies only the encoded entries, and knows no zone. */
   final class Range implements Replica {
@@ -99,10 +99,10 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   }
 
   final List<Range> ranges = new ArrayList<>();
-  final List<Mail> mail = new ArrayList<>();
+  final List<SentMessage> mail = new ArrayList<>();
   final List<Runnable> diskReads = new ArrayList<>();
   final RangeService service;
-  Predicate<Mail> delivers = _ -> true;
+  Predicate<SentMessage> delivers = _ -> true;
   Zones zones = Zones.UTC_ONLY;
   int entriesLogged;
   long budgetBytes = 1L << 40;
@@ -120,7 +120,11 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
             .withZones(name -> zones.find(name));
     service =
         new RangeService(
-            environment, this, this, (to, letter) -> mail.add(new Mail(to, letter)), _ -> null);
+            environment,
+            this,
+            this,
+            (to, message) -> mail.add(new SentMessage(to, message)),
+            _ -> null);
     service.start(this, EXPIRING_AT_ONCE);
     new Range(
         Bounds.ALL, service.machines().empty(Bounds.ALL), service.machines().empty(Bounds.ALL));
@@ -218,14 +222,14 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
         moved = true;
       }
     }
-    List<Mail> due = List.copyOf(mail);
+    List<SentMessage> due = List.copyOf(mail);
     mail.clear();
     due.stream().filter(delivers).forEach(this::deliver);
     return moved;
   }
 
-  void deliver(Mail letter) {
-    service.deliver(letter.to(), letter.letter());
+  void deliver(SentMessage message) {
+    service.deliver(message.to(), message.message());
   }
 
   void settle() {

@@ -49,7 +49,7 @@ class Version1Test {
 
     assertThat(rig.charge("denied", 1).status()).isEqualTo(Status.DENIED);
     assertThat(((Answer.Allowed) rig.charge("k3", 120)).replayed()).isTrue();
-    assertFigures();
+    assertUsage();
   }
 
   @ParameterizedTest
@@ -59,7 +59,7 @@ class Version1Test {
     restoreImages();
 
     assertThat(rig.usage().periodStartMs()).isEqualTo(ms("2027-01-17T08:00:00Z"));
-    assertFigures();
+    assertUsage();
   }
 
   @Test
@@ -110,7 +110,7 @@ class Version1Test {
         .isEqualTo(new Answer.Committed(tokens(100), tokens(300), true));
   }
 
-  private void assertFigures() {
+  private void assertUsage() {
     assertThat(rig.ask(Decide.commit(SHOP, "k1", tokens(25))).status()).isEqualTo(Status.COMMITTED);
     assertThat(limitAndUsedOn(15)).containsExactly(500L, 500L);
     assertThat(limitAndUsedOn(16)).containsExactly(150L, 25L);

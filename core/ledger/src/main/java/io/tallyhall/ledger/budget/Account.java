@@ -60,7 +60,7 @@ public final class Account {
     return slot.workspace() == workspaceHash && slot.keyLow() == rank;
   }
 
-  /** Names this holder for good, whichever range has it. */
+  /** This holder's permanent name, whichever range has it. */
   public Position holder() {
     return holder;
   }
@@ -126,7 +126,7 @@ public final class Account {
     return requireNonNull(periods(limit).find(timeMs));
   }
 
-  /** A budget that is not stored here has no figures, no links and a period of no length. */
+  /** A budget that is not stored here has no counters, no links and a period of no length. */
   public Allotment peek(Budget budget) {
     long startMs = budget.periodStartMs();
     Allotment stored = periods(budget.limit()).startingAt(startMs);

@@ -22,15 +22,15 @@ public final class Allotment {
   private long openHolds;
   private long overage;
 
-  Allotment(Period period, Pool pool, BudgetCounters figures) {
+  Allotment(Period period, Pool pool, BudgetCounters counters) {
     this.period = period;
     this.pool = pool;
-    free = figures.free();
-    used = figures.used();
-    admitted = figures.admitted();
-    freed = figures.freed();
-    openHolds = figures.openHolds();
-    overage = figures.overage();
+    free = counters.free();
+    used = counters.used();
+    admitted = counters.admitted();
+    freed = counters.freed();
+    openHolds = counters.openHolds();
+    overage = counters.overage();
   }
 
   static Allotment unspent(Period period, Pool pool, long free) {
@@ -49,7 +49,7 @@ public final class Allotment {
     return free;
   }
 
-  public BudgetCounters figures() {
+  public BudgetCounters counters() {
     return new BudgetCounters(free, used, admitted, freed, openHolds, overage);
   }
 
@@ -155,7 +155,7 @@ public final class Allotment {
   }
 
   Allotment copyAs(Period newPeriod) {
-    Allotment copy = new Allotment(newPeriod, pool, figures());
+    Allotment copy = new Allotment(newPeriod, pool, counters());
     copy.links.putAll(links);
     return copy;
   }
@@ -163,7 +163,7 @@ public final class Allotment {
   void write(ByteWriter out) {
     period.write(out);
     pool.write(out);
-    figures().write(out);
+    counters().write(out);
     out.list(
         links.entrySet(),
         (link, to) -> {
@@ -180,8 +180,8 @@ public final class Allotment {
     return read(in, BudgetCounters::readVersion1);
   }
 
-  private static Allotment read(ByteReader in, Function<ByteReader, BudgetCounters> figures) {
-    Allotment allotment = new Allotment(Period.read(in), Pool.read(in), figures.apply(in));
+  private static Allotment read(ByteReader in, Function<ByteReader, BudgetCounters> counters) {
+    Allotment allotment = new Allotment(Period.read(in), Pool.read(in), counters.apply(in));
     for (int left = in.count(); left > 0; left--) {
       allotment.links.put(Position.read(in), TransferTotals.read(in));
     }

@@ -21,7 +21,7 @@ public record Footprint(
   private static final int PERIOD_BYTES = 300;
   private static final int LINK_BYTES = 260;
 
-  /** A charge or a read may open a period, and is never refused for it, so a limit pays ahead. */
+  /** Counted with the limit, since a charge or read that opens a period is never refused. */
   private static final int HISTORY_BYTES = 2 * PERIOD_BYTES + (Periods.READABLE - 1) * 44;
 
   /** The most that a PUT adds. */

@@ -106,8 +106,9 @@ public final class Periods {
   }
 
   /**
-   * Makes way for one of home's periods. They can differ from a holder's only where version 1, in
-   * which each holder worked out its own, ran on nodes with different zone rules.
+   * Trims or replaces the periods that overlap one of home's. They can differ from a holder's only
+   * where version 1, in which each holder worked out its own, ran on nodes with different zone
+   * rules.
    */
   void conformTo(Period homes) {
     for (Period period : periods()) {
@@ -122,7 +123,7 @@ public final class Periods {
 
   Allotment touch(long timeMs) {
     Allotment allotment = requireNonNull(find(timeMs));
-    // A store costs the collector more than a comparison does.
+    // Comparing first avoids the collector's write barrier.
     if (!allotment.equals(lastUsed)) {
       if (byStart.putIfAbsent(allotment.period().startMs(), allotment) == null) {
         packed = packed.without(Set.of(allotment.period()));
@@ -209,7 +210,7 @@ public final class Periods {
   }
 
   private static boolean isDone(Allotment old, boolean settled) {
-    return old.figures().openHolds() == 0 && (settled || old.pool().grants().isEmpty());
+    return old.counters().openHolds() == 0 && (settled || old.pool().grants().isEmpty());
   }
 
   private static boolean canPack(Allotment allotment, long nowMs) {

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * What only home knows of a budget. Home's own free budget is the unallotted pool.
+ * The part of a budget's state that only home has. Home's own free budget is the unallotted pool.
  *
  * @param size the limit's size as last set during this period
  * @param cap this period's limit: all the budget there is, wherever it lies

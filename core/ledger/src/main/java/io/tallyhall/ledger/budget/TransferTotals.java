@@ -6,8 +6,8 @@ import java.math.BigInteger;
 
 /**
  * The running totals of one budget's transfers with one peer. A receiver keeps the highest total
- * that it has seen, so a letter may be lost or repeated. Budget can go round for ever, which is why
- * the totals are unbounded.
+ * that it has seen, so a message may be lost or repeated. The same budget can be transferred any
+ * number of times, so the totals are unbounded.
  */
 public record TransferTotals(BigInteger given, BigInteger received) {
   public static final TransferTotals UNUSED = new TransferTotals(BigInteger.ZERO, BigInteger.ZERO);

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A limit's definition. A deleted one stays, so that its usage and its keys' records keep meaning.
  *
- * @param id its index in the {@link LimitSet}, for good
+ * @param id its index in the {@link LimitSet}, which never changes
  * @param meter its meter's index in the plan
  */
 public record Limit(

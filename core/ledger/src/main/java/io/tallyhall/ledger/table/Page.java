@@ -38,7 +38,7 @@ final class Page<V> {
   /** Some bits of each key, of which the lowest name the slot where its search begins. */
   private final short[] tags;
 
-  private final long[] dues;
+  private final long[] dueTimes;
   private final @Nullable Object[] values;
   private int size;
   private int heapBytes = EMPTY_BYTES;
@@ -52,13 +52,13 @@ final class Page<V> {
       Function<V, Position> keyOf,
       ToIntFunction<V> bytesOf,
       short[] tags,
-      long[] dues,
+      long[] dueTimes,
       @Nullable Object[] values) {
     this.owner = owner;
     this.keyOf = keyOf;
     this.bytesOf = bytesOf;
     this.tags = tags;
-    this.dues = dues;
+    this.dueTimes = dueTimes;
     this.values = values;
   }
 
@@ -82,7 +82,7 @@ final class Page<V> {
     size += added ? 1 : 0;
     heapBytes += bytesOf.applyAsInt(value) - (added ? 0 : bytesAt(slot));
     tags[slot] = tagOf(key);
-    dues[slot] = due;
+    dueTimes[slot] = due;
     values[slot] = value;
     soonest = Math.min(soonest, due);
     return added;
@@ -99,7 +99,7 @@ final class Page<V> {
     for (int slot = (hole + 1) & MASK; tags[slot] != EMPTY; slot = (slot + 1) & MASK) {
       if (((slot - tags[slot]) & MASK) >= ((slot - hole) & MASK)) {
         tags[hole] = tags[slot];
-        dues[hole] = dues[slot];
+        dueTimes[hole] = dueTimes[slot];
         values[hole] = values[slot];
         hole = slot;
       }
@@ -114,9 +114,9 @@ final class Page<V> {
   List<Entry<V>> entriesDueBy(long time) {
     List<Entry<V>> entries = new ArrayList<>();
     for (int slot = 0; slot < SLOTS; slot++) {
-      if (tags[slot] != EMPTY && dues[slot] <= time) {
+      if (tags[slot] != EMPTY && dueTimes[slot] <= time) {
         V value = requireNonNull(value(slot));
-        entries.add(new Entry<>(keyOf.apply(value), value, dues[slot]));
+        entries.add(new Entry<>(keyOf.apply(value), value, dueTimes[slot]));
       }
     }
     entries.sort((one, other) -> one.key().compareTo(other.key()));
@@ -146,7 +146,7 @@ final class Page<V> {
   private void findSoonest() {
     soonest = Long.MAX_VALUE;
     for (int slot = 0; slot < SLOTS; slot++) {
-      soonest = Math.min(soonest, tags[slot] == EMPTY ? Long.MAX_VALUE : dues[slot]);
+      soonest = Math.min(soonest, tags[slot] == EMPTY ? Long.MAX_VALUE : dueTimes[slot]);
     }
   }
 
@@ -163,7 +163,8 @@ final class Page<V> {
   }
 
   Page<V> copy(Object newOwner) {
-    Page<V> copy = new Page<>(newOwner, keyOf, bytesOf, tags.clone(), dues.clone(), values.clone());
+    Page<V> copy =
+        new Page<>(newOwner, keyOf, bytesOf, tags.clone(), dueTimes.clone(), values.clone());
     copy.soonest = soonest;
     copy.size = size;
     copy.heapBytes = heapBytes;

@@ -21,7 +21,7 @@ class HolderPeriodsTest {
     "10, 110, 10, 100",
     "190, 290, 200, 290"
   })
-  void itKeepsItsFigures(long ownStart, long ownEnd, long start, long end) {
+  void itKeepsItsCounters(long ownStart, long ownEnd, long start, long end) {
     Account holder = new Account("w", Position.MIN, new Position(0, 1, 0), true);
     holder.adopt(
         LimitSet.EMPTY.with(
@@ -33,6 +33,6 @@ class HolderPeriodsTest {
 
     assertThat(holder.peek(0, 150).period()).isEqualTo(new Period(100, 200));
     assertThat(holder.peek(0, start).period()).isEqualTo(new Period(start, end));
-    assertThat(holder.peek(0, start).figures().openHolds()).isEqualTo(1);
+    assertThat(holder.peek(0, start).counters().openHolds()).isEqualTo(1);
   }
 }

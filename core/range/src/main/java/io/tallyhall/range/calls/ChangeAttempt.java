@@ -102,7 +102,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     if (outcome == Outcome.Plain.NO_PERIOD && unknownZone != null) {
       pipeline.refuseAsBusy(call, unknownZone);
     } else if (!(outcome instanceof Outcome.Changed changed)) {
-      pipeline.node().aimAgain(call);
+      pipeline.node().redispatch(call);
     } else if (account == null || account.settledVersion() >= changed.planVersion()) {
       call.reply(changed.answer());
     } else {
@@ -171,7 +171,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     return pipeline.ledger().accounts().find(call.position(), request.workspace());
   }
 
-  /** A look-up is good for one range and one term. */
+  /** A look-up is valid only while this leader still owns the position. */
   private boolean stillOwned() {
     boolean owned = pipeline.owns(call.position());
     if (!owned) {
@@ -201,7 +201,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     }
 
     @Override
-    protected List<Moment> moments(Account account, long timeMs) {
+    protected List<PeriodRef> periodRefs(Account account, long timeMs) {
       return List.of();
     }
 

@@ -32,12 +32,12 @@ final class CheckReader extends CensusWaiter {
   }
 
   @Override
-  protected List<Moment> moments(Account account, long timeMs) {
+  protected List<PeriodRef> periodRefs(Account account, long timeMs) {
     Cost cost = account.plan().costOf(amounts);
     return cost == null
         ? List.of()
         : Arrays.stream(account.plan().limitsOn(cost))
-            .mapToObj(limit -> new Moment(limit, timeMs))
+            .mapToObj(limit -> new PeriodRef(limit, timeMs))
             .toList();
   }
 

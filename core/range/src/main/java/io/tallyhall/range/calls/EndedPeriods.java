@@ -9,7 +9,7 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.ledger.plan.Period;
-import io.tallyhall.range.escrow.CensusWaiter.Moment;
+import io.tallyhall.range.escrow.CensusWaiter.PeriodRef;
 import io.tallyhall.range.leader.PeriodOpener;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +24,7 @@ final class EndedPeriods {
   private final Account account;
   private final UsageWindow window;
   private final long nowMs;
-  private final List<Moment> moments = new ArrayList<>();
+  private final List<PeriodRef> periodRefs = new ArrayList<>();
   private @Nullable Answer refusal;
 
   EndedPeriods(
@@ -44,15 +44,15 @@ final class EndedPeriods {
       } else {
         addDeleted(limit);
       }
-      if (moments.size() > Rules.MAX_PAGE) {
+      if (periodRefs.size() > Rules.MAX_PAGE) {
         refuse("over " + Rules.MAX_PAGE + " periods end in the window; shorten it, or give a name");
         break;
       }
     }
   }
 
-  List<Moment> moments() {
-    return refusal == null ? moments : List.of();
+  List<PeriodRef> periodRefs() {
+    return refusal == null ? periodRefs : List.of();
   }
 
   @Nullable Answer refusal() {
@@ -65,7 +65,7 @@ final class EndedPeriods {
       Period period = periods.find(account, limit.id(), timeMs);
       if (period == null) {
         // The zone is unknown here. Opening this period refuses the call as busy.
-        moments.add(new Moment(limit.id(), timeMs));
+        periodRefs.add(new PeriodRef(limit.id(), timeMs));
         return;
       } else if (period.isEndless() || period.endMs() >= window.beforeMs()) {
         return;
@@ -77,7 +77,7 @@ final class EndedPeriods {
         refuseAsForgotten(limit);
         return;
       }
-      moments.add(new Moment(limit.id(), timeMs));
+      periodRefs.add(new PeriodRef(limit.id(), timeMs));
       timeMs = period.endMs();
     }
   }
@@ -97,7 +97,7 @@ final class EndedPeriods {
     }
     for (Period period : stored) {
       if (!period.isEndless() && window.holds(period.endMs())) {
-        moments.add(new Moment(limit.id(), period.startMs()));
+        periodRefs.add(new PeriodRef(limit.id(), period.startMs()));
       }
     }
   }

@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 
 /** Logs the end of each expired hold. A backlog is worked off as fast as the log takes it. */
-final class HoldSweeper {
+public final class HoldSweeper {
   private static final long SWEEP_EVERY_MS = 10;
 
   /** A sweep visits every page of holds, so a large table rests longer, within the holds' grace. */
@@ -24,12 +24,12 @@ final class HoldSweeper {
   private boolean behind;
 
   /** A hold whose commit is under way is left to it, since the commit may have come in time. */
-  HoldSweeper(ProposalPipeline pipeline, Predicate<Position> isCommitting) {
+  public HoldSweeper(ProposalPipeline pipeline, Predicate<Position> isCommitting) {
     this.pipeline = pipeline;
     this.isCommitting = isCommitting;
   }
 
-  void sweep() {
+  public void sweep() {
     long nowMs = pipeline.nowMs();
     if (behind || nowMs < nextSweepMs || !pipeline.owns(pipeline.ledger().bounds().first())) {
       return;
@@ -40,7 +40,7 @@ final class HoldSweeper {
     nextSweepMs = behind ? 0 : nowMs + SWEEP_EVERY_MS + restMs;
   }
 
-  boolean isBusy() {
+  public boolean isBusy() {
     return !expiring.isEmpty();
   }
 

@@ -44,7 +44,7 @@ public final class HomeCalls {
               && account.plan().uncappedMeter(request.amounts()) == null) {
             return new Answer.Allowed(pipeline.ledger().timeMs(), null, false);
           }
-          return count(account, reader);
+          return answerFromCensus(account, reader);
         });
   }
 
@@ -63,7 +63,7 @@ public final class HomeCalls {
         call,
         () -> {
           Account account = account(call, request);
-          return account == null ? noSuchWorkspace() : count(account, reader);
+          return account == null ? noSuchWorkspace() : answerFromCensus(account, reader);
         });
   }
 
@@ -108,7 +108,7 @@ public final class HomeCalls {
     return new Answer.Grants(grants);
   }
 
-  private @Nullable Answer count(Account account, CensusWaiter reader) {
+  private @Nullable Answer answerFromCensus(Account account, CensusWaiter reader) {
     if (!account.isShared()) {
       return reader.answerLocally(account);
     }

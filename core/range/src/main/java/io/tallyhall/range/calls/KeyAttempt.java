@@ -30,7 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt on one key: look it up, then replay what it stands for or log a command. */
+/** One attempt on one key: look it up, then replay its record or log a command. */
 final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   private static final byte[] NO_KEY = new byte[0];
 
@@ -114,7 +114,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   @Override
   public void applied(Outcome outcome) {
     if (outcome instanceof KeyState state) {
-      // The request has left the cache by now, and the commonest answer can do without it.
+      // The commonest answer does not read the request, which has left the CPU cache by now.
       reply(
           command instanceof Command.Admit && !(state instanceof KeyRecord.Denied)
               ? Replies.allowed(state, false)
@@ -288,7 +288,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
             < pipeline.node().records().remembersSinceMs(pipeline.node().millis());
   }
 
-  /** A look-up is good for one range and one term. */
+  /** A look-up is valid only while this leader still owns the position. */
   private boolean stillOwned() {
     boolean owned = pipeline.owns(call.position());
     if (!owned) {
@@ -298,7 +298,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   }
 
   private void startOver() {
-    pipeline.node().aimAgain(call);
+    pipeline.node().redispatch(call);
     release();
   }
 

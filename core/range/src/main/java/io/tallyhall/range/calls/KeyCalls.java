@@ -20,12 +20,9 @@ public final class KeyCalls {
   /** By 64 bits of position: two keys that share them would merely take turns. */
   private final Long2ObjectOpenHashMap<KeyAttempt> inFlight = new Long2ObjectOpenHashMap<>();
 
-  private final HoldSweeper sweeper;
-
   public KeyCalls(ProposalPipeline pipeline, Escrow escrow) {
     this.pipeline = pipeline;
     this.escrow = escrow;
-    sweeper = new HoldSweeper(pipeline, this::isCommitting);
   }
 
   public void accept(RangeCall call) {
@@ -38,23 +35,15 @@ public final class KeyCalls {
     }
   }
 
-  public void sweep() {
-    sweeper.sweep();
-  }
-
-  public boolean isExpiring() {
-    return sweeper.isBusy();
-  }
-
   /** Lets the copies that waited for an attempt start over, now that its outcome can be found. */
   void release(Position position, List<RangeCall> duplicates) {
     inFlight.remove(position.keyLow());
     for (int i = 0; i < duplicates.size(); i++) {
-      pipeline.node().aimAgain(duplicates.get(i));
+      pipeline.node().redispatch(duplicates.get(i));
     }
   }
 
-  private boolean isCommitting(Position position) {
+  public boolean isCommitting(Position position) {
     KeyAttempt attempt = inFlight.get(position.keyLow());
     return attempt != null && attempt.isCommit();
   }

@@ -84,8 +84,8 @@ public final class RangeListings {
     }
     List<Answer.Share> shares = new ArrayList<>();
     for (Limit limit : account.plan().live()) {
-      BudgetCounters figures = account.preview(limit.id(), ledger.timeMs()).figures();
-      shares.add(new Answer.Share(limit.name(), figures.free(), figures.used()));
+      BudgetCounters counters = account.preview(limit.id(), ledger.timeMs()).counters();
+      shares.add(new Answer.Share(limit.name(), counters.free(), counters.used()));
     }
     return new Answer.Allotments(
         range, shares, after(ledger, request.position().lastOfWorkspace()));

@@ -14,7 +14,7 @@ import io.tallyhall.ledger.plan.LimitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What a call on a key is told, given what the key stands for. */
+/** Builds the answer to a call from the state of its key. */
 final class Replies {
   /** Never marked as replayed: the key's record shows no earlier release. */
   private static final Answer NOTHING_TO_RELEASE = new Answer.Closed(Status.RELEASED, false);

@@ -42,14 +42,14 @@ final class UsageReader extends CensusWaiter {
    * that have some.
    */
   @Override
-  protected List<Moment> moments(Account account, long timeMs) {
+  protected List<PeriodRef> periodRefs(Account account, long timeMs) {
     if (window != null) {
-      return ended(account, window, timeMs).moments();
+      return ended(account, window, timeMs).periodRefs();
     }
     long instantMs = atMs == null ? timeMs : atMs;
     return readable(account, timeMs)
         .filter(limit -> limit.live() || account.hasPeriod(limit.id(), instantMs))
-        .map(limit -> new Moment(limit.id(), instantMs))
+        .map(limit -> new PeriodRef(limit.id(), instantMs))
         .toList();
   }
 

@@ -25,7 +25,7 @@ final class BudgetAllocator {
   private static final int PLENTY = 8;
 
   /** What the pool should give to one holder. */
-  record Gift(Position holder, Units units) {}
+  record Transfer(Position holder, Units units) {}
 
   private record Share(Position holder, Budget budget) {}
 
@@ -56,7 +56,7 @@ final class BudgetAllocator {
    * @param reports the holders' newest reports, each given here once
    * @param pools what each pool will have once the returns in those reports are credited
    */
-  List<Gift> allot(
+  List<Transfer> allot(
       Account account,
       Collection<EscrowMessage.Report> reports,
       Map<Budget, Long> pools,
@@ -69,16 +69,15 @@ final class BudgetAllocator {
       Position holder = report.bounds().first();
       unpaid.remove(holder);
       report.claims().forEach(claim -> claims.add(new Waiting(holder, claim)));
-      for (EscrowMessage.Standing standing : report.standings()) {
-        long inTransit =
-            standing.link().dueFrom(account.peek(standing.budget()).link(holder).given());
+      for (EscrowMessage.BudgetStatus status : report.statuses()) {
+        long inTransit = status.link().dueFrom(account.peek(status.budget()).link(holder).given());
         // What home's own holder has free is the pool itself.
         inHand.put(
-            new Share(holder, standing.budget()),
-            holder.equals(account.holder()) ? 0 : standing.figures().free() + inTransit);
+            new Share(holder, status.budget()),
+            holder.equals(account.holder()) ? 0 : status.counters().free() + inTransit);
       }
     }
-    Map<Share, Long> gifts = new LinkedHashMap<>();
+    Map<Share, Long> transfers = new LinkedHashMap<>();
     Set<Budget> wanting = new LinkedHashSet<>();
     claims.sort(Comparator.comparingLong(waiting -> waiting.claim().sinceMs()));
     for (Waiting waiting : claims) {
@@ -86,7 +85,7 @@ final class BudgetAllocator {
           .claim()
           .needs()
           .forEach(need -> claimed.merge(need.budget(), (double) need.amount(), Double::sum));
-      if (!pay(waiting, pools, inHand, gifts)) {
+      if (!pay(waiting, pools, inHand, transfers)) {
         unpaid.add(waiting.holder());
         if (fits(waiting.claim(), latest)) {
           waiting.claim().needs().stream()
@@ -99,20 +98,23 @@ final class BudgetAllocator {
         budget -> pools.getOrDefault(budget, 0L) > PLENTY * claimed.getOrDefault(budget, 0.0));
     scarce.addAll(wanting);
     for (EscrowMessage.Report report : reports) {
-      topUp(report, pools, holders, inHand, gifts);
+      topUp(report, pools, holders, inHand, transfers);
     }
-    List<Gift> result = new ArrayList<>();
-    gifts.forEach(
+    List<Transfer> result = new ArrayList<>();
+    transfers.forEach(
         (share, amount) -> {
           if (amount > 0 && !share.holder().equals(account.holder())) {
-            result.add(new Gift(share.holder(), new Units(share.budget(), amount)));
+            result.add(new Transfer(share.holder(), new Units(share.budget(), amount)));
           }
         });
     return result;
   }
 
   private static boolean pay(
-      Waiting waiting, Map<Budget, Long> pools, Map<Share, Long> inHand, Map<Share, Long> gifts) {
+      Waiting waiting,
+      Map<Budget, Long> pools,
+      Map<Share, Long> inHand,
+      Map<Share, Long> transfers) {
     for (Units need : waiting.claim().needs()) {
       if (need.amount()
           > pools.getOrDefault(need.budget(), 0L)
@@ -124,7 +126,7 @@ final class BudgetAllocator {
       Share share = new Share(waiting.holder(), need.budget());
       long own = Math.min(need.amount(), inHand.getOrDefault(share, 0L));
       inHand.merge(share, -own, Long::sum);
-      give(share, need.amount() - own, pools, gifts);
+      give(share, need.amount() - own, pools, transfers);
     }
     return true;
   }
@@ -135,22 +137,22 @@ final class BudgetAllocator {
       Map<Budget, Long> pools,
       int holders,
       Map<Share, Long> inHand,
-      Map<Share, Long> gifts) {
-    for (EscrowMessage.Standing standing : report.standings()) {
-      Share share = new Share(report.bounds().first(), standing.budget());
+      Map<Share, Long> transfers) {
+    for (EscrowMessage.BudgetStatus status : report.statuses()) {
+      Share share = new Share(report.bounds().first(), status.budget());
       long target =
-          Math.min(standing.want(), pools.getOrDefault(share.budget(), 0L) / (2L * holders));
+          Math.min(status.want(), pools.getOrDefault(share.budget(), 0L) / (2L * holders));
       long has = inHand.getOrDefault(share, 0L);
       if (!scarce.contains(share.budget()) && has < target - target / 4) {
-        give(share, target - has, pools, gifts);
+        give(share, target - has, pools, transfers);
       }
     }
   }
 
   private static void give(
-      Share share, long amount, Map<Budget, Long> pools, Map<Share, Long> gifts) {
+      Share share, long amount, Map<Budget, Long> pools, Map<Share, Long> transfers) {
     pools.merge(share.budget(), -amount, Long::sum);
-    gifts.merge(share, amount, Long::sum);
+    transfers.merge(share, amount, Long::sum);
   }
 
   /** A request that cannot fit anyway must not make every holder return its budget. */

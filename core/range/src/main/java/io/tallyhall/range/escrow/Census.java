@@ -42,7 +42,7 @@ public record Census(
     List<Total> totals = new ArrayList<>();
     for (Budget budget : budgets) {
       Allotment allotment = account.peek(budget);
-      totals.add(new Total(budget, allotment.pool().cap(), allotment.figures()));
+      totals.add(new Total(budget, allotment.pool().cap(), allotment.counters()));
     }
     return new Census(0, account.plan().version(), timeMs, timeMs, totals);
   }
@@ -56,7 +56,7 @@ public record Census(
     return null;
   }
 
-  /** Whether this census can serve as a request's first beside {@code later}. */
+  /** Whether this census may be the {@code first} in {@code later.prove(first)}. */
   boolean leadsTo(Census later) {
     boolean sameLeader = later.id >= id && later.id - id < MAX_CENSUSES_APART;
     return sameLeader && later.totals.stream().allMatch(each -> total(each.budget()) != null);

@@ -92,9 +92,8 @@ final class CensusRound {
     long latestMs = 0;
     for (EscrowMessage.Report answer : tiling) {
       answer
-          .standings()
-          .forEach(
-              standing -> sums.merge(standing.budget(), standing.figures(), BudgetCounters::plus));
+          .statuses()
+          .forEach(status -> sums.merge(status.budget(), status.counters(), BudgetCounters::plus));
       earliestMs = Math.min(earliestMs, answer.timeMs());
       latestMs = Math.max(latestMs, answer.timeMs());
     }

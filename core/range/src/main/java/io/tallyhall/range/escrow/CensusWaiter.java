@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A call at home that waits for a census that begins after it arrived. */
 public abstract class CensusWaiter {
   /** Names the period of that limit that holds the instant, whether it is stored yet or not. */
-  public record Moment(int limit, long timeMs) {}
+  public record PeriodRef(int limit, long timeMs) {}
 
   protected final ProposalPipeline pipeline;
   protected final RangeCall call;
@@ -24,20 +24,20 @@ public abstract class CensusWaiter {
   }
 
   /** What must be counted, if the call is answered at {@code timeMs}. */
-  protected abstract List<Moment> moments(Account account, long timeMs);
+  protected abstract List<PeriodRef> periodRefs(Account account, long timeMs);
 
-  /** Those of {@link #moments} whose periods are stored. */
+  /** Those of {@link #periodRefs} whose periods are stored. */
   protected List<Budget> budgets(Account account, long timeMs) {
-    return moments(account, timeMs).stream()
-        .filter(moment -> account.hasPeriod(moment.limit(), moment.timeMs()))
-        .map(moment -> account.budgetAt(moment.limit(), moment.timeMs()))
+    return periodRefs(account, timeMs).stream()
+        .filter(periodRef -> account.hasPeriod(periodRef.limit(), periodRef.timeMs()))
+        .map(periodRef -> account.budgetAt(periodRef.limit(), periodRef.timeMs()))
         .toList();
   }
 
   /** Logs the periods that the answer needs, so that they never change. False if it has refused. */
   public boolean openPeriods(Account account) {
-    for (Moment moment : moments(account, pipeline.nowMs())) {
-      String unknownZone = pipeline.periods().open(account, moment.limit(), moment.timeMs());
+    for (PeriodRef periodRef : periodRefs(account, pipeline.nowMs())) {
+      String unknownZone = pipeline.periods().open(account, periodRef.limit(), periodRef.timeMs());
       if (unknownZone != null) {
         pipeline.refuseAsBusy(call, unknownZone);
         return false;
@@ -56,7 +56,7 @@ public abstract class CensusWaiter {
 
   /** Home is elsewhere now. */
   protected void evict() {
-    pipeline.node().aimAgain(call);
+    pipeline.node().redispatch(call);
   }
 
   /**
@@ -70,7 +70,7 @@ public abstract class CensusWaiter {
     }
     long timeMs = pipeline.ledger().timeMs();
     if (!hasPeriods(account, timeMs)) {
-      pipeline.node().aimAgain(call);
+      pipeline.node().redispatch(call);
       return null;
     }
     return answer(account, Census.local(account, budgets(account, timeMs), timeMs), timeMs);
@@ -89,7 +89,7 @@ public abstract class CensusWaiter {
   }
 
   private boolean hasPeriods(Account account, long timeMs) {
-    return moments(account, timeMs).stream()
-        .allMatch(moment -> account.hasPeriod(moment.limit(), moment.timeMs()));
+    return periodRefs(account, timeMs).stream()
+        .allMatch(periodRef -> account.hasPeriod(periodRef.limit(), periodRef.timeMs()));
   }
 }

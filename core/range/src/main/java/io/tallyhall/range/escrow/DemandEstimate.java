@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 
 /** How much of each limit a holder has lately been asked for, and so how much it wants free. */
 final class DemandEstimate {
-  /** Holders keep this much demand in hand, which rides out an election at home. */
+  /** Holders keep budget for this much demand, enough to outlast an election at home. */
   static final long HORIZON_MS = 8_000;
 
   private static final double MEMORY_MS = 1_000;

@@ -35,7 +35,7 @@ public final class Escrow {
   }
 
   public void receive(Position to, byte[] bytes) {
-    // The sender repeats itself, so a log that takes nothing need not queue its letters.
+    // The sender repeats its messages, so they are dropped while the log is stalled.
     if (pipeline.isCongested()) {
       return;
     }
@@ -69,9 +69,9 @@ public final class Escrow {
   }
 
   /** After a split, or the end of the term. */
-  public void evictStrangers() {
-    holders.values().forEach(Holder::evictStrangers);
-    homes.values().forEach(Home::evictStrangers);
+  public void evictUnowned() {
+    holders.values().forEach(Holder::evictUnowned);
+    homes.values().forEach(Home::evictUnowned);
   }
 
   private Holder holder(String workspace, Position home) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 sealed interface EscrowMessage {
   int FORMAT = 2;
 
-  /** The census number of a letter that is neither a question nor its answer. */
+  /** The census number of a message that is neither a question nor its answer. */
   long NO_CENSUS = 0;
 
   String workspace();
@@ -29,7 +29,7 @@ sealed interface EscrowMessage {
     ByteReader in = new ByteReader(bytes);
     int format = in.u8();
     if (format != FORMAT) {
-      throw new MalformedException("letter format " + format + " is unknown to this release");
+      throw new MalformedException("message format " + format + " is unknown to this release");
     }
     return in.bool() ? Notice.read(in) : Report.read(in);
   }
@@ -107,7 +107,7 @@ sealed interface EscrowMessage {
   }
 
   /** One budget in a report; {@code want} is how much the holder would like to have free. */
-  record Standing(Budget budget, BudgetCounters figures, TransferTotals link, long want) {}
+  record BudgetStatus(Budget budget, BudgetCounters counters, TransferTotals link, long want) {}
 
   /** A parked request, which is funded on all its limits or on none. */
   record Claim(long sinceMs, List<Units> needs) {}
@@ -125,7 +125,7 @@ sealed interface EscrowMessage {
       long planVersion,
       long timeMs,
       long census,
-      List<Standing> standings,
+      List<BudgetStatus> statuses,
       List<Claim> claims,
       Ticket ticket)
       implements EscrowMessage {
@@ -137,12 +137,12 @@ sealed interface EscrowMessage {
           .varint(timeMs)
           .fixed64(census)
           .list(
-              standings,
-              (standing, to) -> {
-                standing.budget().write(to);
-                standing.figures().write(to);
-                standing.link().write(to);
-                to.varint(standing.want());
+              statuses,
+              (status, to) -> {
+                status.budget().write(to);
+                status.counters().write(to);
+                status.link().write(to);
+                to.varint(status.want());
               });
       out.list(claims, (claim, to) -> to.varint(claim.sinceMs()).list(claim.needs(), Units::write));
       ticket.write(out);
@@ -158,7 +158,7 @@ sealed interface EscrowMessage {
           in.fixed64(),
           in.list(
               from ->
-                  new Standing(
+                  new BudgetStatus(
                       Budget.read(from),
                       BudgetCounters.read(from),
                       TransferTotals.read(from),

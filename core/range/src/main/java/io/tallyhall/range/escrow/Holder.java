@@ -36,14 +36,14 @@ public final class Holder {
   private final ProposalPipeline pipeline;
   private final String workspace;
   private final Position home;
-  private final long spell;
+  private final long incarnation;
   private final DemandEstimate demand = new DemandEstimate();
 
   /** In order of arrival. */
   private final TreeMap<Long, ParkedRequest> parked = new TreeMap<>();
 
-  /** Falling below half of what the last notice left is worth asking at once. */
-  private List<Units> lowWater = List.of();
+  /** Half of what the last notice left free. Below that, the holder reports at once. */
+  private List<Units> lowWaterMarks = List.of();
 
   private Proof byUsageAlone = Proof.NONE;
   private long lastSerial;
@@ -56,7 +56,7 @@ public final class Holder {
     this.pipeline = pipeline;
     this.workspace = workspace;
     this.home = home;
-    spell = pipeline.node().random().nextLong() | 1;
+    incarnation = pipeline.node().random().nextLong() | 1;
     tickedAtNanos = pipeline.node().nanos();
     reportedAtNanos = tickedAtNanos - TOP_UP_NANOS;
   }
@@ -135,7 +135,7 @@ public final class Holder {
     pipeline.afterLog(() -> afterNotice(notice));
   }
 
-  /** False once there is nothing left to watch. */
+  /** True while something waits on a timer. */
   boolean tick() {
     long now = pipeline.node().nanos();
     demand.fade(now - tickedAtNanos);
@@ -170,13 +170,13 @@ public final class Holder {
   }
 
   /** After a split, or the end of the term. */
-  void evictStrangers() {
-    dismiss(request -> !pipeline.owns(request.command.position()), ParkedRequest::evict);
+  void evictUnowned() {
+    removeWhere(request -> !pipeline.owns(request.command.position()), ParkedRequest::evict);
   }
 
   private void learn(Census census, Ticket covered) {
     byUsageAlone = census.prove(Census.NONE);
-    if (covered.spell() == spell) {
+    if (covered.incarnation() == incarnation) {
       // Neighbours in the queue mostly share their first census, and so their proof.
       Census first = Census.NONE;
       Census kept = census;
@@ -195,7 +195,7 @@ public final class Holder {
 
   /** Oldest first, skipping those too large. {@code spare} starts as what is about to arrive. */
   private void serveParked(Account account, Map<Budget, Long> spare) {
-    dismiss(
+    removeWhere(
         request -> {
           List<Units> needs = pipeline.ledger().needs(request.command, pipeline.nowMs());
           if (needs == null || !areFree(account, needs, spare)) {
@@ -223,7 +223,7 @@ public final class Holder {
       return;
     }
     List<Budget> budgets = notice.fundings().stream().map(EscrowMessage.Funding::budget).toList();
-    lowWater =
+    lowWaterMarks =
         account.isHome()
             ? List.of()
             : budgets.stream()
@@ -238,7 +238,7 @@ public final class Holder {
   }
 
   private boolean isLow(Account account) {
-    for (Units mark : lowWater) {
+    for (Units mark : lowWaterMarks) {
       if (account.peek(mark.budget()).free() < mark.amount()) {
         return true;
       }
@@ -249,7 +249,7 @@ public final class Holder {
   /** At the end of this turn, so that requests that arrived together share a report. */
   private void askSoon() {
     expectingNotice = true;
-    lowWater = List.of();
+    lowWaterMarks = List.of();
     pipeline.node().soon(() -> report(EscrowMessage.NO_CENSUS, List.of()));
   }
 
@@ -270,12 +270,13 @@ public final class Holder {
         claims.add(new EscrowMessage.Claim(request.sinceMs, needs));
       }
     }
-    List<EscrowMessage.Standing> standings = new ArrayList<>();
+    List<EscrowMessage.BudgetStatus> statuses = new ArrayList<>();
     wants.forEach(
         (budget, want) -> {
           Allotment allotment = account.peek(budget);
-          standings.add(
-              new EscrowMessage.Standing(budget, allotment.figures(), allotment.link(home), want));
+          statuses.add(
+              new EscrowMessage.BudgetStatus(
+                  budget, allotment.counters(), allotment.link(home), want));
         });
     Ledger ledger = pipeline.ledger();
     Bounds bounds = new Bounds(account.holder(), ledger.bounds().last());
@@ -290,9 +291,9 @@ public final class Holder {
                     account.plan().version(),
                     ledger.timeMs(),
                     census,
-                    standings,
+                    statuses,
                     claims,
-                    new Ticket(spell, lastSerial))
+                    new Ticket(incarnation, lastSerial))
                 .encode());
     unreportedClaims = false;
     expectingNotice = census == EscrowMessage.NO_CENSUS || !claims.isEmpty();
@@ -300,7 +301,7 @@ public final class Holder {
   }
 
   /** The action may park the request again, so it runs only once the request is out. */
-  private void dismiss(Predicate<ParkedRequest> chosen, Consumer<ParkedRequest> action) {
+  private void removeWhere(Predicate<ParkedRequest> chosen, Consumer<ParkedRequest> action) {
     List<ParkedRequest> leaving = new ArrayList<>();
     parked.values().removeIf(request -> chosen.test(request) && leaving.add(request));
     leaving.forEach(action);

@@ -3,12 +3,12 @@ package io.tallyhall.range.escrow;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 
-/** Covers the requests that one spell of one holder parked, up to a serial number. */
-record Ticket(long spell, long serial) {
+/** Names the requests that one {@link Holder} object has parked, up to a serial number. */
+record Ticket(long incarnation, long serial) {
   static final Ticket NONE = new Ticket(0, 0);
 
   void write(ByteWriter out) {
-    out.fixed64(spell).varint(serial);
+    out.fixed64(incarnation).varint(serial);
   }
 
   static Ticket read(ByteReader in) {

@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Backlog {
   /** Beyond this, only workspaces with less than an average share may add to it. */
-  private static final int CROWDED = 100_000;
+  private static final int NEARLY_FULL = 100_000;
 
-  private static final int FULL = 2 * CROWDED;
+  private static final int FULL = 2 * NEARLY_FULL;
 
   /** What a refusal needs to reach an impatient caller in time, or its hint is lost. */
   private static final long ANSWER_NANOS = 8_000_000;
@@ -49,7 +49,8 @@ final class Backlog {
   /** A call waits for at most five sixths of its caller's patience, leaving time to decide it. */
   void add(RangeCall call, long nowNanos) {
     Lane lane = lanes.get(call.position().workspace());
-    if (size >= FULL || (size >= CROWDED && lane != null && lane.size() >= size / turns.size())) {
+    if (size >= FULL
+        || (size >= NEARLY_FULL && lane != null && lane.size() >= size / turns.size())) {
       refuse.accept(call);
       return;
     }
@@ -71,8 +72,8 @@ final class Backlog {
       Lane lane = turns.remove();
       refuseOverdue(lane, nowNanos);
       ArrayDeque<Waiting> queue = lane.settlements().isEmpty() ? lane.others() : lane.settlements();
-      boolean standing = !queue.isEmpty() && queue.getFirst().isHalfSpent(nowNanos);
-      Waiting next = standing ? queue.pollLast() : queue.poll();
+      boolean farBehind = !queue.isEmpty() && queue.getFirst().isHalfSpent(nowNanos);
+      Waiting next = farBehind ? queue.pollLast() : queue.poll();
       requeue(lane);
       if (next != null) {
         size--;

@@ -3,7 +3,9 @@ package io.tallyhall.range.leader;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Status;
 
-/** A step that a caller waits for, who must be told truly whether anything may have changed. */
+/**
+ * A step that a caller waits for. If it fails, the answer says whether it may have been applied.
+ */
 public abstract class CallStep implements LogStep {
   protected final ProposalPipeline pipeline;
   protected final RangeCall call;
@@ -25,7 +27,7 @@ public abstract class CallStep implements LogStep {
     if (proposed && changesState) {
       call.reply(inDoubt("the leader changed while this attempt was under way"));
     } else {
-      pipeline.node().aimAgain(call);
+      pipeline.node().redispatch(call);
     }
   }
 

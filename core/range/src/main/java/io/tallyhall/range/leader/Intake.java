@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 /**
  * Starts calls only as fast as the range's log takes them, and a bounded number in each turn. What
  * must wait does so here, fairly and before any work is spent on it, so the log's own queue stays
- * short and escrow and replication never stand behind a crowd.
+ * short, and escrow and replication do not wait behind many calls.
  */
 public final class Intake {
 
@@ -55,9 +55,9 @@ public final class Intake {
   }
 
   /** After a split, or the end of the term: every waiting call finds its owner afresh. */
-  public void scatter() {
+  public void redispatchAll() {
     for (RangeCall call; (call = backlog.poll(pipeline.node().nanos())) != null; ) {
-      pipeline.node().aimAgain(call);
+      pipeline.node().redispatch(call);
     }
   }
 
@@ -113,7 +113,7 @@ public final class Intake {
       if (pipeline.owns(positions[i])) {
         start.accept(group[i]);
       } else {
-        pipeline.node().aimAgain(group[i]);
+        pipeline.node().redispatch(group[i]);
       }
     }
   }

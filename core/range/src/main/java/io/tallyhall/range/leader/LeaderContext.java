@@ -5,7 +5,7 @@ import io.tallyhall.replication.RangeMessenger;
 import io.tallyhall.storage.KeyRecords;
 import java.util.random.RandomGenerator;
 
-/** What the node gives to the leaders of its ranges. */
+/** The node's services for the leaders of its ranges. */
 public interface LeaderContext {
   /** Monotonic, read once a turn. */
   long nanos();
@@ -51,7 +51,7 @@ public interface LeaderContext {
   long turn();
 
   /** Starts the call again with whoever owns its position by then, here or elsewhere. */
-  void aimAgain(RangeCall call);
+  void redispatch(RangeCall call);
 
   /** Asks for a flush of that range before the node sleeps. */
   void wake(ProposalPipeline pipeline);

@@ -2,7 +2,10 @@ package io.tallyhall.range.leader;
 
 import io.tallyhall.ledger.Outcome;
 
-/** Waits for a command, or for a mere place in the log. Exactly one of its ends is called. */
+/**
+ * Waits for a command or a read's place in the log. Exactly one of applied, abandoned and shed is
+ * called.
+ */
 public interface LogStep {
   void applied(Outcome outcome);
 
@@ -12,7 +15,7 @@ public interface LogStep {
   /** The log took too long, and this step is dropped unproposed. */
   default void shed() {}
 
-  /** When nobody waits any more. Only a step that has a deadline may be shed. */
+  /** When the caller stops waiting. Only a step that has a deadline may be shed. */
   default long deadlineNanos() {
     return Long.MAX_VALUE;
   }

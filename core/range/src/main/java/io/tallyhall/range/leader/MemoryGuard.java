@@ -39,7 +39,7 @@ public final class MemoryGuard {
     }
   }
 
-  /** Room for accounts seldom returns without an operator. */
+  /** Memory for accounts is seldom freed until an operator acts. */
   private static final long LASTING_MS = 15_000;
 
   private static final long UNTIL_HOLDS_END_MS = 100;

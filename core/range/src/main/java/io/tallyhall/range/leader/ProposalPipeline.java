@@ -15,9 +15,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One spell of leading a range, and its way into the log. Steps are applied in the order given.
- * Reads take the same way as commands: state seen from inside an entry that was proposed after a
- * call arrived is linearizable, with no lease and no clock.
+ * Batches a leader's steps into log entries, for one Raft term. Steps are applied in order. Reads
+ * are steps too: state seen from inside an entry that was proposed after a call arrived is
+ * linearizable, with no lease and no clock.
  */
 public final class ProposalPipeline {
   /** A step that has not been proposed by then is answered busy. */
@@ -50,10 +50,10 @@ public final class ProposalPipeline {
   private long promisedBytes;
 
   /** Escrow waits for the next entry, and other ranges' requests wait for escrow. */
-  private boolean hurried;
+  private boolean urgent;
 
   private boolean awake;
-  private boolean over;
+  private boolean ended;
 
   public ProposalPipeline(Ledger ledger, Replica replica, LeaderContext node) {
     this.ledger = ledger;
@@ -78,7 +78,7 @@ public final class ProposalPipeline {
   }
 
   public boolean owns(Position position) {
-    return !over && ledger.bounds().contains(position);
+    return !ended && ledger.bounds().contains(position);
   }
 
   /** Without the time, neither a hold's expiry nor a key's age can be judged. */
@@ -129,7 +129,7 @@ public final class ProposalPipeline {
 
   /** Runs once all earlier steps are applied, in an entry proposed from now on; or never. */
   public void afterLog(Runnable action) {
-    hurried = true;
+    urgent = true;
     submit(null, _ -> action.run());
   }
 
@@ -141,7 +141,7 @@ public final class ProposalPipeline {
           @Override
           public void applied(Outcome outcome) {
             if (!owns(call.position())) {
-              node.aimAgain(call);
+              node.redispatch(call);
               return;
             }
             Answer answer = read.get();
@@ -192,11 +192,11 @@ public final class ProposalPipeline {
         && inFlight.size() < mostInFlight()) {
       propose();
     }
-    hurried &= !queued.isEmpty();
+    urgent &= !queued.isEmpty();
     roomListener.run();
   }
 
-  /** Answers those who wait behind a log that takes nothing, and tries the log again. */
+  /** Sheds the steps that have waited too long for a stalled log, and proposes again. */
   public boolean tick() {
     if (isCongested()) {
       for (int left = queued.size(); left > 0; left--) {
@@ -226,7 +226,7 @@ public final class ProposalPipeline {
   }
 
   public void end() {
-    over = true;
+    ended = true;
     node.memory().release(takePromised());
     inFlight.forEach(batch -> node.memory().release(batch.promisedBytes));
     while (!inFlight.isEmpty()) {
@@ -244,7 +244,7 @@ public final class ProposalPipeline {
   }
 
   private int mostInFlight() {
-    return hurried || queued.size() >= BATCH_STEPS
+    return urgent || queued.size() >= BATCH_STEPS
         ? FULL_ENTRIES_IN_FLIGHT
         : SPARSE_ENTRIES_IN_FLIGHT;
   }

@@ -6,8 +6,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * A virtual queue that gives each refused caller its own time to come back. Jitter adds no
- * capacity; spacing the returns at a rate that the range can take does.
+ * A virtual queue that gives each refused caller its own time to come back. The times are spaced at
+ * a rate that the range can serve, which random jitter would not guarantee.
  */
 public final class RetrySchedule {
   private static final double MIN_RATE = 2_000;

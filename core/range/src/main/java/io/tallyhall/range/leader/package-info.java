@@ -1,4 +1,4 @@
-/** What every part of a range's leader shares: the term, its log and the calls that wait on it. */
+/** What every part of a range's leader shares: admission, the proposal pipeline and its steps. */
 @NullMarked
 package io.tallyhall.range.leader;
 
