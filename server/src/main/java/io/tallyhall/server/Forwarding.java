@@ -6,7 +6,6 @@ import io.tallyhall.client.ClientSettings;
 import io.tallyhall.client.LoopClient;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.server.http.Forwarder;
-import io.tallyhall.server.net.Partition;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.NodeLink;
 
@@ -16,23 +15,15 @@ final class Forwarding implements Forwarder {
   static final long TIMEOUT_MS = 2_000;
 
   private final LoopClient client;
-  private final NodeLink link;
-  private final Partition partition;
 
   /** The first seed in {@code settings} is this node. */
-  Forwarding(EventLoop loop, ClientSettings settings, NodeLink link, Partition partition) {
+  Forwarding(EventLoop loop, ClientSettings settings, NodeLink link) {
     this.client = new LoopClient(loop, Sockets.CHANNEL_TYPE, settings);
-    this.link = link;
-    this.partition = partition;
     client.linkLocally(settings.seeds().getFirst(), link);
   }
 
   @Override
   public void send(Request request, Resender.Listener answer) {
-    if (partition.cutsServers()) {
-      link.attempt(request, request.position(), TIMEOUT_MS, given -> answer.ended(given, false));
-    } else {
-      client.resender().forward(request, request.position(), TIMEOUT_MS, answer);
-    }
+    client.resender().forward(request, request.position(), TIMEOUT_MS, answer);
   }
 }

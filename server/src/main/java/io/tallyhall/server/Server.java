@@ -18,7 +18,6 @@ import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.net.Address;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.ConnectionLimit;
-import io.tallyhall.server.net.Partition;
 import io.tallyhall.server.net.PeerNetwork;
 import io.tallyhall.server.net.PeerReceiver;
 import io.tallyhall.server.net.Sockets;
@@ -68,7 +67,7 @@ public final class Server {
   private final ServerSettings settings;
   private final @Nullable Credentials credentials;
   private final SystemClock clock = new SystemClock();
-  private final Partition partition = new Partition();
+  private final TrafficPaths paths;
   private final Tokens tokens;
   private final FolderDisk disk;
   private final Metrics metrics;
@@ -89,6 +88,7 @@ public final class Server {
     credentials = settings.credentials() == null ? null : Credentials.read(settings.credentials());
     checkExposure(settings);
     tokens = new Tokens(credentials);
+    paths = settings.node().testing() ? new FaultyPaths(clock, tokens) : TrafficPaths.DIRECT;
     disk = new FolderDisk(settings.data());
     if (settings.warmUp().isPositive()) {
       WarmUp.forAtMost(settings.warmUp());
@@ -105,11 +105,8 @@ public final class Server {
     // Not on the I/O threads, so that replication never waits behind clients.
     peerSockets = clientSockets.servedBy(thread.sockets());
     node = openNode(thread);
-    http = new HttpApi(node, tokens, partition, metrics);
-    if (settings.node().testing()) {
-      http.addFaultControls(clock);
-      log.warn("Started for testing: callers can stall ranges, cut links and skew the clock");
-    }
+    http = new HttpApi(node, tokens, metrics);
+    paths.addControls(http);
   }
 
   /** Gives away leadership and lets calls under way end. The caller then ends the process. */
@@ -129,15 +126,14 @@ public final class Server {
         new PeerNetwork(
             peerSockets,
             tls(Credentials::toNodes),
-            partition,
-            address -> node.connectionLost(address));
+            paths.fromPeers(address -> node.connectionLost(address)));
     metrics.gauge("peer_unsent_bytes", "Frames that wait for peers", network::unsentBytes);
     Environment environment =
         new Environment(
             clock,
             new Timers(clock),
             new SplittableRandom(new SecureRandom().nextLong()),
-            network,
+            paths.toPeers(network),
             disk,
             new WorkerThreads(thread, metrics::timeLogWrite),
             new HugePages(),
@@ -162,7 +158,7 @@ public final class Server {
     for (EventLoop loop : clientSockets.loops()) {
       NodeLink link = new NodeLink(node, loop, clock, metrics);
       links.put(loop, link);
-      forwarders.put(loop, new Forwarding(loop, forwarding, link, partition));
+      forwarders.put(loop, paths.forwarder(new Forwarding(loop, forwarding, link), link));
     }
     CallerMemory memory = callerMemory();
     listen(
@@ -172,7 +168,7 @@ public final class Server {
         Credentials::forPeers,
         (channel, admitted) -> {
           if (admitted) {
-            PeerReceiver.serve(channel, partition, node::receive);
+            PeerReceiver.serve(channel, paths.fromPeers(node::receive));
           } else {
             Sockets.abort(channel);
           }
@@ -182,25 +178,28 @@ public final class Server {
         "binary",
         self.binary(),
         Credentials::forClients,
-        (channel, admitted) ->
-            BinaryConnection.serve(
-                channel,
-                memory.open(channel),
-                requireNonNull(links.get(channel.eventLoop())),
-                tokens,
-                partition,
-                admitted));
+        (channel, admitted) -> {
+          BinaryConnection.serve(
+              channel,
+              memory.open(channel),
+              requireNonNull(links.get(channel.eventLoop())),
+              tokens,
+              admitted);
+          paths.binaryOpened(channel);
+        });
     listen(
         clientSockets,
         "http",
         self.http(),
         Credentials::forClients,
-        (channel, admitted) ->
-            http.serve(
-                channel,
-                memory.open(channel),
-                requireNonNull(forwarders.get(channel.eventLoop())),
-                admitted));
+        (channel, admitted) -> {
+          http.serve(
+              channel,
+              memory.open(channel),
+              requireNonNull(forwarders.get(channel.eventLoop())),
+              admitted);
+          paths.httpOpened(channel);
+        });
     node.start(tokens::update);
     log.info(
         "{} serves HTTP on {}, the binary protocol on {} and peers on {}, {} TLS",

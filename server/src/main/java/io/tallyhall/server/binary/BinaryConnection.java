@@ -14,7 +14,6 @@ import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.server.net.CallerMemory;
-import io.tallyhall.server.net.Partition;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.NodeLink;
 import io.tallyhall.server.security.Access;
@@ -52,37 +51,28 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final Channel channel;
   private final NodeLink node;
   private final Tokens tokens;
-  private final Partition partition;
   private final boolean admitted;
   private final ReadLag lag;
   private final Runnable flush = this::flush;
   private FrameWriter answers = new FrameWriter();
   private int version;
   private boolean greeted;
-  private boolean fromNode;
   private @Nullable String tokenHash;
   private Access access = NO_ROOM;
   private int silentSeconds;
 
-  private BinaryConnection(
-      Channel channel, NodeLink node, Tokens tokens, Partition partition, boolean admitted) {
+  private BinaryConnection(Channel channel, NodeLink node, Tokens tokens, boolean admitted) {
     this.channel = channel;
     this.node = node;
     this.tokens = tokens;
-    this.partition = partition;
     this.admitted = admitted;
     this.lag = ReadLag.watch(channel, node.clock());
   }
 
   /** A connection that is not {@code admitted} is answered {@code busy}, and soon closed. */
   public static void serve(
-      Channel channel,
-      CallerMemory.Share memory,
-      NodeLink node,
-      Tokens tokens,
-      Partition partition,
-      boolean admitted) {
-    var connection = new BinaryConnection(channel, node, tokens, partition, admitted);
+      Channel channel, CallerMemory.Share memory, NodeLink node, Tokens tokens, boolean admitted) {
+    var connection = new BinaryConnection(channel, node, tokens, admitted);
     int length = Frames.LENGTH_BYTES;
     channel
         .pipeline()
@@ -105,7 +95,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     byte[] body = ByteBufUtil.getBytes(frame);
     if (!greeted) {
       greet(Hello.read(body, 0, body.length));
-    } else if (!isCutOff()) {
+    } else {
       access = admitted ? tokens.accessOf(tokenHash) : NO_ROOM;
       Frames.readRequests(version, body, 0, body.length, this);
     }
@@ -164,7 +154,6 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     version = reply.version();
     answers = new FrameWriter(version);
     tokenHash = hello.token().isEmpty() ? null : StoredToken.hash(hello.token());
-    fromNode = tokens.isForwarding(tokenHash);
   }
 
   private void answer(long id, Answer answer) {
@@ -185,7 +174,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     try {
       answers.drainTo(
           (bytes, offset, length) -> {
-            if (channel.isActive() && !isCutOff()) {
+            if (channel.isActive()) {
               ByteBuf frames = channel.alloc().ioBuffer(length).writeBytes(bytes, offset, length);
               channel.writeAndFlush(frames, channel.voidPromise());
             }
@@ -194,10 +183,6 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
       log.warn("Closing the connection from {}: {}", channel.remoteAddress(), e.getMessage());
       Sockets.abort(channel);
     }
-  }
-
-  private boolean isCutOff() {
-    return fromNode ? partition.cutsServers() : partition.cutsClients();
   }
 
   private void checkProgress() {

@@ -5,10 +5,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.net.CallerMemory;
-import io.tallyhall.server.net.Partition;
 import io.tallyhall.server.net.Quota;
 import io.tallyhall.server.runtime.RunningNode;
-import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.security.Tokens;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -22,13 +20,11 @@ public final class HttpApi {
   final LongAdder underWay = new LongAdder();
   final RunningNode node;
   final Tokens tokens;
-  final Partition partition;
   final Metrics metrics;
 
-  public HttpApi(RunningNode node, Tokens tokens, Partition partition, Metrics metrics) {
+  public HttpApi(RunningNode node, Tokens tokens, Metrics metrics) {
     this.node = node;
     this.tokens = tokens;
-    this.partition = partition;
     this.metrics = metrics;
     metrics.gauge("http_body_bytes", "Large bodies of running requests", bufferedBytes::taken);
     DecisionEndpoints.addTo(routes);
@@ -41,11 +37,6 @@ public final class HttpApi {
 
   public long callsUnderWay() {
     return underWay.sum();
-  }
-
-  /** Before the first connection. */
-  public void addFaultControls(SystemClock clock) {
-    TestingEndpoints.addTo(routes, partition, clock);
   }
 
   /** A connection that is not {@code admitted} has its first request refused, and is closed. */

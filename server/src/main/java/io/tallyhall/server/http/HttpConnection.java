@@ -95,6 +95,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    headBegun = false;
     if (part instanceof HttpRequest head) {
       begin(head);
     }
@@ -148,9 +149,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void begin(HttpRequest head) {
-    headBegun = false;
-    if (!takesRequests
-        || (api.partition.cutsClients() && !head.uri().contains(TestingEndpoints.PREFIX))) {
+    if (!takesRequests) {
       return;
     }
     waitedSeconds = 0;

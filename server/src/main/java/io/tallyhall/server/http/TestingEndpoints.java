@@ -1,6 +1,6 @@
 package io.tallyhall.server.http;
 
-import io.tallyhall.server.net.Partition;
+import io.tallyhall.server.faults.Partition;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.security.Scope;
 import java.util.Map;
@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Faults that a node inflicts on itself. They exist only on a node started for testing. */
-final class TestingEndpoints {
-  static final String PREFIX = "/v1/testing/";
+public final class TestingEndpoints {
+  public static final String PREFIX = "/v1/testing/";
 
   private static final long MAX_MS = TimeUnit.DAYS.toMillis(3_650);
   private static final TextForms.Names<Partition.From> SIDES =
@@ -19,15 +19,16 @@ final class TestingEndpoints {
 
   private TestingEndpoints() {}
 
-  static void addTo(Routes routes, Partition partition, SystemClock clock) {
+  /** Before the first connection. */
+  public static void addTo(HttpApi api, Partition partition, SystemClock clock) {
     add(
-        routes,
+        api.routes,
         "partition",
         body -> body.only("from", "for_ms").choice("from", SIDES),
         partition::set,
         Partition.From.NONE);
     add(
-        routes,
+        api.routes,
         "skew",
         body -> body.only("ms", "for_ms").whole("ms", -MAX_MS, MAX_MS),
         clock::skew,

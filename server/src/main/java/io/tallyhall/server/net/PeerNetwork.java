@@ -22,27 +22,18 @@ public final class PeerNetwork implements Network {
   private final Map<Lane, Map<String, PeerLink>> links = new EnumMap<>(Lane.class);
   private final List<EventLoop> loops;
   private final @Nullable SslContext tls;
-  private final Partition partition;
   private final Consumer<String> connectionLost;
   private final List<PeerLink> everyLink = new CopyOnWriteArrayList<>();
 
   /** {@code connectionLost} is called on the thread that serves {@code sockets}. */
-  public PeerNetwork(
-      Sockets sockets,
-      @Nullable SslContext tls,
-      Partition partition,
-      Consumer<String> connectionLost) {
+  public PeerNetwork(Sockets sockets, @Nullable SslContext tls, Consumer<String> connectionLost) {
     this.loops = sockets.loops();
     this.tls = tls;
-    this.partition = partition;
     this.connectionLost = connectionLost;
   }
 
   @Override
   public void send(String address, Lane lane, byte[] frame) {
-    if (partition.cutsServers()) {
-      return;
-    }
     Map<String, PeerLink> ofLane = links.computeIfAbsent(lane, _ -> new HashMap<>());
     PeerLink link = ofLane.get(address);
     if (link == null) {
@@ -60,7 +51,7 @@ public final class PeerNetwork implements Network {
   }
 
   private void lost(String address, Lane lane) {
-    if (lane == Lane.URGENT && !partition.cutsServers()) {
+    if (lane == Lane.URGENT) {
       connectionLost.accept(address);
     }
   }

@@ -25,20 +25,18 @@ public final class PeerReceiver extends ByteToMessageDecoder {
   /** Longer than the sender's own idle time, so that only a dead sender is timed out. */
   private static final int MAX_SILENT_SECONDS = 120;
 
-  private final Partition partition;
   private final Consumer<byte[]> frames;
   private boolean greeted;
   private boolean receiptDue;
 
-  private PeerReceiver(Partition partition, Consumer<byte[]> frames) {
-    this.partition = partition;
+  private PeerReceiver(Consumer<byte[]> frames) {
     this.frames = frames;
   }
 
-  public static void serve(Channel channel, Partition partition, Consumer<byte[]> frames) {
+  public static void serve(Channel channel, Consumer<byte[]> frames) {
     channel
         .pipeline()
-        .addLast(new ReadTimeoutHandler(MAX_SILENT_SECONDS), new PeerReceiver(partition, frames));
+        .addLast(new ReadTimeoutHandler(MAX_SILENT_SECONDS), new PeerReceiver(frames));
   }
 
   @Override
@@ -64,9 +62,7 @@ public final class PeerReceiver extends ByteToMessageDecoder {
       }
       byte[] frame = new byte[length];
       in.skipBytes(Integer.BYTES).readBytes(frame);
-      if (!partition.cutsServers()) {
-        frames.accept(frame);
-      }
+      frames.accept(frame);
     }
   }
 

@@ -45,10 +45,6 @@ public final class Tokens {
     return forwardingToken;
   }
 
-  public boolean isForwarding(@Nullable String tokenHash) {
-    return forwardingHash.equals(tokenHash);
-  }
-
   public void update(Map<String, String> settings) {
     Map<String, StoredToken> tokens = new LinkedHashMap<>();
     StoredToken.allIn(settings).forEach(token -> tokens.put(token.hash(), token));
@@ -69,7 +65,7 @@ public final class Tokens {
     if (tokenHash == null) {
       return MISSING;
     }
-    if (isForwarding(tokenHash)) {
+    if (forwardingHash.equals(tokenHash)) {
       return FORWARDING;
     }
     Map<String, StoredToken> tokens = byHash;

@@ -8,7 +8,6 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tallyhall.api.Request;
 import io.tallyhall.server.net.CallerMemory;
-import io.tallyhall.server.net.Partition;
 import io.tallyhall.server.runtime.NodeLink;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.security.Tokens;
@@ -26,8 +25,7 @@ class BinaryConnectionTest {
   @SuppressWarnings("NullAway")
   void greet() {
     NodeLink link = new NodeLink(null, channel.eventLoop(), new SystemClock(), null);
-    BinaryConnection.serve(
-        channel, memory.open(channel), link, new Tokens(null), new Partition(), false);
+    BinaryConnection.serve(channel, memory.open(channel), link, new Tokens(null), false);
     channel.writeInbound(Unpooled.wrappedBuffer(Hello.of("").toFrame()));
   }
 

@@ -33,7 +33,7 @@ class NameLookupTest {
   void whileAPeersNameIsLookedUp() throws Exception {
     SlowNames.Lookup lookup = SlowNames.hold("peer.test");
     try (ServerSocket peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      Network network = new PeerNetwork(sockets, null, new Partition(), _ -> {});
+      Network network = new PeerNetwork(sockets, null, _ -> {});
       network.send("peer.test:" + peer.getLocalPort(), Network.Lane.URGENT, new byte[1]);
       assertLoopRunsDuring(lookup, true);
       peer.setSoTimeout(60_000);

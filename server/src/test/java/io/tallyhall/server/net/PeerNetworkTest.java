@@ -19,7 +19,7 @@ class PeerNetworkTest {
   private final Sockets receivers = Sockets.onThreads("receiver", 1);
   private final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> lost = new LinkedBlockingQueue<>();
-  private final Network network = new PeerNetwork(senders, null, new Partition(), lost::add);
+  private final Network network = new PeerNetwork(senders, null, lost::add);
   private String address;
 
   @BeforeEach
@@ -63,6 +63,6 @@ class PeerNetworkTest {
     receivers.listen(
         Address.parse(address).resolve(),
         null,
-        channel -> PeerReceiver.serve(channel, new Partition(), frames::add));
+        channel -> PeerReceiver.serve(channel, frames::add));
   }
 }

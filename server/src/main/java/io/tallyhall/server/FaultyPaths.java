@@ -1,0 +1,70 @@
+package io.tallyhall.server;
+
+import io.netty.channel.Channel;
+import io.tallyhall.platform.Network;
+import io.tallyhall.server.faults.Partition;
+import io.tallyhall.server.http.Forwarder;
+import io.tallyhall.server.http.HttpApi;
+import io.tallyhall.server.http.TestingEndpoints;
+import io.tallyhall.server.runtime.NodeLink;
+import io.tallyhall.server.runtime.SystemClock;
+import io.tallyhall.server.security.Tokens;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What {@code --testing} installs: the fault endpoints, and a partition on every path. */
+final class FaultyPaths implements TrafficPaths {
+  private static final Logger log = LoggerFactory.getLogger(FaultyPaths.class);
+
+  private final Partition partition = new Partition();
+  private final SystemClock clock;
+  private final Tokens tokens;
+
+  FaultyPaths(SystemClock clock, Tokens tokens) {
+    this.clock = clock;
+    this.tokens = tokens;
+  }
+
+  @Override
+  public void addControls(HttpApi http) {
+    TestingEndpoints.addTo(http, partition, clock);
+    log.warn("Started for testing: callers can stall ranges, cut links and skew the clock");
+  }
+
+  @Override
+  public Network toPeers(Network network) {
+    return partition.toPeers(network);
+  }
+
+  @Override
+  public <T> Consumer<T> fromPeers(Consumer<T> receiver) {
+    return partition.fromPeers(receiver);
+  }
+
+  /** A node that is cut off from the servers can only try a request itself. */
+  @Override
+  public Forwarder forwarder(Forwarder forwarder, NodeLink local) {
+    return (request, answer) -> {
+      if (partition.cutsServers()) {
+        local.attempt(
+            request,
+            request.position(),
+            Forwarding.TIMEOUT_MS,
+            given -> answer.ended(given, false));
+      } else {
+        forwarder.send(request, answer);
+      }
+    };
+  }
+
+  @Override
+  public void binaryOpened(Channel channel) {
+    partition.filterBinary(channel, tokens.forwardingToken());
+  }
+
+  @Override
+  public void httpOpened(Channel channel) {
+    partition.filterHttp(channel, TestingEndpoints.PREFIX);
+  }
+}
