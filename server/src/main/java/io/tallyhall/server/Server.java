@@ -124,7 +124,7 @@ public final class Server {
   private RunningNode openNode(DecisionThread thread) throws IOException {
     PeerNetwork network =
         new PeerNetwork(
-            peerSockets,
+            thread.sockets(),
             tls(Credentials::toNodes),
             paths.fromPeers(address -> node.connectionLost(address)));
     metrics.gauge("peer_unsent_bytes", "Frames that wait for peers", network::unsentBytes);

@@ -10,19 +10,18 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import io.tallyhall.platform.Network;
 import java.net.ConnectException;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLException;
-import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The sending end of one peer connection. Apart from {@link #send}, all of it runs on one event
- * loop. A connection whose frames get no receipt is dropped and made again, because after a
- * partition TCP's own back-off could keep it silent for minutes.
+ * The sending end of one peer connection. All of it runs on one event loop. A connection whose
+ * frames get no receipt is dropped and made again, because after a partition TCP's own back-off
+ * could keep it silent for minutes.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is seen.
 final class PeerLink {
@@ -37,10 +36,8 @@ final class PeerLink {
   private final String address;
   private final @Nullable SslContext tls;
   private final Runnable lost;
-  private final Queue<byte[]> outbox = new MpscUnboundedAtomicArrayQueue<>(32);
+  private final Queue<byte[]> outbox = new ArrayDeque<>();
   private final Quota unsentBytes = new Quota(MAX_UNSENT_BYTES);
-  private final AtomicBoolean drainScheduled = new AtomicBoolean();
-  private final Runnable drain = this::drain;
   private @Nullable Connection connection;
   private long nextDialNanos = System.nanoTime();
   private boolean warned;
@@ -53,11 +50,9 @@ final class PeerLink {
   }
 
   void send(byte[] frame) {
-    if (!loop.isShuttingDown() && unsentBytes.tryTake(frame.length)) {
+    if (unsentBytes.tryTake(frame.length)) {
       outbox.add(frame);
-      if (!drainScheduled.getAndSet(true)) {
-        loop.execute(drain);
-      }
+      drain();
     }
   }
 
@@ -66,7 +61,6 @@ final class PeerLink {
   }
 
   private void drain() {
-    drainScheduled.set(false);
     if (connection != null) {
       connection.writeOutbox();
     } else if (System.nanoTime() - nextDialNanos >= 0) {
@@ -112,7 +106,7 @@ final class PeerLink {
     }
 
     void writeOutbox() {
-      if (channel == null) {
+      if (channel == null || connection != this) {
         return;
       }
       byte[] frame;
@@ -135,7 +129,7 @@ final class PeerLink {
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
       if (context.channel().isWritable()) {
-        loop.execute(drain);
+        loop.execute(this::writeOutbox);
       }
     }
 

@@ -20,14 +20,14 @@ public final class PeerNetwork implements Network {
   static final long GREETING = 0x54414c4c5950_0001L;
 
   private final Map<Lane, Map<String, PeerLink>> links = new EnumMap<>(Lane.class);
-  private final List<EventLoop> loops;
+  private final EventLoop loop;
   private final @Nullable SslContext tls;
   private final Consumer<String> connectionLost;
   private final List<PeerLink> everyLink = new CopyOnWriteArrayList<>();
 
-  /** {@code connectionLost} is called on the thread that serves {@code sockets}. */
-  public PeerNetwork(Sockets sockets, @Nullable SslContext tls, Consumer<String> connectionLost) {
-    this.loops = sockets.loops();
+  /** {@code connectionLost} runs on {@code loop}, and so must every call of {@link #send}. */
+  public PeerNetwork(EventLoop loop, @Nullable SslContext tls, Consumer<String> connectionLost) {
+    this.loop = loop;
     this.tls = tls;
     this.connectionLost = connectionLost;
   }
@@ -37,7 +37,6 @@ public final class PeerNetwork implements Network {
     Map<String, PeerLink> ofLane = links.computeIfAbsent(lane, _ -> new HashMap<>());
     PeerLink link = ofLane.get(address);
     if (link == null) {
-      EventLoop loop = loops.get(everyLink.size() % loops.size());
       link = new PeerLink(loop, address, tls, () -> lost(address, lane));
       ofLane.put(address, link);
       everyLink.add(link);

@@ -12,23 +12,18 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 
 /**
- * The one thread that owns a node's logic, and its peers' sockets. Each turn it runs what peers and
- * workers sent, then a bounded helping of clients' requests, then the logic's own turn, and then
- * hands the results over. It waits until there is input or the logic is due.
+ * The one thread that owns a node's logic, and its peers' sockets. Peers' frames are handled as
+ * they are read. Each turn then runs workers' callbacks, a bounded number of clients' requests,
+ * then the logic's own turn, and then hands the results over. It waits until there is input or the
+ * logic is due.
  */
 public final class DecisionThread implements Executor {
-
-  /** Beyond this many waiting bytes, peers' frames are dropped as a full network would. */
-  private static final long MAX_WAITING_FRAME_BYTES =
-      Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 16);
 
   /** As many as the ranges start in a turn, so that a hiccup is made up for in plain order. */
   private static final int REQUESTS_PER_TURN = 512;
@@ -56,7 +51,6 @@ public final class DecisionThread implements Executor {
   private final Queue<Batch> batches = new MpscUnboundedArrayQueue<>(1_024);
   private final Queue<Batch> floods = new MpscUnboundedArrayQueue<>(1_024);
   private final AtomicInteger waitingRequests = new AtomicInteger();
-  private final AtomicLong waitingFrameBytes = new AtomicLong();
   private final AtomicBoolean asleep = new AtomicBoolean();
   private final Queue<Runnable> handovers = new ArrayDeque<>();
   private long spunNanos;
@@ -92,18 +86,6 @@ public final class DecisionThread implements Executor {
   public void execute(Runnable task) {
     urgent.add(task);
     wake();
-  }
-
-  /** Runs ahead of clients, unless too many frames wait already. */
-  public void offerFrame(byte[] frame, Consumer<byte[]> receiver) {
-    if (waitingFrameBytes.get() < MAX_WAITING_FRAME_BYTES) {
-      waitingFrameBytes.addAndGet(frame.length);
-      execute(
-          () -> {
-            waitingFrameBytes.addAndGet(-frame.length);
-            receiver.accept(frame);
-          });
-    }
   }
 
   /** Never refused: each {@link NodeLink} bounds how many it has waiting. */

@@ -16,13 +16,11 @@ public final class RunningNode {
 
   private final Node node;
   private final DecisionThread thread;
-  private final Consumer<byte[]> receiver;
   private volatile boolean stopping;
 
   public RunningNode(Node node, DecisionThread thread) {
     this.node = node;
     this.thread = thread;
-    this.receiver = node::receive;
   }
 
   /** {@code settingsListener} runs on the decision thread. */
@@ -32,10 +30,17 @@ public final class RunningNode {
     thread.start(node::turn, () -> node.awaitsCensus() ? 0 : node.peers());
   }
 
+  /** On the decision thread, between turns. */
   public void receive(byte[] frame) {
-    thread.offerFrame(frame, receiver);
+    try {
+      node.receive(frame);
+    } catch (RuntimeException | Error e) {
+      // Netty would only close the connection, and the logic would go on with a broken invariant.
+      Halt.because(Thread.currentThread(), e);
+    }
   }
 
+  /** Deferred, since a send can fail in the middle of a turn. */
   public void connectionLost(String peerAddress) {
     thread.execute(() -> node.connectionLost(peerAddress));
   }

@@ -33,8 +33,9 @@ class NameLookupTest {
   void whileAPeersNameIsLookedUp() throws Exception {
     SlowNames.Lookup lookup = SlowNames.hold("peer.test");
     try (ServerSocket peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      Network network = new PeerNetwork(sockets, null, _ -> {});
-      network.send("peer.test:" + peer.getLocalPort(), Network.Lane.URGENT, new byte[1]);
+      Network network = new PeerNetwork(loop, null, _ -> {});
+      String address = "peer.test:" + peer.getLocalPort();
+      loop.execute(() -> network.send(address, Network.Lane.URGENT, new byte[1]));
       assertLoopRunsDuring(lookup, true);
       peer.setSoTimeout(60_000);
       try (Socket link = peer.accept()) {

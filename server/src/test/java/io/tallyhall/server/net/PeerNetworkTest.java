@@ -2,6 +2,7 @@ package io.tallyhall.server.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.EventLoop;
 import io.tallyhall.platform.Network;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -19,7 +20,10 @@ class PeerNetworkTest {
   private final Sockets receivers = Sockets.onThreads("receiver", 1);
   private final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> lost = new LinkedBlockingQueue<>();
-  private final Network network = new PeerNetwork(senders, null, lost::add);
+  private final EventLoop loop = senders.loops().getFirst();
+  private final Network links = new PeerNetwork(loop, null, lost::add);
+  private final Network network =
+      (to, lane, frame) -> loop.execute(() -> links.send(to, lane, frame));
   private String address;
 
   @BeforeEach

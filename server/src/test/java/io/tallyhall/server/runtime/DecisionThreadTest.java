@@ -13,8 +13,7 @@ class DecisionThreadTest {
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
 
   @Test
-  void peersAndWorkersGoBeforeClientsThenFloodsAndResultsLeaveAfterTheTurn()
-      throws InterruptedException {
+  void workersGoBeforeClientsThenFloodsAndResultsLeaveAfterTheTurn() throws InterruptedException {
     thread.submit(new DecisionThread.Batch(1, 0, true, () -> events.add("flood")));
     Runnable request =
         () -> {
@@ -22,7 +21,6 @@ class DecisionThreadTest {
           thread.afterTurn(() -> events.add("answer"));
         };
     thread.submit(new DecisionThread.Batch(1, 0, false, request));
-    thread.offerFrame(new byte[1], _ -> events.add("frame"));
     thread.execute(() -> events.add("callback"));
     thread.start(
         () -> {
@@ -30,7 +28,7 @@ class DecisionThreadTest {
           return Long.MAX_VALUE;
         },
         () -> 0);
-    for (String expected : List.of("frame", "callback", "request", "flood", "turn", "answer")) {
+    for (String expected : List.of("callback", "request", "flood", "turn", "answer")) {
       assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo(expected);
     }
   }
