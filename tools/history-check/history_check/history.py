@@ -16,7 +16,7 @@ class Attempt:
     """One HTTP request. Times are seconds since 1970 on the recorder's machine."""
 
     op: str
-    """A decision call, `batch`, `usage`, `grant`, `put`, `delete`, `get` or an admin call."""
+    """A decision, `batch`, `usage`, `grant`, `put`, `delete`, `get`, `export` or an admin call."""
     request: Json
     """The body, together with what went into the path, the query and the headers."""
     sent: float
@@ -34,6 +34,11 @@ class Attempt:
     @property
     def status(self) -> str:
         return str(self.answer.get("status"))
+
+    @property
+    def decision(self) -> str:
+        """The status, or what a lookup calls it: a record that is committed is `allowed`."""
+        return "allowed" if (self.op, self.status) == ("record", "committed") else self.status
 
     @property
     def refused(self) -> bool:

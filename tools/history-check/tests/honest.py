@@ -36,8 +36,12 @@ def _limit(size: int, version: int) -> Json:
     return answer("ok", meter="tokens", limit=size, version=version)
 
 
-def _found(decision: str, amount: int, second: float, **more: Any) -> Json:
+def found(decision: str, amount: int, second: float, **more: Any) -> Json:
     return answer("found", decision=decision, amounts=tokens(amount), decided_at=at(second), **more)
+
+
+def echo(request: Json) -> Json:
+    return {field: request[field] for field in ("workspace", "key") if field in request}
 
 
 class Script:
@@ -47,6 +51,9 @@ class Script:
             Fault(name, "", START + second, START + second + 0.5)
             for name, second in (("split", 2), ("old_disk", 30), ("kill_all", 40))
         ]
+        self._write()
+
+    def _write(self) -> None:
         self._decide()
         self._change_the_limit()
         self._close()
@@ -59,7 +66,7 @@ class Script:
 
     def reply(self, label: str, reply: Json) -> None:
         attempt = self.calls[label]
-        attempt.answer = reply
+        attempt.answer = echo(attempt.request) | reply if attempt.op != "put" else reply
         attempt.code = CODES.get(reply["status"], 200)
         attempt.retry_after = "1"
 
@@ -116,7 +123,10 @@ class Script:
         self._charge("other amount", 22, "a", 31, answer("mismatch"))
         self._charge("ancient", 23, "o", 0, answer("too_old"), first_sent_at=at(-9e6))
         good = {"op": "charge", "workspace": "w", "key": "e", "amounts": tokens(5)}
-        answers = [answer("allowed", decided_at=at(24)), answer("invalid")]
+        answers = [
+            answer("allowed", decided_at=at(24)) | echo(good),
+            answer("invalid") | echo(good),
+        ]
         calls = [good, good | {"finishonly": True}]
         self.add("batch", 24, "batch", answer("ok", answers=answers), requests=calls)
         self.add("delete", 25, "delete", _limit(200, 5), name="tokens", key="delete")
@@ -128,15 +138,13 @@ class Script:
 
     def _close(self) -> None:
         records = dict.fromkeys("cof", answer("not_found")) | {
-            "a": _found("allowed", 30, 1),
-            "b": _found("voided", 1, 4),
-            "d": _found("denied", 46, 14),
-            "e": _found("allowed", 5, 24),
-            "h": _found(
-                "allowed", 20, 6, hold="committed", expires_at=at(17), committed=tokens(25)
-            ),
-            "z": _found("allowed", 0, 19.5),
-            "x": _found("allowed", 10, 9, hold="expired", expires_at=at(10)),
+            "a": found("allowed", 30, 1),
+            "b": found("voided", 1, 4),
+            "d": found("denied", 46, 14, limit="tokens"),
+            "e": found("allowed", 5, 24),
+            "h": found("allowed", 20, 6, hold="committed", expires_at=at(17), committed=tokens(25)),
+            "z": found("allowed", 0, 19.5),
+            "x": found("allowed", 10, 9, hold="expired", expires_at=at(10)),
         }
         for key, record in records.items():
             self.add(f"lookup {key}", 80, "lookup", record, key=key)

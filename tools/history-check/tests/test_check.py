@@ -2,34 +2,15 @@
 
 import tempfile
 import unittest
-from collections.abc import Callable
 from pathlib import Path
 
 from history_check import history
 from history_check.check import check
 from history_check.check.report import PROMISES
-from history_check.history import Fault
 
-from .honest import START, Script, answer, at, denied, tokens, usage
-
-Doctor = Callable[[Script], object]
-
-
-def amend(label: str, **fields: object) -> Doctor:
-    return lambda script: script.amend(label, **fields)
-
-
-def ask(label: str, **fields: object) -> Doctor:
-    return lambda script: script.calls[label].request.update(fields)
-
-
-def both(*doctors: Doctor) -> Doctor:
-    return lambda script: [doctor(script) for doctor in doctors]
-
-
-def fault(name: str, second: float, problem: str | None = None) -> Doctor:
-    event = Fault(name, "", START + second, START + second + 2, problem)
-    return lambda script: script.faults.append(event)
+from . import test_billing
+from .doctors import Doctor, amend, ask, both, fault, repeated
+from .honest import Script, answer, at, denied, tokens, usage
 
 
 def charged(key: str, second: float) -> Doctor:
@@ -57,10 +38,36 @@ def seen_open_after_its_commit(script: Script) -> None:
     )
 
 
-def repeated(label: str, second: float, **fields: object) -> Doctor:
+def without_echo(script: Script) -> None:
+    del script.calls["resend"].answer["key"]
+
+
+def backdated(status: str) -> Doctor:
     def doctor(script: Script) -> None:
-        first = script.calls[label]
-        script.add("copy", second, first.op, first.answer | fields, **first.request)
+        ask("ancient", first_sent_at=at(-48 * 3600))(script)
+        if status == "allowed":
+            both(amend("ancient", status=status, decided_at=at(23)), charged("o", 23))(script)
+
+    return doctor
+
+
+def denied_beside_an_expired_hold(second: float) -> Doctor:
+    return lambda script: script.add("wait", second, "check", denied(second), amounts=tokens(45))
+
+
+def grant_and_small_raise(limit: int) -> Doctor:
+    """After a cut to 20 that stopped at 55."""
+
+    def doctor(script: Script) -> None:
+        later = ("raise", "after raise", "delete", "while deleted", "export", "put again", "get")
+        for label in (*later, "invoice", "batch", "lookup e"):
+            del script.calls[label]
+        granted = answer("granted", amount=5, period_start=at(0))
+        script.add("top-up", 19.2, "grant", granted, name="tokens", key="top-up", amount=5)
+        small = script.calls["cut"].answer | {"limit": 21, "version": 4}
+        put = {"name": "tokens", "key": "small", "limit": 21, "period": "minute"}
+        script.add("small raise", 19.6, "put", small, **put)
+        script.add("read it", 19.8, "usage", answer("ok", usage=usage(limit, 55, next_limit=21)))
 
     return doctor
 
@@ -70,6 +77,7 @@ def read_during_the_cut(next_limit: int) -> Doctor:
     return lambda script: script.add("during cut", 18, "usage", shown)
 
 
+LONGER_RETENTION = fault("retention", 10, target="node1 up to 72")
 LOSE_A = amend("lookup a", status="not_found")
 SHORT = {"amounts": tokens(22), "shortfall": tokens(3)}
 DOCTORED: list[tuple[str, str, Doctor]] = [
@@ -89,6 +97,10 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
     ("P5", "a read above the limit", amend("read", usage=usage(54, 55))),
     ("P6", "busy, yet charged", charged("c", 5)),
     ("P6", "busy, yet committed", amend("commit", status="busy", retry_after_ms=1)),
+    ("P6", "no_limit, yet charged", charged("f", 26)),
+    ("P6", "too_old, yet charged", charged("o", 23)),
+    ("P6", "not_found, yet committed", amend("commit", status="not_found")),
+    ("P6", "mismatch, yet committed", amend("commit", status="mismatch")),
     ("P7", "a stale read", amend("read", usage=usage(100, 54))),
     ("P7", "usage from nowhere", amend("read", usage=usage(100, 56))),
     ("P7", "a wrong remainder", amend("read", usage=usage(100, 55, remaining=46))),
@@ -98,7 +110,14 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
         both(ask("denial", amounts=tokens(45)), amend("lookup d", amounts=tokens(45))),
     ),
     ("P8", "a check that fitted", amend("check", **denied(15))),
+    ("P8", "denied for a hold that had expired", denied_beside_an_expired_hold(11.1)),
     ("P9", "a key lost with a disk", LOSE_A),
+    ("P9", "a key lost with a file", both(without_bad_disk, fault("old_file", 30), LOSE_A)),
+    (
+        "P9",
+        "a jump believed",
+        both(fault("clocks_ahead", 13), amend("lookup d", decided_at=at(7214))),
+    ),
     (
         "P9",
         "a wrong clock's stamp",
@@ -107,9 +126,14 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
     ("statuses", "a refusal with 200", lambda s: setattr(s.calls["denial"], "code", 200)),
     ("statuses", "no Retry-After", lambda s: setattr(s.calls["refused"], "retry_after", None)),
     ("statuses", "a bare 429", lambda s: setattr(s.calls["denial"], "retry_after", None)),
+    ("echo", "another key", amend("charge", key="b")),
+    ("echo", "another workspace in a refusal", amend("refused", workspace="x")),
+    ("echo", "no key", without_echo),
+    ("echo", "none in a batch", lambda s: s.calls["batch"].answer["answers"][1].pop("workspace")),
     ("batch", "answers swapped", lambda s: s.calls["batch"].answer["answers"].reverse()),
     ("batch", "an answer missing", lambda s: s.calls["batch"].answer["answers"].pop()),
     ("replays", "unmarked", both(amend("charge", replayed=True), amend("resend", replayed=False))),
+    ("replays", "a lookup names another limit", amend("lookup d", limit="other")),
     ("marks", "a lone attempt marked", amend("commit", replayed=True)),
     ("marks", "a lone grant marked", amend("grant", replayed=True)),
     ("marks", "expired afresh", amend("late commit", replayed=False)),
@@ -122,6 +146,8 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
     ),
     ("mismatch", "a true resend refused", amend("resend", status="mismatch")),
     ("too_old", "taken for new", amend("ancient", status="allowed", decided_at=at(23))),
+    ("too_old", "beyond the default retention", backdated("allowed")),
+    ("too_old", "within one node's retention", both(LONGER_RETENTION, backdated("too_old"))),
     ("settling", "a commit undone", amend("lookup h", hold="expired")),
     ("settling", "a hold reopened", seen_open_after_its_commit),
     (
@@ -129,7 +155,7 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
         "the excess fitted",
         both(amend("commit", **SHORT), amend("lookup h", committed=tokens(22))),
     ),
-    ("shortfall", "overage from nowhere", amend("read", usage=usage(100, 55, overage=1))),
+    ("overage", "overage from nowhere", amend("read", usage=usage(100, 55, overage=1))),
     ("shortfall", "more than was asked", amend("lookup h", committed=tokens(26))),
     ("extend", "an extension lost", amend("lookup h", expires_at=at(11))),
     ("expiry", "still held", amend("read", usage=usage(100, 55, held=10))),
@@ -149,6 +175,7 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
     ("cuts", "a cut ignored", amend("after cut", usage=usage(56, 55, next_limit=20))),
     ("cuts", "a cut not shown", amend("after cut", usage=usage(55, 55))),
     ("cuts", "a cut shown half done", read_during_the_cut(60)),
+    ("cuts", "a raise takes a grant", grant_and_small_raise(55)),
     ("grants", "added twice", amend("after grant", usage=usage(120, 55, next_limit=100))),
     ("grants", "two first answers", grant_repeats),
     ("if_version", "two winners", rival_wins_too),
@@ -185,7 +212,7 @@ class CheckTest(unittest.TestCase):
 
     def test_each_promise_has_a_doctored_history_and_a_row_in_the_readme(self) -> None:
         readme = (Path(__file__).parents[1] / "README.md").read_text()
-        assert {promise for promise, _, _ in DOCTORED} == set(PROMISES)
+        assert {promise for promise, _, _ in DOCTORED + test_billing.DOCTORED} == set(PROMISES)
         assert [name for name in PROMISES if f"\n| {name} |" not in readme] == []
 
     def test_an_attempt_in_doubt_may_have_counted(self) -> None:
@@ -209,6 +236,18 @@ class CheckTest(unittest.TestCase):
                 "read it", 19.8, "usage", answer("ok", usage=usage(limit, 55, next_limit=21))
             )
             assert ("cuts" in check(script.history()).broken) == broken
+
+    def test_the_right_side_of_each_edge_passes(self) -> None:
+        for doctor in (
+            backdated("too_old"),
+            both(LONGER_RETENTION, backdated("allowed")),
+            denied_beside_an_expired_hold(10.9),
+            grant_and_small_raise(60),
+        ):
+            script = Script()
+            doctor(script)
+            report = check(script.history())
+            assert not report.broken, report
 
     def test_a_read_during_a_cut_may_show_either_size(self) -> None:
         for size in (100, 20):

@@ -1,4 +1,4 @@
-"""One wrong mark breaks the rule, and no number of right ones does."""
+"""One wrong mark breaks the rule, and so do more resends than faults can cause."""
 
 import unittest
 
@@ -18,6 +18,19 @@ def under_faults() -> Script:
 
 def broken(script: Script) -> set[str]:
     return set(check(script.history()).broken)
+
+
+def resent_grants(count: int, at_once: bool) -> Script:
+    """Calls that one node got at the same instant are one request, as a batch's are."""
+    script = under_faults()
+    grant = script.calls["grant"]
+    marked = grant.answer | {"replayed": True, "amount": 0}
+    for n in range(count):
+        key, second = f"g{n}", 16 if at_once else 16 + n / 100
+        request = grant.request | {"key": key, "amount": 0}
+        script.add(key, second, "grant", marked | {"key": key}, **request)
+        script.calls[key].resent = 1
+    return script
 
 
 class MarksTest(unittest.TestCase):
@@ -58,14 +71,11 @@ class MarksTest(unittest.TestCase):
             assert broken(script) == expected
 
     def test_one_wrong_mark_shows_among_many_right_ones(self) -> None:
-        script = under_faults()
-        grant = script.calls["grant"]
-        marked = grant.answer | {"replayed": True, "amount": 0}
-        for n in range(200):
-            script.add(
-                f"g{n}", 16, "grant", marked, **grant.request | {"key": f"g{n}", "amount": 0}
-            )
-            script.calls[f"g{n}"].resent = 1
+        script = resent_grants(200, at_once=True)
         assert not broken(script)
         script.calls["g7"].resent = 0
         assert broken(script) == {"marks"}
+
+    def test_the_nodes_word_is_taken_for_only_a_few_requests(self) -> None:
+        assert not broken(resent_grants(3, at_once=False))
+        assert broken(resent_grants(4, at_once=False)) == {"marks"}

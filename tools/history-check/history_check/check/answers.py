@@ -4,10 +4,10 @@ from collections.abc import Iterator
 from dataclasses import replace
 
 from ..history import Attempt, seconds
+from .faults import Timeline
 from .report import Report
 
 DECISIONS = ("allowed", "denied", "voided")
-_DAY_SECONDS = 24 * 3600
 _RESEND = ("message", "retry_after_ms")
 _SHAPES: dict[str, tuple[int, tuple[str, ...]]] = {
     "allowed": (200, ("decided_at",)),
@@ -34,7 +34,8 @@ _NEW_KEY = (*DECISIONS, "mismatch", "no_limit", "too_old")
 _ON_HOLD = ("expired", "conflict", "mismatch", "not_found")
 _POSSIBLE = {
     "charge": _NEW_KEY,
-    "reserve": _NEW_KEY,
+    "reserve": (*_NEW_KEY, "conflict"),
+    "record": ("committed", "voided", "mismatch", "no_limit", "too_old"),
     "commit": ("committed", *_ON_HOLD),
     "extend": ("extended", *_ON_HOLD),
     "release": ("released", "conflict", "mismatch"),
@@ -44,14 +45,15 @@ _POSSIBLE = {
     "usage": ("ok",),
     "holds": ("ok",),
     "get": ("ok", "not_found"),
-    "put": ("ok", "conflict"),
-    "delete": ("ok", "conflict", "not_found"),
-    "grant": ("granted", "not_found"),
+    "put": ("ok", "conflict", "mismatch"),
+    "delete": ("ok", "conflict", "mismatch", "not_found"),
+    "grant": ("granted", "mismatch", "not_found"),
 }
 _FIELDS = {"op", "workspace", "key", "amounts", "ttl_ms"}
+_ECHOED = ("charge", "reserve", "record", "commit", "extend", "release", "lookup", "check", "grant")
 
 
-def judge(attempts: list[Attempt], report: Report) -> Iterator[Attempt]:
+def judge(attempts: list[Attempt], timeline: Timeline, report: Report) -> Iterator[Attempt]:
     """Yields each well-formed call to a workspace, with batches taken apart."""
     for attempt in attempts:
         if attempt.op not in _POSSIBLE:
@@ -60,7 +62,8 @@ def judge(attempts: list[Attempt], report: Report) -> Iterator[Attempt]:
         if attempt.op == "batch":
             yield from _unpack(attempt, report)
         else:
-            _judge_age(attempt, report)
+            _judge_echo(attempt, report)
+            _judge_age(attempt, timeline, report)
             yield attempt
 
 
@@ -70,6 +73,8 @@ def _shaped(attempt: Attempt, report: Report) -> Attempt:
         return attempt
     report.count("statuses")
     code, fields = _SHAPES.get(attempt.status, (0, ()))
+    if attempt.decision == "allowed":
+        fields += ("decided_at",)
     if (
         attempt.code in (code, None)
         and all(field in attempt.answer for field in fields)
@@ -91,6 +96,8 @@ def _unpack(batch: Attempt, report: Report) -> Iterator[Attempt]:
         attempt = replace(batch, op=call["op"], request=call, answer=answer, code=None)
         attempt.resent = batch.resent >> index & 1
         misspelt = bool(call.keys() - _FIELDS)
+        if batch.answered:
+            _judge_echo(attempt, report)
         if batch.answered and not batch.closing:
             report.count("batch", "invalid" if misspelt else None)
         if attempt.answered and misspelt != (attempt.status == "invalid"):
@@ -99,10 +106,21 @@ def _unpack(batch: Attempt, report: Report) -> Iterator[Attempt]:
             yield _shaped(attempt, report)
 
 
-def _judge_age(attempt: Attempt, report: Report) -> None:
-    """A history is too short for a key to be forgotten, so every old key is an unknown one."""
+def _judge_echo(attempt: Attempt, report: Report) -> None:
+    if attempt.op in _ECHOED and attempt.status not in ("lost", "unsent"):
+        report.count("echo", None if attempt.answered else "undecided")
+        echo = [attempt.answer.get(field) for field in ("workspace", "key")]
+        sent = [attempt.request.get(field) for field in ("workspace", "key")]
+        unread = attempt.status == "busy" and echo == [None, None]
+        report.expect("echo", echo == sent or unread, "not the request's", attempt)
+
+
+def _judge_age(attempt: Attempt, timeline: Timeline, report: Report) -> None:
+    """Callers give an old age only to unknown keys, and never one that is near a retention."""
     since = attempt.request.get("first_sent_at")
-    old = since is not None and seconds(since) < attempt.sent - 7 * _DAY_SECONDS
-    if attempt.answered and (old or attempt.status == "too_old"):
-        report.count("too_old")
-        report.expect("too_old", old and attempt.status == "too_old", "age misjudged", attempt)
+    hours = (attempt.sent - seconds(since)) / 3600 if since else 0
+    if attempt.status == "too_old" or (attempt.decision in DECISIONS and hours > 1):
+        retentions = timeline.retention_hours(attempt)
+        report.count("too_old", f"{attempt.decision} at {hours:.0f} h")
+        right = any((hours > kept) == (attempt.status == "too_old") for kept in retentions)
+        report.expect("too_old", right, "age misjudged", attempt)

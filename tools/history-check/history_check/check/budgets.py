@@ -2,11 +2,14 @@
 
 from ..history import Attempt, seconds
 from . import holds
-from .changes import FOREVER
 from .faults import CLOCK_SECONDS
 from .keys import Key, Span
 from .ledger import Ledger, Ledgers
+from .periods import FOREVER
 from .report import Report
+from .spending import Work
+
+_JUST_EXPIRED_SECONDS = 2
 
 
 def judge(ledgers: Ledgers, keys: list[Key], attempts: list[Attempt], report: Report) -> None:
@@ -31,9 +34,9 @@ def judge(ledgers: Ledgers, keys: list[Key], attempts: list[Attempt], report: Re
 
 def _judge_allowed(ledgers: Ledgers, key: Key, report: Report) -> None:
     instants = [key.decided.latest]
-    if "committed" in key.record:
+    if key.record.get("hold") == "committed":
         instants.append(holds.ended(key).latest)
-    for limit in ledgers.capping(*key.record["amounts"]):
+    for limit in ledgers.binding(key.decided, *key.record["amounts"]):
         ledger = ledgers.at(limit, key.decided_at)
         for now in (Span(time, time) for time in instants):
             taken, size = ledger.least_taken(now), ledger.most_limit(now)
@@ -52,7 +55,7 @@ def _judge_denied(
     ledgers: Ledgers, denial: Attempt, amounts: dict[str, int], span: Span, report: Report
 ) -> None:
     named = denial.answer.get("limit")
-    limits = [limit for limit in ledgers.capping(*amounts) if named in (None, limit.name)]
+    limits = [limit for limit in ledgers.binding(span, *amounts) if named in (None, limit.name)]
     full = [ledgers.at(limit, seconds(denial.answer["decided_at"])) for limit in limits]
     spare = [_room(ledger, span) - amounts[ledger.limit.meter] for ledger in full]
     tight = any(-amounts[f.limit.meter] <= s for f, s in zip(full, spare, strict=True))
@@ -62,26 +65,22 @@ def _judge_denied(
     if denial.status == "denied" and full:
         report.count("periods")
         resets_at = denial.answer["resets_at"]
-        right = (seconds(resets_at) if resets_at else FOREVER) == full[0].end
+        right = (seconds(resets_at) if resets_at else FOREVER) in (ledger.end for ledger in full)
         report.expect("periods", right, "resets_at is not the end of the period", denial)
 
 
 def _judge_shortfall(ledgers: Ledgers, key: Key, report: Report) -> None:
-    if "committed" not in key.record:
-        return
-    for commit in holds.causes(key)[:1]:
-        for meter, asked in commit.request.get("amounts", {}).items():
-            held, short = key.record["amounts"][meter], asked > key.record["committed"][meter]
-            if asked > held:
-                report.count("shortfall", "fell short" if short else None)
-            if short:
-                span = holds.ended(key)
-                limits = ledgers.capping(meter)
-                # The hold is in the commit, and the tightest limit took none of the shortfall.
-                own = held + (asked - key.record["committed"][meter] if len(limits) > 1 else 0)
-                room = min(_room(ledgers.at(it, key.decided_at), span) + own for it in limits)
-                if room > 0:
-                    key.breach(report, "shortfall", f"{room} more {meter} fitted", commit)
+    for meter in key.record.get("committed", ()):
+        work = Work.of(key, meter, ledgers.timeline)
+        if work.taken + work.shortfall > work.held:
+            report.count("shortfall", "fell short" if work.shortfall else None)
+        if work.shortfall:
+            admitting = [
+                ledgers.at(it, key.decided_at) for it in ledgers.binding(key.decided, meter)
+            ]
+            excused = max((ledger.most_left_out(work) for ledger in admitting), default=0)
+            if excused < work.shortfall:
+                key.breach(report, "shortfall", f"{work.shortfall - excused} more {meter} fitted")
 
 
 def _judge_check(ledgers: Ledgers, check: Attempt, span: Span, report: Report) -> None:
@@ -90,33 +89,41 @@ def _judge_check(ledgers: Ledgers, check: Attempt, span: Span, report: Report) -
     if check.status == "denied":
         _judge_denied(ledgers, check, amounts, span, report)
         return
-    for limit in ledgers.capping(*amounts):
+    fitted: dict[str, bool] = {}
+    for limit in ledgers.binding(span, *amounts):
         ledger = ledgers.at(limit, seconds(check.answer["decided_at"]))
-        room = ledger.most_limit(span) - ledger.least_taken(span)
-        report.expect("check", amounts[limit.meter] <= room, f"only {room} fitted", check)
-
-
-def _in_force(ledgers: Ledgers, meter: str, span: Span) -> list[set[str]]:
-    return [{change.op for change in limit.during(span)} for limit in ledgers.capping(meter)]
+        spare = ledger.most_limit(span) - ledger.least_taken(span) - amounts[limit.meter]
+        fitted[limit.name] = spare >= 0 or fitted.get(limit.name, False)
+        if spare < ledger.expired(span.earliest) - ledger.expired(
+            span.earliest - _JUST_EXPIRED_SECONDS
+        ):
+            report.count("P8", "allowed on holds just expired")
+    report.expect("check", all(fitted.values()), f"it did not fit every limit: {fitted}", check)
 
 
 def _judge_capped(ledgers: Ledgers, key: Key, report: Report) -> None:
     for meter in key.record["amounts"]:
-        if not any("put" in ops for ops in _in_force(ledgers, meter, key.decided)):
+        if not ledgers.binding(key.decided, meter):
             key.breach(report, "deletes", f"decided while no limit capped {meter}")
 
 
 def _judge_no_limit(ledgers: Ledgers, attempt: Attempt, span: Span, report: Report) -> None:
     meters = attempt.request["amounts"]
     report.count("deletes", "after a delete" if ledgers.capping(*meters) else "on a misspelt meter")
-    capped = all({"put"} in _in_force(ledgers, meter, span) for meter in meters)
-    report.expect("deletes", not capped, "no_limit, while every meter had one", attempt)
+    capped = all(
+        any("delete" not in limit.states(span) for limit in ledgers.binding(span, meter))
+        for meter in meters
+    )
+    promise = "replace" if ledgers.replaced else "deletes"
+    report.expect(promise, not capped, "no_limit, while every meter had one", attempt)
 
 
 def _judge_grant_period(ledgers: Ledgers, grant: Attempt, report: Report) -> None:
-    limit = ledgers.limits[grant.request["name"]]
-    span = next(c.span for c in limit.changes if c.request["key"] == grant.request["key"])
-    first = limit.period(span.earliest - CLOCK_SECONDS)[0]
-    last = limit.period(span.latest + CLOCK_SECONDS)[0]
-    current = last == -FOREVER or first <= seconds(grant.answer["period_start"]) <= last
-    report.expect("grants", current, "granted to another period", grant)
+    for limit in ledgers.limits:
+        for change in limit.changes:
+            if change.request == grant.request:
+                first = limit.calendar.period(change.span.earliest - CLOCK_SECONDS)[0]
+                last = limit.calendar.period(change.span.latest + CLOCK_SECONDS)[0]
+                start = seconds(grant.answer["period_start"])
+                current = last == -FOREVER or first <= start <= last
+                report.expect("grants", current, "granted to another period", grant)

@@ -1,47 +1,36 @@
 """Puts, deletes and grants: their order, their versions and their replays."""
 
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import pairwise
 
-from ..history import Attempt, Json, seconds
+from ..history import Attempt, Json
 from .keys import Span
 from .marks import Causes
+from .periods import FOREVER, Calendar
 from .report import Report
 from .sums import Highest
 
-_PERIOD_SECONDS = {"minute": 60, "hour": 3600, "day": 86_400}
-FOREVER = float("inf")
 _RECENT_CHANGES = 1024
 
 
 @dataclass(frozen=True)
 class Change:
     op: str
+    """The call, or `replace` for a put of another limit under this one's name."""
     request: Json
     answer: Json
     span: Span
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Limit:
-    """A limit in UTC, with its acknowledged changes in order. The first one created it."""
+    """One definition of a name, with its acknowledged changes in order. The first created it."""
 
     name: str
+    meter: str
+    calendar: Calendar
     changes: list[Change]
-
-    @property
-    def meter(self) -> str:
-        return str(self.changes[0].answer["meter"])
-
-    def period(self, time: float) -> tuple[float, float]:
-        put = self.changes[0].request
-        if put["period"] == "lifetime":
-            return -FOREVER, FOREVER
-        length = _PERIOD_SECONDS[put["period"]]
-        anchor = seconds(put["anchor"]) if "anchor" in put else 0
-        start = anchor + (time - anchor) // length * length
-        return start, start + length
 
     def during(self, span: Span) -> list[Change]:
         """The puts and deletes that can have been in force at some instant of it."""
@@ -53,6 +42,9 @@ class Limit:
             if change.span.earliest <= span.latest and end >= span.earliest
         ]
 
+    def states(self, span: Span) -> set[str]:
+        return {change.op for change in self.during(span)}
+
 
 def judge(attempts: list[Attempt], found: Causes, report: Report) -> list[Limit]:
     by_name: dict[str, list[Attempt]] = defaultdict(list)
@@ -60,13 +52,43 @@ def judge(attempts: list[Attempt], found: Causes, report: Report) -> list[Limit]
         if attempt.op in ("put", "delete", "grant", "get"):
             by_name[attempt.request["name"]].append(attempt)
     limits = []
-    for name, own in by_name.items():
-        limit = Limit(name, _changes(own, found, report))
+    for name, calls in by_name.items():
+        own = _without_reused_keys(calls, report)
+        limits += _limits(name, _changes(own, found, report), report)
         _judge_versions(own, report)
         _judge_conditions(own, report)
-        if limit.changes:
-            limits.append(limit)
     return limits
+
+
+def _without_reused_keys(attempts: list[Attempt], report: Report) -> list[Attempt]:
+    """Callers give a key to another change only after the first was acknowledged."""
+    firsts: dict[str | None, Attempt] = {}
+    kept = []
+    for attempt in attempts:
+        first = firsts.setdefault(attempt.request.get("key"), attempt)
+        reused = (attempt.op, attempt.request) != (first.op, first.request)
+        if attempt.answered and (reused or attempt.status == "mismatch"):
+            report.count("mismatch", f"of a {attempt.op}")
+            right = reused and attempt.status == "mismatch"
+            report.expect("mismatch", right, "wrongly matched against its key", first, attempt)
+        if not reused:
+            kept.append(attempt)
+    return kept
+
+
+def _limits(name: str, changes: list[Change], report: Report) -> list[Limit]:
+    limits: dict[tuple[str, Calendar], Limit] = {}
+    current = None
+    for change in changes:
+        if change.op == "put":
+            shape = (change.answer["meter"], Calendar.of(change.request))
+            old, current = current, limits.setdefault(shape, Limit(name, *shape, []))
+            if old and old is not current:
+                report.count("replace")
+                old.changes.append(replace(change, op="replace"))
+        if current:
+            current.changes.append(change)
+    return list(limits.values())
 
 
 def _changes(attempts: list[Attempt], found: Causes, report: Report) -> list[Change]:
@@ -143,7 +165,7 @@ def _judge_sizes(attempts: list[Attempt], seen: dict[int, Attempt], report: Repo
 
 
 def _failed(attempt: Attempt) -> bool:
-    return attempt.refused or attempt.status == "conflict"
+    return attempt.refused or attempt.status in ("conflict", "mismatch")
 
 
 def _judge_conditions(attempts: list[Attempt], report: Report) -> None:

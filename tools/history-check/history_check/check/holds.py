@@ -56,8 +56,10 @@ def freed(key: Key, timeline: Timeline) -> Span:
 def judge(key: Key, report: Report) -> None:
     ending = key.record.get("hold")
     if ending is None:
-        charge = key.decision != "voided" and any(a.op == "charge" for a in key.opening[:1])
+        charge = key.decision != "voided" and any(a.op != "reserve" for a in key.opening[:1])
         _judge_answers(key, "charged" if charge else "never granted", report)
+        if key.decision == "allowed" and any(a.op == "record" for a in key.opening[:1]):
+            _judge_record(key, report)
     elif ending == "open":
         key.breach(report, "expiry", "the hold outlived the run")
     else:
@@ -81,10 +83,10 @@ def _judge_states(key: Key, report: Report) -> None:
     ending = key.record["hold"]
     if ending in _CALL_THAT_ENDS and not causes(key):
         key.breach(report, "P6", f"{ending}, but by no attempt that can have done so")
-    elif ending == "expired" and any(
-        a.op in _CALL_THAT_ENDS.values() and a.status in ("moving", "busy") for a in key.attempts
-    ):
-        report.count("P6", "settlements dropped")
+    elif ending == "expired":
+        statuses = {a.status for a in key.attempts if a.op in _CALL_THAT_ENDS.values()}
+        for status in statuses & {"moving", "busy", "not_found"}:
+            report.count("P6", f"settlements dropped after {status}")
     over = seen_ended(key)
     for attempt in key.attempts:
         seen = _seen(attempt)
@@ -130,8 +132,22 @@ def _judge_commits(key: Key, report: Report) -> None:
         asked = attempt.request.get("amounts") or held
         if any(not min(held[m], asked[m]) <= charged[m] <= asked[m] for m in held):
             key.breach(report, "shortfall", "charged another amount than was asked", attempt)
-        elif attempt.answered:
-            short = attempt.answer.get("shortfall", {})
-            adds_up = all(charged[m] + short.get(m, 0) == asked[m] for m in held)
-            if attempt.answer["amounts"] != charged or not adds_up:
-                key.breach(report, "shortfall", "the answer is not what was charged", attempt)
+        elif attempt.answered and not _adds_up(key, attempt, asked):
+            key.breach(report, "shortfall", "the answer is not what was charged", attempt)
+
+
+def _judge_record(key: Key, report: Report) -> None:
+    report.count("record", "fell short" if "shortfall" in key.record else None)
+    for attempt in [key.closing, *(a for a in key.opening if a.status == "committed")]:
+        if not _adds_up(key, attempt, key.record["amounts"]):
+            key.breach(report, "record", "the answer is not the work that was reported", attempt)
+
+
+def _adds_up(key: Key, attempt: Attempt, asked: dict[str, int]) -> bool:
+    """Whether the answer agrees with the closing lookup, and that with the work."""
+    charged, short = key.record.get("committed", {}), key.record.get("shortfall", {})
+    return (
+        attempt.answer.get("committed", attempt.answer["amounts"]) == charged
+        and attempt.answer.get("shortfall", {}) == short
+        and all(charged.get(meter, 0) + short.get(meter, 0) == n for meter, n in asked.items())
+    )

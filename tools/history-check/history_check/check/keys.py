@@ -9,8 +9,9 @@ from .answers import DECISIONS
 from .faults import BAD_DISKS, CLOCK_SECONDS, CRASHES, RESHAPES, Timeline
 from .report import Report
 
-OPENING = ("charge", "reserve")
+OPENING = ("charge", "reserve", "record")
 SETTLING = ("commit", "release", "extend")
+_UNKNOWN_KEY = ("not_found", "no_limit", "too_old")
 _IMPLY_A_RECORD = (*DECISIONS, "found", "committed", "released", "extended", "expired", "conflict")
 
 
@@ -22,7 +23,7 @@ class Span:
     latest: float
 
 
-@dataclass
+@dataclass(eq=False)
 class Key:
     attempts: list[Attempt]
     closing: Attempt
@@ -51,7 +52,7 @@ class Key:
             able = [a for a in self.attempts if a.op == "release" or _finishes(a)]
         else:
             able = [a for a in self.opening if not _finishes(a)]
-        return [a for a in able if a.in_doubt or a.status in (*DECISIONS, "released")]
+        return [a for a in able if a.in_doubt or a.decision in (*DECISIONS, "released")]
 
     @cached_property
     def known_at(self) -> float:
@@ -108,7 +109,7 @@ def _judge_survival(key: Key, timeline: Timeline, report: Report) -> None:
     if timeline.between(BAD_DISKS, key.known_at, key.closing.sent):
         report.count("P9", "keys outlived a bad disk")
     for attempt in key.attempts:
-        if attempt.sent > key.known_at and attempt.status in ("not_found", "no_limit"):
+        if attempt.sent > key.known_at and attempt.status in _UNKNOWN_KEY:
             promise = "P9" if timeline.between(BAD_DISKS, key.known_at, attempt.ended) else "P2"
             key.breach(report, promise, "an acknowledged key is gone", attempt)
 
@@ -117,6 +118,9 @@ def _judge_refusals(key: Key, report: Report) -> None:
     refused = [a for a in key.opening if a.status in ("moving", "busy")]
     if refused and all(a.refused or _finishes(a) for a in key.opening):
         report.count("P6", "keys dropped after a refusal")
+    if not key.causes:
+        for status in {a.status for a in key.opening}.intersection(_UNKNOWN_KEY):
+            report.count("P6", f"keys dropped after {status}")
     if not key.decision:
         return
     if not key.causes:
@@ -127,26 +131,28 @@ def _judge_refusals(key: Key, report: Report) -> None:
 
 
 def _judge_resends(key: Key, timeline: Timeline, report: Report) -> None:
-    answers = [a for a in key.opening if a.status in DECISIONS]
+    answers = [a for a in key.opening if a.decision in DECISIONS]
     if len(answers) > 1 or (answers and len(key.causes) > 1):
         report.count("replays")
         if key.decision == "allowed":
             report.count("P1")
     firsts = [a for a in answers if not a.answer.get("replayed")]
     if len(firsts) > 1:
-        promise = "P1" if all(a.status == "allowed" for a in firsts) else "replays"
+        promise = "P1" if all(a.decision == "allowed" for a in firsts) else "replays"
         key.breach(report, promise, "decided twice", *firsts)
     elif firsts and firsts[0].sent > key.known_at:
         key.breach(report, "replays", "a repeated answer is not marked", *firsts)
     if len({(a.answer.get("limit"), a.answer.get("resets_at")) for a in answers}) > 1:
         key.breach(report, "replays", "the denials differ", *answers)
+    if answers and answers[0].answer.get("limit") != key.record.get("limit"):
+        key.breach(report, "replays", "the lookup names another limit", answers[0])
 
     for attempt in key.attempts:
         if attempt.op == "lookup" and attempt.status == "found":
             fixed = ("decision", "amounts", "decided_at")
             if any(attempt.answer[field] != key.record[field] for field in fixed):
                 key.breach(report, "P3", "the record changed", attempt)
-        elif attempt.op in OPENING and attempt.status in (*DECISIONS, "mismatch"):
+        elif attempt.op in OPENING and attempt.decision in (*DECISIONS, "mismatch"):
             _judge_resend(key, attempt, timeline, report)
 
 
@@ -165,7 +171,7 @@ def _judge_resend(key: Key, attempt: Attempt, timeline: Timeline, report: Report
         reshaped = timeline.between(RESHAPES, key.known_at, attempt.sent)
         report.count("P3", "after some split or move" if reshaped else None)
     stamp = attempt.answer.get("decided_at", key.record["decided_at"])
-    if attempt.status != key.decision or stamp != key.record["decided_at"]:
+    if attempt.decision != key.decision or stamp != key.record["decided_at"]:
         key.breach(report, "P4" if _finishes(attempt) else "P3", "the decision changed", attempt)
 
 

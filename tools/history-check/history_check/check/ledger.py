@@ -1,19 +1,19 @@
-"""Bounds on a limit's figures in one period, at any time, from the history alone.
-
-Each effect happened somewhere in a span. Counting it from the span's start gives the most that can
-have been taken, and counting it from its end gives the least.
-"""
+"""Bounds on a limit's figures in one period, at any time, from the history alone."""
 
 from bisect import bisect_right
-from collections import defaultdict
-from dataclasses import dataclass
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+from functools import cached_property
 
-from ..history import seconds
-from . import holds
-from .changes import FOREVER, Change, Limit
+from ..history import Attempt, Json, seconds
+from .changes import Change, Limit
 from .faults import CLOCK_SECONDS, Timeline
 from .keys import Key, Span
-from .sums import Total
+from .periods import FOREVER
+from .spending import Spending, Work
+from .sums import Highest, Total
+
+_Period = tuple[Limit, tuple[float, float]]
 
 
 @dataclass(frozen=True)
@@ -25,10 +25,21 @@ class Size:
     asked: int
     """The size and the grants, which is the limit unless a cut stopped above it."""
     change: Change
+    is_raise: bool = False
 
     @property
     def is_cut(self) -> bool:
         return self.least > self.asked
+
+
+@dataclass
+class Evidence:
+    """What the history has on one period of a limit."""
+
+    keys: list[Key] = field(default_factory=list)
+    doubtful: list[Key] = field(default_factory=list)
+    """Decided while the limit was replaced, so they may count on the other one."""
+    overages: list[tuple[float, int]] = field(default_factory=list)
 
 
 class Ledger:
@@ -36,65 +47,55 @@ class Ledger:
         self,
         limit: Limit,
         period: tuple[float, float],
-        keys: list[Key],
+        evidence: Evidence,
         timeline: Timeline,
         shares_meter: bool,
     ) -> None:
         self.limit = limit
         self.start, self.end = period
-        charges: list[tuple[Span, int]] = []
-        shortfalls: list[tuple[Span, int]] = []
-        reservations: list[tuple[Span, Span, int, int]] = []
-        for key in keys:
-            amount = key.record["amounts"][limit.meter]
-            if "hold" in key.record:
-                committed = key.record.get("committed", {}).get(limit.meter, 0)
-                ended = holds.freed(key, timeline)
-                reservations.append((key.decided, ended, amount, committed))
-                shortfalls.append((ended, key.record.get("shortfall", {}).get(limit.meter, 0)))
-            else:
-                charges.append((key.decided, amount))
-        spent = charges + [(ended, committed) for _, ended, _, committed in reservations]
-        self.least_used = Total((span.latest, amount) for span, amount in spent).by
-        work = spent + shortfalls
-        self.least_work = Total((span.latest, amount) for span, amount in work).by
-        self.most_work = Total((span.earliest, amount) for span, amount in work).by
-        # A shortfall may be another limit's, and this one may have taken some of it.
-        usable = work if shares_meter else spent
-        self.most_used = Total((span.earliest, amount) for span, amount in usable).by
-        self._opened = Total((opened.earliest, held) for opened, _, held, _ in reservations).by
-        self._closed = Total((ended.latest, held) for _, ended, held, _ in reservations).by
-        self.quiet_from = max([self.end, *(ended.latest for _, ended, _, _ in reservations)])
-
-        taken = [(span.latest, amount) for span, amount in charges]
-        self._returns: list[tuple[float, float, int]] = []
-        for opened, ended, held, committed in reservations:
-            taken.append((opened.latest, held))
-            if committed >= held:
-                taken.append((max(opened.latest, ended.latest), committed - held))
-            else:
-                returned = max(opened.latest, ended.earliest)
-                taken.append((returned, committed - held))
-                self._returns.append((returned, opened.latest, held - committed))
-        self._returns.sort()
-        self._taken = Total(taken).by
+        self.keys = set(evidence.keys)
+        self._all_keys = evidence.keys + evidence.doubtful
+        self._shares_meter = shares_meter
+        self._overage_seen = Highest(evidence.overages).before
+        least = Spending(evidence.keys, limit.meter, timeline)
+        most = Spending(self._all_keys, limit.meter, timeline) if evidence.doubtful else least
+        self._most = most
+        self.least_used, self.least_work = least.least_used, least.least_work
+        self.least_taken, self.expired = least.least_taken, least.expired
+        self.most_work, self.most_held = most.most_work, most.most_held
+        self.quiet_from = max([self.end, *most.hold_ends])
         self._sizes = self._fold(limit.changes)
         self._superseded = [size.change.span.latest for size in self._sizes[1:]]
         self._proposed = [size.change.span.earliest for size in self._sizes]
 
-    def most_held(self, span: Span) -> int:
-        """Every hold that can have been open at some moment of the span."""
-        return self._opened(span.latest) - self._closed(span.earliest)
+    def most_used(self, time: float) -> int:
+        if self._shares_meter:
+            # A shortfall may be another limit's, so only reads tell what this one left out.
+            return self.most_work(time) - self._overage_seen(time)
+        return self._most.most_used(time)
 
     def most_taken(self, span: Span) -> int:
         return self.most_used(span.latest) + self.most_held(span)
 
-    def least_taken(self, span: Span) -> int:
-        """What was surely used or held all through the span."""
-        first = bisect_right(self._returns, (span.earliest, FOREVER, 0))
-        last = bisect_right(self._returns, (span.latest, FOREVER, 0))
-        returns = self._returns[first:last]
-        return self._taken(span.earliest) - sum(n for _, at, n in returns if at <= span.earliest)
+    def most_left_out(self, work: Work) -> int:
+        """How much of that work can have failed to fit this limit."""
+        span = work.span
+        if self._shares_meter:
+            wanted = self.most_work(span.latest) - self._overage_seen(span.earliest)
+        else:
+            wanted = self.most_used(span.latest) + work.shortfall
+        # Its own hold is in the work, and must not count a second time.
+        beyond = wanted + self.most_held(span) - work.held - self.least_limit(span)
+        return max(0, min(work.shortfall, beyond))
+
+    @cached_property
+    def most_overage(self) -> Total:
+        short = (work for work in self._most.work if work.shortfall)
+        return Total((work.span.earliest, self.most_left_out(work)) for work in short)
+
+    def work_by_key(self) -> dict[Key, int]:
+        pairs = zip(self._all_keys, self._most.work, strict=True)
+        return {key: work.taken + work.shortfall for key, work in pairs}
 
     def sizes(self, span: Span) -> list[Size]:
         first = bisect_right(self._superseded, span.earliest)
@@ -118,7 +119,7 @@ class Ledger:
                     granted += amount
                     least, most = last.least + amount, last.most + amount
                     sizes.append(Size(least, most, last.asked + amount, change))
-            elif change.op == "delete":
+            elif change.op != "put":
                 sizes.append(Size(0, last.most, last.asked, change))
             elif span.earliest < self.end + CLOCK_SECONDS:
                 asked = change.request["limit"] + granted
@@ -129,30 +130,62 @@ class Ledger:
                     least, most = max(least, last.least), max(asked, last.most)
                 if span.latest > self.end - CLOCK_SECONDS:
                     least, most = min(least, last.least), max(most, last.most)
-                sizes.append(Size(least, most, asked, change))
+                sizes.append(Size(least, most, asked, change, is_raise=asked >= last.asked))
         return sizes
 
 
 class Ledgers:
     """Those of one workspace."""
 
-    def __init__(self, limits: list[Limit], keys: list[Key], timeline: Timeline) -> None:
-        self.limits = {limit.name: limit for limit in limits}
-        self._timeline = timeline
-        self._ledgers: dict[tuple[str, float], Ledger] = {}
-        self._keys: dict[tuple[str, float], list[Key]] = defaultdict(list)
+    def __init__(
+        self, limits: list[Limit], keys: list[Key], attempts: list[Attempt], timeline: Timeline
+    ) -> None:
+        self.limits = limits
+        self.replaced = [name for name, n in Counter(it.name for it in limits).items() if n > 1]
+        self.timeline = timeline
+        self._ledgers: dict[_Period, Ledger] = {}
+        self._evidence: dict[_Period, Evidence] = defaultdict(Evidence)
         for key in keys:
             if key.decision == "allowed":
-                for limit in self.capping(*key.record["amounts"]):
-                    self._keys[limit.name, limit.period(key.decided_at)[0]].append(key)
+                binding = self.binding(key.decided, *key.record["amounts"])
+                for limit in binding:
+                    evidence = self._evidence[limit, limit.calendar.period(key.decided_at)]
+                    sure = sum(other.name == limit.name for other in binding) == 1
+                    (evidence.keys if sure else evidence.doubtful).append(key)
+        for attempt in attempts:
+            for row in attempt.answer.get("usage", ()):
+                if period := self._period_of(row):
+                    self._evidence[period].overages.append((attempt.ended, row["overage"]))
 
     def capping(self, *meters: str) -> list[Limit]:
-        return [limit for limit in self.limits.values() if limit.meter in meters]
+        return [limit for limit in self.limits if limit.meter in meters]
+
+    def binding(self, span: Span, *meters: str) -> list[Limit]:
+        """Those that can have been in force at some instant of the span."""
+        return [limit for limit in self.capping(*meters) if "put" in limit.states(span)]
 
     def at(self, limit: Limit, time: float) -> Ledger:
-        period = limit.period(time)
-        name = (limit.name, period[0])
-        if name not in self._ledgers:
-            shared = len(self.capping(limit.meter)) > 1
-            self._ledgers[name] = Ledger(limit, period, self._keys[name], self._timeline, shared)
-        return self._ledgers[name]
+        return self._ledger((limit, limit.calendar.period(time)))
+
+    def of(self, row: Json) -> Ledger | None:
+        """None if no limit of the row's name has a period with its bounds."""
+        period = self._period_of(row)
+        return self._ledger(period) if period else None
+
+    def all(self) -> list[Ledger]:
+        return [self._ledger(period) for period in list(self._evidence)]
+
+    def _period_of(self, row: Json) -> _Period | None:
+        start = seconds(row["period_start"])
+        bounds = (start, seconds(row["period_end"])) if row["period_end"] else (-FOREVER, FOREVER)
+        for limit in self.limits:
+            if limit.name == row["name"] and limit.calendar.period(start) == bounds:
+                return limit, bounds
+        return None
+
+    def _ledger(self, period: _Period) -> Ledger:
+        if period not in self._ledgers:
+            limit, evidence = period[0], self._evidence[period]
+            shared = any(other.name != limit.name for other in self.capping(limit.meter))
+            self._ledgers[period] = Ledger(*period, evidence, self.timeline, shared)
+        return self._ledgers[period]

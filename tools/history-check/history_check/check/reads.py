@@ -5,10 +5,10 @@ from dataclasses import dataclass
 
 from ..history import Attempt, Json, seconds
 from . import holds
-from .changes import FOREVER
 from .faults import CLOCK_SECONDS
 from .keys import OPENING, Key, Span
 from .ledger import Ledger, Ledgers
+from .periods import FOREVER
 from .report import Report
 from .sums import Highest
 
@@ -39,21 +39,23 @@ def judge(ledgers: Ledgers, keys: list[Key], attempts: list[Attempt], report: Re
     for attempt in attempts:
         _judge_presence(ledgers, attempt, report)
         for row in attempt.answer.get("usage", ()):
-            limit = ledgers.limits[row["name"]]
-            end = seconds(row["period_end"]) if row["period_end"] else FOREVER
-            read = Read(attempt, row, ledgers.at(limit, end - 1), report)
+            if not (ledger := ledgers.of(row)):
+                report.breach("periods", f"{row['name']} has no such period", [attempt])
+                continue
+            read = Read(attempt, row, ledger, report)
             by_ledger[read.ledger].append(read)
-            _judge_period(read, end)
+            _judge_period(read)
             _judge_figures(read)
             _judge_limit(read)
             _judge_final(read)
             if key := by_name.get(attempt.request.get("key")):
                 _judge_own_charge(read, key)
     for reads in by_ledger.values():
-        highest = Highest((read.attempt.ended, read.row["used"]) for read in reads)
-        for read in reads:
-            earlier = highest.before(read.attempt.sent)
-            read.within("P7", "used, after earlier reads,", read.row["used"], earlier, FOREVER)
+        for promise, figure in (("P7", "used"), ("overage", "overage")):
+            highest = Highest((read.attempt.ended, read.row[figure]) for read in reads)
+            for read in reads:
+                earlier = highest.before(read.attempt.sent)
+                read.within(promise, f"{figure}, read again,", read.row[figure], earlier, FOREVER)
 
 
 def _judge_presence(ledgers: Ledgers, attempt: Attempt, report: Report) -> None:
@@ -65,44 +67,59 @@ def _judge_presence(ledgers: Ledgers, attempt: Attempt, report: Report) -> None:
         report.count("include_usage", "usage_error" if "usage_error" in attempt.answer else None)
         given = "usage" in attempt.answer or "usage_error" in attempt.answer
         report.expect("include_usage", given, "no usage came back", attempt)
-    if "usage" in attempt.answer:
+    if "usage" in attempt.answer and "ended_from" not in attempt.request:
+        _judge_live(ledgers, attempt, report)
         _judge_deleted(ledgers, attempt, report)
-        listed = {row["name"] for row in attempt.answer["usage"] if not row.get("deleted")}
-        for name, limit in ledgers.limits.items():
-            ops = {change.op for change in limit.during(Span(attempt.sent, attempt.ended))}
-            right = ("put" if name in listed else "delete") in ops
-            report.expect("deletes", right, f"{name} is wrongly listed or left out", attempt)
+
+
+def _judge_live(ledgers: Ledgers, attempt: Attempt, report: Report) -> None:
+    span = Span(attempt.sent, attempt.ended)
+    live = [row for row in attempt.answer["usage"] if not row.get("deleted")]
+    names = {row["name"] for row in live}
+    promise = "replace" if ledgers.replaced else "deletes"
+    report.expect(promise, len(names) == len(live), "a limit is listed twice", attempt)
+    for ledger in filter(None, map(ledgers.of, live)):
+        right = "put" in ledger.limit.states(span)
+        report.expect(promise, right, f"{ledger.limit.name} is listed, but gone", attempt)
+    for name in {limit.name for limit in ledgers.limits} - names:
+        right = any("delete" in it.states(span) for it in ledgers.limits if it.name == name)
+        report.expect(promise, right, f"{name} is left out", attempt)
 
 
 def _judge_deleted(ledgers: Ledgers, attempt: Attempt, report: Report) -> None:
-    rows = attempt.answer["usage"]
-    names = {row["name"] for row in rows}
-    report.expect("deletes", len(names) == len(rows), "a limit is listed twice", attempt)
+    rows, span = attempt.answer["usage"], Span(attempt.sent, attempt.ended)
+    deleted = [row for row in rows if row.get("deleted")]
     if "include_deleted" not in attempt.request:
-        unasked = any(row.get("deleted") for row in rows)
-        report.expect("deletes", not unasked, "a deleted limit is listed unasked", attempt)
+        report.expect("deletes", not deleted, "a deleted limit is listed unasked", attempt)
         return
-    for row in rows:
-        if row.get("deleted"):
-            report.count("deletes", "read while deleted")
-    span = Span(attempt.sent, attempt.ended)
-    for name in ledgers.limits.keys() - names:
-        ledger = ledgers.at(ledgers.limits[name], attempt.sent - CLOCK_SECONDS)
-        if attempt.ended + CLOCK_SECONDS < ledger.end:
-            unused = not ledger.least_taken(span)
-            report.expect("deletes", unused, f"{name} has usage, but is left out", attempt)
+    for ledger in filter(None, map(ledgers.of, deleted)):
+        report.count("deletes", "read while deleted")
+        gone = ledger.limit.states(span) != {"put"}
+        report.expect("deletes", gone, "a live limit is called deleted", attempt)
+    listed = [ledger.limit for ledger in filter(None, map(ledgers.of, rows))]
+    report.expect("deletes", len(set(listed)) == len(listed), "a limit is listed twice", attempt)
+    first, last = _moments(attempt)
+    for limit in ledgers.limits:
+        if limit not in listed and last < (ledger := ledgers.at(limit, first)).end:
+            unused = not ledger.least_taken(span) and not ledger.least_work(span.earliest)
+            report.expect("deletes", unused, f"{limit.name} has usage, but is left out", attempt)
 
 
-def _judge_period(read: Read, end: float) -> None:
-    ledger, attempt = read.ledger, read.attempt
-    first, last = attempt.sent - CLOCK_SECONDS, attempt.ended + CLOCK_SECONDS
+def _moments(attempt: Attempt) -> tuple[float, float]:
+    """The earliest and the latest instant whose period the read may show."""
     if "at" in attempt.request:
-        first = last = seconds(attempt.request["at"])
-    if ledger.end < FOREVER or end < FOREVER:
-        read.report.count("periods")
-        bounds = (seconds(read.row["period_start"]), end) == (ledger.start, ledger.end)
-        right = bounds and ledger.start <= last and first < ledger.end
-        read.report.expect("periods", right, f"{read.row['name']}: another period", attempt)
+        return seconds(attempt.request["at"]), seconds(attempt.request["at"])
+    return attempt.sent - CLOCK_SECONDS, attempt.ended + CLOCK_SECONDS
+
+
+def _judge_period(read: Read) -> None:
+    ledger, attempt = read.ledger, read.attempt
+    if ledger.end < FOREVER and "ended_from" not in attempt.request:
+        zone = ledger.limit.calendar.zone.key
+        read.report.count("periods", None if zone == "UTC" else "in other zones")
+        first, last = _moments(attempt)
+        right = ledger.start <= last and first < ledger.end
+        read.report.expect("periods", right, f"{ledger.limit.name}: another period", attempt)
 
 
 def _judge_figures(read: Read) -> None:
@@ -114,7 +131,9 @@ def _judge_figures(read: Read) -> None:
     read.within("P7", "used + held", used + held, ledger.least_taken(span), FOREVER)
     work, known_at = used + row["overage"], FOREVER if row["final"] else span.earliest
     least, most = ledger.least_work(known_at), ledger.most_work(span.latest)
-    read.within("shortfall", "used + overage", work, least, most)
+    read.report.count("overage", "above 0" if row["overage"] else None)
+    read.within("overage", "used + overage", work, least, most)
+    read.within("overage", "overage", row["overage"], 0, ledger.most_overage.by(span.latest))
     read.within("expiry", "held", held, 0, ledger.most_held(span))
     read.within("P5", "used + held", used + held, 0, row["limit"])
     remaining = row["limit"] - used - held
@@ -127,7 +146,7 @@ def _judge_limit(read: Read) -> None:
     promise = "grants" if sizes[0].change.op == "grant" else "changes"
     if any(size.is_cut for size in sizes):
         promise = "cuts"
-        read.report.count(promise)
+        read.report.count(promise, "after a raise" if sizes[0].is_raise else None)
     if ledger.end > ledger.limit.changes[0].span.latest:
         read.within(
             promise, "limit", row["limit"], ledger.least_limit(span), ledger.most_limit(span)
@@ -137,7 +156,7 @@ def _judge_limit(read: Read) -> None:
     if ledger.end == FOREVER:
         # A lifetime's grants never lapse, so what a cut aims at includes them.
         aims = [size.asked for size in sizes]
-    elif "at" not in read.attempt.request:
+    elif read.attempt.request.keys().isdisjoint(("at", "ended_from")):
         aims = [c.request["limit"] for c in ledger.limit.during(span) if c.op == "put"]
     else:
         return
@@ -159,12 +178,15 @@ def _judge_final(read: Read) -> None:
 
 def _judge_own_charge(read: Read, key: Key) -> None:
     ledger, attempt, meter = read.ledger, read.attempt, read.ledger.limit.meter
+    if key not in ledger.keys:
+        return
     if attempt.op in OPENING and attempt.status == "allowed" and "hold" not in key.record:
         own, known_at = key.record["amounts"].get(meter, 0), key.decided.latest
     elif attempt.status == "committed" and "committed" in key.record:
-        own, known_at = key.record["committed"].get(meter, 0), holds.ended(key).latest
+        span = holds.ended(key) if "hold" in key.record else key.decided
+        own, known_at = key.record["committed"].get(meter, 0), span.latest
     else:
         return
-    if known_at > attempt.sent and ledger.start <= key.decided_at < ledger.end:
+    if known_at > attempt.sent:
         least = ledger.least_used(attempt.sent) + own
         read.within("include_usage", "used", read.row["used"], least, FOREVER)

@@ -3,6 +3,7 @@
 import http.client
 import json
 import random
+import subprocess
 import threading
 import time
 from pathlib import Path
@@ -24,6 +25,7 @@ _ROUTES = {
     "ready": ("GET", "/health/ready"),
 }
 PATIENCE_SECONDS = 120
+_BATCH = 500
 
 
 class Journal:
@@ -94,6 +96,34 @@ class Caller:
             time.sleep(0.05)
             attempt = self.send(op, request, 3)
         return attempt
+
+    def insist_on_each(self, calls: list[Json]) -> list[Json]:
+        """Sends them in batches. Returns the answers that came in time, in any order."""
+        answered = []
+        deadline = time.monotonic() + PATIENCE_SECONDS
+        while calls and time.monotonic() < deadline:
+            batch, calls = calls[:_BATCH], calls[_BATCH:]
+            answers = self.insist("batch", {"requests": batch}).answer.get("answers", [])
+            for call, answer in zip(batch, answers, strict=False):
+                if answer["status"] in ("moving", "busy", "unknown"):
+                    calls.append(call)
+                else:
+                    answered.append(answer)
+        return answered
+
+    def export(self, launcher: Path, first: str, last: str) -> None:
+        """Runs the command line's export of the periods that ended between two instants."""
+        urls = ",".join(f"http://{node}" for node in self.nodes)
+        sent = time.time()
+        options = ["--json", f"--url={urls}", "--ended-between", first, last]
+        run = subprocess.run([launcher, "export", *options], capture_output=True, check=False)
+        answer = {"status": "failed", "message": run.stderr.decode()}
+        if run.returncode == 0:
+            answer = {"status": "ok"} | _parse(run.stdout)
+        window = {"ended_from": first, "ended_before": last}
+        self._journal.write(
+            Attempt("export", window, sent, time.time(), answer, closing=self._closing)
+        )
 
 
 def _parse(body: bytes) -> Json:

@@ -2,12 +2,13 @@
 
 import time
 from collections.abc import Iterable
+from itertools import pairwise
+from pathlib import Path
 
 from ..history import Attempt, Json, instant
-from .caller import PATIENCE_SECONDS, Caller
+from .caller import Caller
 from .workspaces import CONTESTED, WORKSPACES
 
-_BATCH = 500
 _RECENT_CHANGES = 1024
 
 
@@ -15,7 +16,7 @@ def keys_of(attempts: Iterable[Attempt]) -> set[tuple[str, str]]:
     return {
         (request["workspace"], request["key"])
         for attempt in attempts
-        if attempt.op in ("charge", "reserve", "release", "batch")
+        if attempt.op in ("charge", "reserve", "record", "release", "batch")
         for request in attempt.request.get("requests", [attempt.request])
     }
 
@@ -25,6 +26,7 @@ def close(caller: Caller, keys: set[tuple[str, str]], first_puts: list[Json], be
     _resend_late(caller, first_puts)
     _read_every_period(caller, began)
     _look_up(caller, _spend_the_rest(caller))
+    time.sleep(2)  # So that the reads reach the period of the last charge.
     _read_every_period(caller, began)
     caller.insist("get", CONTESTED)
     for workspace in WORKSPACES:
@@ -32,15 +34,16 @@ def close(caller: Caller, keys: set[tuple[str, str]], first_puts: list[Json], be
             caller.insist("get", {"workspace": workspace.name, "name": limit.name})
 
 
+def invoice(caller: Caller, launcher: Path, rollover: int) -> None:
+    """Consecutive windows that meet where periods end. The last has periods that are not over."""
+    now = int(time.time())
+    edges = [edge for edge in (rollover - 100, rollover, rollover + 60) if edge < now - 15]
+    for first, last in pairwise([*edges, now - 15, now + 120]):
+        caller.export(launcher, instant(first), instant(last))
+
+
 def _look_up(caller: Caller, keys: list[tuple[str, str]]) -> None:
-    calls = [{"op": "lookup", "workspace": workspace, "key": key} for workspace, key in keys]
-    deadline = time.monotonic() + PATIENCE_SECONDS
-    while calls and time.monotonic() < deadline:
-        batch, calls = calls[:_BATCH], calls[_BATCH:]
-        answers = caller.insist("batch", {"requests": batch}).answer.get("answers", [])
-        for call, answer in zip(batch, answers, strict=False):
-            if answer["status"] in ("moving", "busy", "unknown"):
-                calls.append(call)
+    caller.insist_on_each([{"op": "lookup", "workspace": w, "key": key} for w, key in keys])
 
 
 def _resend_late(caller: Caller, first_puts: list[Json]) -> None:
@@ -58,7 +61,9 @@ def _read_every_period(caller: Caller, began: float) -> None:
     now = int(time.time()) - 1
     for workspace in WORKSPACES:
         for at in (*range(int(began), now, 60), now):
-            caller.insist("usage", {"workspace": workspace.name, "at": instant(at)})
+            caller.insist(
+                "usage", {"workspace": workspace.name, "at": instant(at), "include_deleted": "true"}
+            )
 
 
 def _spend_the_rest(caller: Caller) -> list[tuple[str, str]]:

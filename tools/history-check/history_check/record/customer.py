@@ -12,6 +12,10 @@ _REMEMBERED = 500
 _BATCH = 1000
 
 
+def _key(request: Json) -> Json:
+    return {"workspace": request["workspace"], "key": request["key"]}
+
+
 class Customer:
     def __init__(self, name: str, caller: Caller, hedges: Executor) -> None:
         self._name = name
@@ -27,6 +31,8 @@ class Customer:
         weights = {
             self._charge: 25,
             self._reserve: 30,
+            self._record: 8,
+            self._backdate: 1,
             self._batch: 4,
             self._check: 6,
             self._read: 10,
@@ -89,14 +95,14 @@ class Customer:
         """The last attempt. A key that is dropped after a refusal must never be charged."""
         if self._chance(0.3):
             request = request | {"first_sent_at": instant(int(time.time()))}
-        finish = request | {"finish_only": True}
+        finish = request if op == "record" else request | {"finish_only": True}
         if self._chance(0.2):
             attempt = self._race((op, request), (op, self._random.choice((request, finish))))
         else:
             attempt = self._send(op, request)
         while not attempt.answered and self._chance(0.5 if attempt.refused else 0.9):
             attempt = self._send(op, finish if self._chance(0.3) else request)
-        if attempt.status in ("allowed", "denied", "voided"):
+        if attempt.decision in ("allowed", "denied", "voided"):
             self._remember(op, request)
         return attempt
 
@@ -104,18 +110,44 @@ class Customer:
         if not workspace.holds_only:
             self._decide("charge", self._new(workspace))
 
+    def _record(self, workspace: Workspace) -> None:
+        if workspace.holds_only:
+            return
+        request = self._new(workspace)
+        if self._chance(0.05):
+            self._race(("record", request), ("release", _key(request)))
+        else:
+            self._decide("record", request)
+
+    def _backdate(self, workspace: Workspace) -> None:
+        """A key that is too old for the default retention, but not for the longer one."""
+        if not workspace.holds_only:
+            since = {"first_sent_at": instant(int(time.time()) - 48 * 3600)}
+            self._send(self._random.choice(("charge", "record")), self._new(workspace) | since)
+
+    def _owner(self) -> Json:
+        return self._random.choice(({}, {"owner": ""}, {"owner": "a"}, {"owner": "ä" * 32}))
+
     def _ttl(self, workspace: Workspace) -> Json:
         choices = (LONGEST_TTL_MS,) if workspace.tidy else (1, 30, 300, 1500, LONGEST_TTL_MS)
         return {"ttl_ms": self._random.choice(choices)}
 
     def _reserve(self, workspace: Workspace) -> None:
-        request = self._new(workspace) | self._ttl(workspace)
-        key = {"workspace": workspace.name, "key": request["key"]}
+        unowned = self._new(workspace) | self._ttl(workspace)
+        request, key = unowned | self._owner(), _key(unowned)
         if self._chance(0.05):
             self._race(("reserve", request), ("release", key))
             return
-        if self._decide("reserve", request).status != "allowed" and self._chance(0.9):
+        if not workspace.tidy and not workspace.holds_only and self._chance(0.05):
+            self._race(("reserve", request), ("commit", key))
             return
+        if self._chance(0.1):
+            self._race(("reserve", request), ("reserve", unowned | self._owner()))
+        status = self._decide("reserve", request).status
+        if status not in ("allowed", "conflict") and self._chance(0.9):
+            return
+        if self._chance(0.1):
+            self._send("reserve", unowned | self._owner() | {"finish_only": self._chance(0.5)})
         time.sleep(self._random.choice((0, 0, 0.005, 0.04)))
         if self._chance(0.2):
             self._settle("extend", key | self._ttl(workspace))
@@ -145,7 +177,7 @@ class Customer:
             if not workspace.tidy and (workspace.holds_only or self._chance(0.3)):
                 calls.append({"op": "reserve"} | call | self._ttl(workspace))
             elif not workspace.holds_only:
-                calls.append({"op": "charge"} | call)
+                calls.append({"op": "record" if self._chance(0.2) else "charge"} | call)
         if not calls:
             return
         calls.append(self._random.choice(calls))
@@ -159,10 +191,11 @@ class Customer:
         self._send("check", {"workspace": workspace.name, "amounts": self._amounts(workspace)})
 
     def _read(self, workspace: Workspace) -> None:
-        at = {"at": instant(int(time.time()) - self._random.choice((3, 10, 60)))}
-        self._caller.send(
-            "usage", {"workspace": workspace.name} | (at if self._chance(0.3) else {}), 3
-        )
+        past = int(time.time()) - self._random.choice((3, 10, 60))
+        window = {"ended_from": instant(past - 90), "ended_before": instant(past)}
+        periods = self._random.choices([{}, {"at": instant(past)}, window], (7, 3, 1))[0]
+        deleted = {"include_deleted": "true"} if self._chance(0.3) else {}
+        self._caller.send("usage", {"workspace": workspace.name} | periods | deleted, 3)
 
     def _list(self, workspace: Workspace) -> None:
         self._caller.send("holds", {"workspace": workspace.name, "page_size": 1000}, 3)
@@ -171,13 +204,17 @@ class Customer:
         if not self._earlier:
             return
         op, request = self._random.choice(self._earlier[self._random.choice((0, -5)) :])
-        key = {"workspace": request["workspace"], "key": request["key"]}
+        key = _key(request)
         ways = [(op, request), (op, request), ("lookup", key)]
-        if op in ("charge", "reserve"):
+        if op in ("charge", "reserve", "record"):
             other = {meter: amount + 1 for meter, amount in request["amounts"].items()}
-            ways += [(op, request | {"finish_only": True}), (op, request | {"amounts": other})]
-            ways += [("release", key)]
-        if op == "charge":
+            ways += [(op, request | {"amounts": other}), ("release", key)]
+            same = key | {"amounts": request["amounts"]}
+            if op == "record":
+                ways += [("charge", same)]
+            else:
+                ways += [(op, request | {"finish_only": True}), ("record", same)]
+        if op in ("charge", "record"):
             ways += [("reserve", request), ("commit", key)]
             if self._chance(0.1):
                 long_ago = instant(int(time.time()) - 30 * 24 * 3600)

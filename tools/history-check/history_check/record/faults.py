@@ -4,6 +4,7 @@ import random
 import shutil
 import signal
 import time
+from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 
@@ -15,6 +16,8 @@ from .workspaces import WORKSPACES
 # A node hides a refusal for two seconds, so only a longer stall reaches its callers.
 _STALL = {"stall_ms": 3500}
 _MOST_WAYS = 16
+_HOUR_MS = 3_600_000
+_LONGER_RETENTION = "--retention-hours=72"
 
 
 class Faults:
@@ -81,6 +84,24 @@ class Faults:
         offset = self._random.choice((700, 5_000, 90_000, 3 * 86_400_000))
         return self._control("skew", {"ms": offset * self._random.choice((-1, 1))})
 
+    def clocks_ahead(self) -> str:
+        """For longer than the five seconds after which a smaller jump would be followed."""
+        request = {"ms": self._random.choice((2, 72, 24 * 365)) * _HOUR_MS, "for_ms": 8000}
+        for node in self._nodes:
+            self._caller.send("testing/skew", request, node=node.address)
+        time.sleep(request["for_ms"] / 1000)
+        return f"every node {request}"
+
+    def retention(self) -> str:
+        """Raises it on one node, which raises it for all, or takes that back."""
+        for node in self._nodes:
+            if _LONGER_RETENTION in node.command:
+                node.command.remove(_LONGER_RETENTION)
+                return self._restart([node], lambda: None) + " back to 24"
+        node = self._any()
+        node.command.append(_LONGER_RETENTION)
+        return self._restart([node], lambda: None) + " up to 72"
+
     def _copy(self) -> Path:
         return self._copied.data.with_suffix(".old")
 
@@ -104,12 +125,40 @@ class Faults:
         node = self._any()
         return self._restart([node], lambda: shutil.rmtree(node.data))
 
+    def _file(self, folder: Path) -> Path:
+        """Each kind is as likely, however many segments the log has."""
+        kinds = defaultdict(list)
+        for file in sorted(folder.iterdir()):
+            if file.name != ".lock" and file.suffix != ".draft":
+                kinds[file.name.partition("-")[:2]].append(file)
+        return self._random.choice(self._random.choice(list(kinds.values())))
+
+    def lost_file(self) -> str:
+        node = self._any()
+        stop([node])
+        file = self._file(node.data)
+        file.unlink()
+        node.start()
+        return f"{node.name} {file.name}"
+
+    def vanished_file(self) -> str:
+        """Deleted under a running node, which is killed before or after it can notice."""
+        node = self._any()
+        file = self._file(node.data)
+        file.unlink(missing_ok=True)
+        self._linger()
+        return f"{self._restart([node], lambda: None)} {file.name}"
+
+    def old_file(self) -> str:
+        file = self._file(self._copy())
+        restored = self._restart([self._copied], lambda: shutil.copy(file, self._copied.data))
+        return f"{restored} {file.name}"
+
     def damaged_disk(self) -> str:
         node = self._any()
 
         def rot() -> None:
-            files = sorted(f for f in node.data.rglob("*") if f.is_file() and f.stat().st_size)
-            file = self._random.choice(files)
+            file = self._file(node.data)
             content = bytearray(file.read_bytes())
             content[self._random.randrange(len(content.rstrip(b"\0")) or 1)] ^= 0x10
             file.write_bytes(content)
@@ -162,6 +211,11 @@ FAULTS: dict[str, Callable[[Faults], str]] = {
     "pause": Faults.pause,
     "cut_off": Faults.cut_off,
     "wrong_clock": Faults.wrong_clock,
+    "clocks_ahead": Faults.clocks_ahead,
+    "retention": Faults.retention,
+    "lost_file": Faults.lost_file,
+    "vanished_file": Faults.vanished_file,
+    "old_file": Faults.old_file,
     "old_disk": Faults.old_disk,
     "empty_disk": Faults.empty_disk,
     "damaged_disk": Faults.damaged_disk,

@@ -12,13 +12,14 @@ from multiprocessing.synchronize import Event
 from pathlib import Path
 
 from .. import history
-from ..history import Fault, instant
+from ..history import Fault, Json, instant
+from .abandoner import Abandoner
 from .caller import Caller, Journal
-from .closing import close, keys_of
+from .closing import close, invoice, keys_of
 from .cluster import Cluster, NotRecovered
 from .customer import Customer
 from .faults import FAULTS, Faults
-from .steward import Steward, definition
+from .steward import Steward
 from .workspaces import CONTESTED, LONGEST_TTL_MS, WORKSPACES
 
 _THREADS = 8
@@ -61,10 +62,15 @@ class _Session:
         self._faults = Faults(settings.seed, cluster, self._caller)
         self._began = time.time()
         # So that even a short run sees a minute and an hour end.
-        self._anchor = instant(int(self._began) + 15)
+        self._rollover = int(self._began) + 15
+        self._anchor = instant(self._rollover)
 
     def run(self) -> None:
-        puts = [definition(w, limit, self._anchor) for w in WORKSPACES for limit in w.limits]
+        puts: list[Json] = [
+            {"workspace": w.name} | limit.definition(self._anchor)
+            for w in WORKSPACES
+            for limit in w.limits
+        ]
         puts.append(CONTESTED | {"limit": 0, "period": "lifetime"})
         puts = [put | {"key": f"first {put['name']}"} for put in puts]
         for put in puts:
@@ -77,7 +83,9 @@ class _Session:
         keys: set[tuple[str, str]] = set()
         for part in self._settings.folder.glob("load-*.part"):
             keys |= keys_of(history.parse(part.read_text().splitlines()).attempts)
-        close(Caller(self._caller.nodes, self._journal, closing=True), keys, puts, self._began)
+        closer = Caller(self._caller.nodes, self._journal, closing=True)
+        close(closer, keys, puts, self._began)
+        invoice(closer, self._settings.launcher, self._rollover)
 
     @contextlib.contextmanager
     def _load(self) -> Iterator[None]:
@@ -161,5 +169,6 @@ def _call_until_done(
         if index == 0:
             changed = ((w, limit) for w in WORKSPACES for limit in w.limits if limit.changes)
             steps += [Steward(settings.seed, caller, *pair, anchor).step for pair in changed]
+            steps.append(Abandoner(caller).step)
         with ThreadPoolExecutor(len(steps)) as threads:
             list(threads.map(repeat, steps))

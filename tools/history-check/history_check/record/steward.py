@@ -5,13 +5,7 @@ import time
 
 from ..history import Json
 from .caller import Caller
-from .workspaces import Limit, Workspace
-
-
-def definition(workspace: Workspace, limit: Limit, anchor: str) -> Json:
-    path = {"workspace": workspace.name, "name": limit.name}
-    fields = {"limit": limit.size, "meter": limit.meter, "period": limit.period}
-    return path | fields | ({} if limit.period == "lifetime" else {"anchor": anchor})
+from .workspaces import REPLACEMENTS, Limit, Workspace
 
 
 class Steward:
@@ -22,8 +16,9 @@ class Steward:
         self._limit = limit
         self._largest_amount = workspace.largest_amount
         self._stride = workspace.largest_amount * 15
-        self._path = {"workspace": workspace.name, "name": limit.name}
-        self._definition = definition(workspace, limit, anchor)
+        self._path: Json = {"workspace": workspace.name, "name": limit.name}
+        self._anchor = anchor
+        self._definition = self._path | limit.definition(anchor)
         self._random = random.Random(f"{seed}/{workspace.name}/{limit.name}")
         self._keys = 0
         self._earlier: list[tuple[str, Json]] = []
@@ -42,19 +37,35 @@ class Steward:
         if self._earlier and self._random.random() < 0.3:
             # As a copy that was held up in the network would: it must change nothing.
             self._caller.send(*self._random.choice(self._earlier[-10:]))
+        if self._earlier and self._random.random() < 0.1:
+            self._reuse_key(*self._random.choice(self._earlier))
+
+    def _reuse_key(self, op: str, request: Json) -> None:
+        if op == "grant":
+            self._caller.send(op, request | {"amount": request["amount"] + 1})
+        elif op == "put" and self._random.random() < 0.3:
+            self._caller.send("delete", self._path | {"key": request["key"]})
+        else:
+            size = request.get("limit", 0) + 1
+            self._caller.send("put", self._definition | {"key": request["key"], "limit": size})
 
     def _resize(self, change: str, row: Json) -> None:
         limit = self._caller.insist("get", self._path).answer
         granted = max(0, row["limit"] - limit["limit"])
         step = self._random.randint(1, self._stride) * (-1 if change == "cut" else 2)
         size = max(0, row["used"] + row["held"] - granted + step)
+        if change == "nudge":
+            size = limit["limit"]  # The smallest raise, which must leave a stopped cut's grants.
+        elif change == "replace":
+            other = self._random.choice(REPLACEMENTS).definition(self._anchor)
+            self._definition = self._path | other | {"replace": True}
         put = self._definition | {"limit": size + (size == limit["limit"])}
         condition = {"if_version": limit["version"]} if self._random.random() < 0.5 else {}
         if change == "delete":
             self._change("delete", self._path | condition)
             export = {"workspace": self._path["workspace"], "include_deleted": "true"}
             self._caller.send("usage", export)
-            time.sleep(0.1)
+            time.sleep(self._random.choice((0.1, 0.1, 1)))
             self._change("put", put)
         else:
             self._change("put", put | condition)
