@@ -97,7 +97,7 @@ def _judge_check(ledgers: Ledgers, check: Attempt, span: Span, report: Report) -
         if spare < ledger.expired(span.earliest) - ledger.expired(
             span.earliest - _JUST_EXPIRED_SECONDS
         ):
-            report.count("P8", "allowed on holds just expired")
+            report.note("P8", "allowed on holds just expired")
     report.expect("check", all(fitted.values()), f"it did not fit every limit: {fitted}", check)
 
 

@@ -85,8 +85,10 @@ def _judge_states(key: Key, report: Report) -> None:
         key.breach(report, "P6", f"{ending}, but by no attempt that can have done so")
     elif ending == "expired":
         statuses = {a.status for a in key.attempts if a.op in _CALL_THAT_ENDS.values()}
-        for status in statuses & {"moving", "busy", "not_found"}:
-            report.count("P6", f"settlements dropped after {status}")
+        if statuses & {"moving", "busy"}:
+            report.count("P6", "settlements dropped")
+        if "not_found" in statuses:
+            report.note("P6", "commits dropped after not_found")
     over = seen_ended(key)
     for attempt in key.attempts:
         seen = _seen(attempt)

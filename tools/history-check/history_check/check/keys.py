@@ -120,7 +120,7 @@ def _judge_refusals(key: Key, report: Report) -> None:
         report.count("P6", "keys dropped after a refusal")
     if not key.causes:
         for status in {a.status for a in key.opening}.intersection(_UNKNOWN_KEY):
-            report.count("P6", f"keys dropped after {status}")
+            report.note("P6", f"keys dropped after {status}")
     if not key.decision:
         return
     if not key.causes:

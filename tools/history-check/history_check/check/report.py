@@ -58,7 +58,11 @@ class Report:
         """Notes a case in which the promise was at stake."""
         self.exercised[promise] += 1
         if detail:
-            self.details[promise][detail] += 1
+            self.note(promise, detail)
+
+    def note(self, promise: str, detail: str) -> None:
+        """A case that is too easy to reach to show that a run tested the promise."""
+        self.details[promise][detail] += 1
 
     def breach(self, promise: str, why: str, evidence: Iterable[Attempt] = ()) -> None:
         attempts = list(evidence)[:_EVIDENCE]
