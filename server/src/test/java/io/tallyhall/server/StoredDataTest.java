@@ -18,15 +18,10 @@ import io.tallyhall.node.Tuning;
 import io.tallyhall.replication.ReplicationSettings;
 import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,18 +42,14 @@ class StoredDataTest {
 
   @Test
   void formatVersion1Opens() throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(STORED)) {
-      copyFiles(zip.getPath("/"), dir);
-    }
+    ZippedFolder.unpack(STORED, dir);
     checkContents(dir);
   }
 
   /** A later start, perhaps on another JDK, must not replay it under other zone rules. */
   @Test
   void aLogOfVersion1IsReplacedByACheckpointAtOnce() throws IOException {
-    try (FileSystem zip = FileSystems.newFileSystem(STORED)) {
-      copyFiles(zip.getPath("/"), dir);
-    }
+    ZippedFolder.unpack(STORED, dir);
     checkContents(dir);
 
     assertThat(dir.resolve("log-0000000000000004")).doesNotExist();
@@ -72,11 +63,7 @@ class StoredDataTest {
   @Test
   void aFolderWrittenTodayOpens() throws IOException {
     write(dir);
-    Path today = Path.of("target", "data-today.zip");
-    Files.deleteIfExists(today);
-    try (FileSystem zip = FileSystems.newFileSystem(today, Map.of("create", "true"))) {
-      copyFiles(dir, zip.getPath("/"));
-    }
+    ZippedFolder.pack(dir, Path.of("target", "data-today.zip"));
     checkContents(dir);
   }
 
@@ -153,13 +140,5 @@ class StoredDataTest {
 
   private static Amounts tokens(long amount) {
     return Amounts.of("tokens", amount);
-  }
-
-  private static void copyFiles(Path from, Path to) throws IOException {
-    try (Stream<Path> files = Files.list(from)) {
-      for (Path file : files.toList()) {
-        Files.copy(file, to.resolve(file.getFileName().toString()));
-      }
-    }
   }
 }
