@@ -127,3 +127,52 @@ mark needs that header, and a fault or a long wait as before. Nothing is excused
 
 The same run showed that the checker still let a raise lower a limit that a cut had stopped, and so failed the corrected ledger. It now demands
 that the limit stays.
+
+## Model-checked at `8b28372` and `c808c97`
+
+A model that had not written the product compared the manual with the check, and added what 0.2.0 promises: each limit's overage,
+records, owners, replacements, the echo, reused keys, real zones and invoice windows. The new faults are one file lost or put back, a
+changed retention, and every clock from two hours to a year ahead. It made each run once, on a busy 32-core VM. All passed every row:
+
+| Run | Commit | P1 | P2 | P3 | P4 | P5 | P6 | P7 | P8 | P9 |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 3 nodes, 420 s, seed 1 | `8b28372` | 42,610 | 189,985 | 39,004 | 17,289 | 74,609 | 770 | 70,722 | 57,243 | 191,697 |
+| 5 nodes, 420 s, seed 7 | `8b28372` | 43,489 | 191,506 | 41,344 | 16,826 | 72,554 | 279 | 72,925 | 56,753 | 193,995 |
+| 3 nodes, 420 s, seed 3, mostly the new faults | `8b28372` | 26,862 | 112,250 | 20,628 | 8,617 | 49,762 | 10 | 45,243 | 19,882 | 114,444 |
+| 5 nodes, 180 s, seed 12 | `c808c97` | 19,459 | 86,253 | 18,430 | 7,681 | 31,881 | 326 | 32,490 | 26,604 | 82,330 |
+
+Together they judged 55,947 records, 125,266 reads with overage, 1,218 replacements and 11,766 rival owners turned away. Between 11% and 29%
+of a run's denials had bounds within the limit. With `overage-on-an-empty-allotment` and `owner-is-not-logged` planted, a run of 50 s
+broke `shortfall` 261 times, `overage` 3,787 times and `owner` twice.
+
+Two rules had become looser:
+
+- **Limits that share a meter.** All work counted as possibly used, so a limit's own overage made it look full, and excused later denials.
+  The bound now leaves out the overage that reads have shown, and each unit of overage needs a moment at which that limit can have been full.
+- **The exact rule for `marks` was stricter for one answer, and looser for many.** It believed the header any number of times. The cap is
+  back on top of it, and counts HTTP requests, since a node resends a whole batch. Wrong marks on lone charges, in copies of one history:
+
+| Wrong marks | The cap alone | The header alone | Both |
+|---|---|---|---|
+| 1, without the header | Passes | Fails | Fails |
+| 1, with it | Passes | Passes | Passes |
+| 100, with it | Fails | Passes | Fails |
+| 4,597, with it | Fails | Passes | Fails |
+
+### The upgrade from `ef508bb`
+
+The release wrote three nodes' data with TLS, tokens, splits, open holds, grants, cuts, deleted limits and zones, while its `bench` added enough
+keys for checkpoints. The new build then ran on the same folders, was killed, and ran again. After both starts, every acknowledged charge,
+reserve, commit, release, grant and limit change was resent, and usage was compared with the old reads and with the sum of the keys.
+
+| Stopped by | New build | Answers before | Keys | Keys of `bench`, not resent |
+|---|---|--:|--:|--:|
+| SIGTERM | `8b28372` | 53,610 | 36,347 | 1.2 million |
+| `kill -9` under load | `5aab747` | 53,190 | 36,443 | 4.5 million |
+| `kill -9` under load | `c808c97` | 50,245 | 34,477 | 1.2 million |
+
+- **One kind of answer changed.** A PUT with an `Idempotency-Key`, an anchor with an offset and no zone got `conflict` when resent, since that
+  body now means another limit. All else replayed unchanged.
+- The release's `bench` passed against the new nodes each time: `last-drop.json` at scale 0.05, with 98,141 keys and no wrong denial.
+- An old node on its old folder was refused by name and stayed unready. On an upgraded folder it exited with 1.
+- `KilledReleaseTest` keeps a 17 KB folder of one such node.
