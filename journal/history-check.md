@@ -1,7 +1,7 @@
 # Checking from outside
 
 The simulation and the bench audit were written beside the product, and could share its readings of
-the promises. [The history check](../tools/history-check/README.md) was written from the API's
+the promises. [The history check](../testing/history-check/README.md) was written from the API's
 description alone, before its author had seen the ledger or either judge.
 
 ## Why bounds, and no search

@@ -21,7 +21,7 @@ def _faults(text: str) -> list[str]:
 
 def _parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(
-        prog="tools/history-check/run",
+        prog="testing/history-check/run",
         description="Records a cluster under faults, and checks the history against each promise.",
     )
     add = parser.add_argument
