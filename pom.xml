@@ -29,6 +29,7 @@
     <module>bench/keystore</module>
     <module>testing/simulation</module>
     <module>cli</module>
+    <module>testing/cli</module>
   </modules>
 
   <properties>

@@ -19,15 +19,6 @@
       <artifactId>tallyhall-bench</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.tallyhall</groupId>
-      <artifactId>tallyhall-keybench</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>io.tallyhall</groupId>
-      <artifactId>tallyhall-simulation</artifactId>
-    </dependency>
-    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -21,6 +21,10 @@
       <outputDirectory>lib</outputDirectory>
     </file>
     <file>
+      <source>src/release/run-java.sh</source>
+      <outputDirectory>lib</outputDirectory>
+    </file>
+    <file>
       <source>src/release/tallyhall</source>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>

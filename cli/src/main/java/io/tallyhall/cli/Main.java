@@ -9,8 +9,6 @@ import io.tallyhall.cli.remote.KeyCommands;
 import io.tallyhall.cli.remote.LimitsCommand;
 import io.tallyhall.cli.remote.TokensCommand;
 import io.tallyhall.cli.remote.WorkspaceCommands;
-import io.tallyhall.keybench.KeybenchCommand;
-import io.tallyhall.simulation.SimulateCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -55,8 +53,6 @@ import picocli.CommandLine.ScopeType;
       DemoCommand.class,
       BenchCommand.class,
       ChaosCommand.class,
-      KeybenchCommand.class,
-      SimulateCommand.class,
     })
 public final class Main {
   private Main() {}
@@ -65,8 +61,13 @@ public final class Main {
     System.exit(commandLine().execute(arguments));
   }
 
-  static CommandLine commandLine() {
-    return new CommandLine(new Main())
+  /** The command line, with any further subcommands. */
+  public static CommandLine commandLine(Class<?>... subcommands) {
+    CommandLine line = new CommandLine(new Main());
+    for (Class<?> subcommand : subcommands) {
+      line.addSubcommand(subcommand);
+    }
+    return line
         // A key or a workspace may begin with @.
         .setExpandAtFiles(false)
         .registerConverter(String.class, Main::intact)
