@@ -63,7 +63,7 @@ export function createGateway(tallyhall, modelUrl, log) {
       );
       response.end();
     } catch (error) {
-      // A late settlement is no reason to break a reply that has arrived whole.
+      // If the whole reply was delivered, end it normally even though settling failed.
       isWhole ? response.end() : fail(response, error);
     }
     if (stream?.settlement.status === "committed") {
@@ -90,7 +90,7 @@ async function* ask(modelUrl, question, signal) {
   }
 }
 
-/** Resolves once the operating system has taken the text. A mere `write` may only buffer it. */
+/** Resolves once the operating system has taken the text. `write` alone may only buffer it. */
 function deliver(response, text, signal) {
   signal.throwIfAborted();
   return new Promise((resolve, reject) => {

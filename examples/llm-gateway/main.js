@@ -25,7 +25,7 @@ if (limit.status !== "ok") {
 }
 const log = new DeliveryLog(DELIVERY_LOG);
 const gateway = createGateway(tallyhall, MODEL_URL ?? (await listen(createMockModel(), 0)), log);
-// Listening comes first: it fails if another gateway has this port, and so this log.
+// Listen before recovering: this fails if another gateway owns the port and its log.
 const url = await listen(gateway, Number(PORT));
 
 for (const signal of ["SIGINT", "SIGTERM"]) {

@@ -62,7 +62,7 @@ export class Calls {
     return this.#decide("reserve", { workspace, amounts }, options);
   }
 
-  /** Turns a hold into usage: these amounts of every reserved meter, or else all of it. */
+  /** Semaphore a hold into usage: these amounts of every reserved meter, or else all of it. */
   commit(
     workspace: string,
     key: string,

@@ -1,18 +1,18 @@
 import type { Amounts } from "./answers.js";
 import { Calls } from "./calls.js";
-import { Keeper } from "./keeper.js";
+import { HoldKeeper } from "./hold-keeper.js";
 import type { ClientOptions, ScopeOptions } from "./options.js";
 import { Resender } from "./resender.js";
 import { Reservation } from "./reservation.js";
 
-/** With this many holds in its care, a client leaves a reserve that ended `unknown` to expire. */
-const MAX_KEEPERS_TO_PURSUE = 1_000;
+/** Above this many unsettled holds, a reserve that ended `unknown` is left to expire. */
+const MAX_KEEPERS_FOR_FOLLOW_UP = 1_000;
 
 /** A client of one cluster. Every call resolves to an answer, whatever the network does. */
 export class Client extends Calls {
-  /** For the reservations, which are seen through even after `close`. */
-  readonly #ownCalls: Calls;
-  readonly #keepers = new Set<Keeper>();
+  /** Used by reservations, which must still settle after `close`. */
+  readonly #keeperCalls: Calls;
+  readonly #keepers = new Set<HoldKeeper>();
   #closed = false;
 
   /** @param urls one or more nodes */
@@ -22,7 +22,7 @@ export class Client extends Calls {
       this.#checkNotClosed();
       return resender.send(call);
     });
-    this.#ownCalls = new Calls((call) => resender.send(call));
+    this.#keeperCalls = new Calls((call) => resender.send(call));
   }
 
   /**
@@ -43,9 +43,15 @@ export class Client extends Calls {
     }
     const { signal, owner = crypto.randomUUID(), ...rest } = options;
     signal?.throwIfAborted();
-    // Whoever gave an owner may try again as that owner, and must find the hold still there.
-    const pursues = options.owner === undefined && this.#keepers.size < MAX_KEEPERS_TO_PURSUE;
-    const keeper = new Keeper(this.#ownCalls, workspace, amounts, { ...rest, owner }, pursues);
+    // A caller that gave an owner may resume the hold later, so it must not be released.
+    const followsUp = options.owner === undefined && this.#keepers.size < MAX_KEEPERS_FOR_FOLLOW_UP;
+    const keeper = new HoldKeeper(
+      this.#keeperCalls,
+      workspace,
+      amounts,
+      { ...rest, owner },
+      followsUp,
+    );
     this.#keepers.add(keeper);
     void keeper.stopped.then(() => this.#keepers.delete(keeper));
     return Reservation.run(keeper, signal, work);

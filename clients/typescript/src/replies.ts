@@ -21,7 +21,7 @@ const NEVER_SENT = new Set([
 ]);
 
 /** The HTTP codes of each status, and the fields that a node always sends with it. */
-const FORMS = {
+const SHAPES = {
   ok: [[200], []],
   allowed: [[200], ["decided_at"]],
   committed: [[200], ["amounts"]],
@@ -45,9 +45,9 @@ const FORMS = {
   forbidden: [[403], ["message"]],
 } satisfies Record<string, [number[], string[]]>;
 
-type Status = keyof typeof FORMS;
+type Status = keyof typeof SHAPES;
 
-const OF_ANY_CALL: Status[] = [
+const COMMON_STATUSES: Status[] = [
   "moving",
   "busy",
   "unknown",
@@ -58,7 +58,7 @@ const OF_ANY_CALL: Status[] = [
   "unauthorized",
   "forbidden",
 ];
-const OF_CALL: Record<Op, Status[]> = {
+const STATUSES_BY_OP: Record<Op, Status[]> = {
   charge: ["allowed", "denied", "voided"],
   reserve: ["allowed", "denied", "voided", "conflict"],
   check: ["allowed", "denied"],
@@ -74,7 +74,7 @@ const OF_CALL: Record<Op, Status[]> = {
   deleteLimit: ["ok", "conflict", "not_found"],
 };
 
-/** What is not this call's answer says nothing of what a node did, so it is `unknown`. */
+/** A reply that is not this call's answer gives `unknown`: the node may have acted. */
 export function readReply(code: number, text: string, url: string, call: Call): AnyAnswer {
   const body = parse(text);
   if (!echoes(body, call)) {
@@ -118,10 +118,10 @@ function echoes({ status, workspace, key }: Body, call: Call): boolean {
 
 function isAnswer(body: Body, code: number, call: Call): body is Body & AnyAnswer {
   const status = body.status as Status;
-  if (!OF_ANY_CALL.includes(status) && !OF_CALL[call.op].includes(status)) {
+  if (!COMMON_STATUSES.includes(status) && !STATUSES_BY_OP[call.op].includes(status)) {
     return false;
   }
-  const [codes, fields]: [number[], string[]] = FORMS[status];
+  const [codes, fields]: [number[], string[]] = SHAPES[status];
   const result = call.method === "GET" ? call.op : "version";
   return (
     // Some gateways pass every body on under 200.

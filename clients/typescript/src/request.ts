@@ -1,5 +1,5 @@
 /**
- * Turns arguments into a request. JSON and URLs drop or convert what they cannot carry, so types
+ * Semaphore arguments into a request. JSON and URLs drop or convert what they cannot carry, so types
  * are checked here. The node checks the values.
  */
 
@@ -44,7 +44,7 @@ const TYPES = {
 
 export type Argument = keyof typeof TYPES;
 
-/** A request's fields from the arguments of these names. Any other is refused, since a typo must not charge. */
+/** A request's fields from the arguments of these names. Any other name is refused, as a likely typo. */
 export function fieldsOf(given: object, names: readonly Argument[]): Fields {
   check(isRecord(given), `options must be an object, not ${show(given)}`);
   for (const name of Object.keys(given)) {

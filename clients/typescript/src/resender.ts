@@ -1,7 +1,7 @@
 import type { ClientOptions } from "./options.js";
 import { type AnyAnswer, isUndecided, readFailure, readReply, undecided } from "./replies.js";
 import { type Call, isRead, pathOf } from "./request.js";
-import { Turns } from "./turns.js";
+import { Semaphore } from "./semaphore.js";
 
 const OPTIONS = ["token", "timeoutMs", "fetch"];
 
@@ -11,10 +11,10 @@ const ATTEMPT_MS = 2_000;
 const FINISH_MS = 2_000;
 const FIRST_PAUSE_MS = 10;
 const MAX_PAUSE_MS = 500;
-/** An attempt with next to no time would only turn a refusal into doubt. */
+/** A shorter attempt would probably time out, and end `unknown` instead of `busy`. */
 const MIN_ATTEMPT_MS = 50;
 
-/** These say that one attempt changed nothing, and nothing about any other. */
+/** These apply to one attempt only. An earlier attempt may still take effect. */
 const REFUSALS = new Set([
   "no_limit",
   "not_found",
@@ -31,7 +31,7 @@ export class Resender {
   readonly #headers = new Headers({ "content-type": "application/json" });
   readonly #timeoutMs: number;
   readonly #fetch: typeof fetch;
-  readonly #turns = new Turns(CONNECTIONS);
+  readonly #slots = new Semaphore(CONNECTIONS);
   #node: number;
 
   constructor(urls: string | readonly string[], options: ClientOptions) {
@@ -81,10 +81,10 @@ export class Resender {
         return this.#attempt(`${this.#urls[node]}`, call, request, deadline - performance.now());
       };
       const answer =
-        (await this.#turns.run(attempt, deadline - performance.now())) ??
+        (await this.#slots.run(attempt, deadline - performance.now())) ??
         undecided("busy", "every connection is in use");
       if (!isUndecided(answer)) {
-        return inDoubt && !bindsEarlierAttempts(answer, call) ? stillInDoubt(answer) : answer;
+        return inDoubt && !resolvesDoubt(answer, call) ? stillInDoubt(answer) : answer;
       }
       inDoubt ||= answer.status === "unknown";
       this.#node = (node + 1) % this.#urls.length;
@@ -120,8 +120,8 @@ export class Resender {
   }
 }
 
-/** An attempt in doubt may yet arrive, and only the key's record says what it will then do. */
-function bindsEarlierAttempts(answer: AnyAnswer, call: Call): boolean {
+/** True if the answer comes from the key's record, which also governs a late attempt. */
+function resolvesDoubt(answer: AnyAnswer, call: Call): boolean {
   return answer.status === "conflict"
     ? call.segments === undefined
     : isRead(call) || !REFUSALS.has(answer.status);

@@ -1,5 +1,5 @@
 import type { Decision, Extension, Usage } from "./answers.js";
-import { type Bill, isBilled, isOpen, type Keeper } from "./keeper.js";
+import { type Bill, type HoldKeeper, isBilled, isOpen } from "./hold-keeper.js";
 
 /** A scoped reservation could not start, be extended or be settled. */
 export class RefusedError extends Error {
@@ -18,14 +18,14 @@ export class RefusedError extends Error {
  * Without `use`, work that succeeded commits the whole hold, and work that threw releases it.
  */
 export class Reservation {
-  readonly #keeper: Keeper;
+  readonly #keeper: HoldKeeper;
 
-  private constructor(keeper: Keeper) {
+  private constructor(keeper: HoldKeeper) {
     this.#keeper = keeper;
   }
 
   static async run<T>(
-    keeper: Keeper,
+    keeper: HoldKeeper,
     signal: AbortSignal | undefined,
     work: (hold: Reservation) => T | Promise<T>,
   ): Promise<T> {

@@ -3,7 +3,7 @@
 from tallyhall._answers import Amounts, Answer, Limit, Period, Refused, Status, Usage
 from tallyhall._async import AsyncClient
 from tallyhall._blocking import Client
-from tallyhall._keeper import record_key
+from tallyhall._hold_keeper import record_key
 from tallyhall._reservations import AsyncReservation, Reservation
 
 __all__ = [

@@ -107,11 +107,11 @@ def parse_answer(body: dict[str, Any], key: str | None) -> Answer:
         body = {"status": body["status"], "limits": [body]}
     for name, kind in (("usage", Usage), ("limits", Limit)):
         if name in body:
-            body[name] = [kind(**_known(kind, item)) for item in body[name]]
-    return Answer(**_known(Answer, body | {"key": key}))
+            body[name] = [kind(**_known_fields(kind, item)) for item in body[name]]
+    return Answer(**_known_fields(Answer, body | {"key": key}))
 
 
-def _known(kind: type[Answer | Usage | Limit], body: dict[str, Any]) -> dict[str, Any]:
+def _known_fields(kind: type[Answer | Usage | Limit], body: dict[str, Any]) -> dict[str, Any]:
     """Leaves out fields that a newer server added, and parses instants."""
     values = {each.name: body[each.name] for each in fields(kind) if each.name in body}
     for name in _INSTANTS & values.keys():

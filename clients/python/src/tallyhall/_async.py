@@ -12,7 +12,7 @@ import httpx
 from tallyhall._answers import Amounts, Answer
 from tallyhall._base import NETWORK_ERRORS, BaseClient
 from tallyhall._call import Call
-from tallyhall._keeper import Keeper, KeeperSteps, Result, Wait
+from tallyhall._hold_keeper import HoldKeeper, KeeperSteps, Result, Wait
 from tallyhall._replies import Outcome
 from tallyhall._resending import Send
 from tallyhall._reservations import AsyncReservation, Awaited
@@ -22,12 +22,12 @@ _CONNECTIONS = 8
 
 
 @dataclass
-class _OnLoop:
-    """What works only on the event loop, and in the process, where it was made."""
+class _LoopState:
+    """Connections and tasks, which belong to one event loop in one process."""
 
     pool: httpx.AsyncClient
-    turns: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_CONNECTIONS))
-    kept: dict[asyncio.Task[None], Keeper[asyncio.Event]] = field(default_factory=dict)
+    slots: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_CONNECTIONS))
+    kept: dict[asyncio.Task[None], HoldKeeper[asyncio.Event]] = field(default_factory=dict)
 
 
 class AsyncClient(BaseClient[Awaited]):
@@ -48,7 +48,7 @@ class AsyncClient(BaseClient[Awaited]):
     ) -> None:
         super().__init__(urls, token, ca, timeout)
         self._transport = transport
-        self._loops: dict[tuple[int, asyncio.AbstractEventLoop], _OnLoop] = {}
+        self._loops: dict[tuple[int, asyncio.AbstractEventLoop], _LoopState] = {}
 
     @asynccontextmanager
     async def reservation(
@@ -66,7 +66,7 @@ class AsyncClient(BaseClient[Awaited]):
         Of several blocks with one `key`, only one runs. To resume a hold, give its `owner`.
         """
         options = {"ttl": ttl, "key": key, "include_usage": include_usage}
-        keepers = len(self._here().kept)
+        keepers = len(self._loop_state().kept)
         keeper = self._new_keeper(
             workspace, amounts, asyncio.Event, owner=owner, keepers=keepers, **options
         )
@@ -88,12 +88,12 @@ class AsyncClient(BaseClient[Awaited]):
     async def aclose(self) -> None:
         """Takes no more calls, settles this loop's open reservations, and disconnects."""
         self._closed = True
-        here = self._here()
-        for keeper in here.kept.values():
+        state = self._loop_state()
+        for keeper in state.kept.values():
             keeper.close()
-        if here.kept:
-            await asyncio.wait(here.kept)
-        await here.pool.aclose()
+        if state.kept:
+            await asyncio.wait(state.kept)
+        await state.pool.aclose()
 
     async def __aenter__(self) -> Self:
         return self
@@ -101,21 +101,26 @@ class AsyncClient(BaseClient[Awaited]):
     async def __aexit__(self, *_: object) -> None:
         await self.aclose()
 
-    def _start(self, keeper: Keeper[asyncio.Event], steps: KeeperSteps[None]) -> asyncio.Task[None]:
+    def _start(
+        self, keeper: HoldKeeper[asyncio.Event], steps: KeeperSteps[None]
+    ) -> asyncio.Task[None]:
         async def keep() -> None:
             try:
                 await self._drive(steps, keeper)
             except Exception as error:
                 keeper.error = error
 
-        kept = self._here().kept
+        kept = self._loop_state().kept
         task = asyncio.create_task(keep(), name="tallyhall-hold")
         kept[task] = keeper
         task.add_done_callback(lambda done: kept.pop(done).stopped())
         return task
 
     async def _end(
-        self, hold: AsyncReservation, keeper: Keeper[asyncio.Event], failure: BaseException | None
+        self,
+        hold: AsyncReservation,
+        keeper: HoldKeeper[asyncio.Event],
+        failure: BaseException | None,
     ) -> None:
         if keeper.pid != os.getpid():
             return
@@ -138,7 +143,7 @@ class AsyncClient(BaseClient[Awaited]):
         return await self._drive(self._resender.steps(call))
 
     async def _drive(
-        self, steps: KeeperSteps[Result], keeper: Keeper[asyncio.Event] | None = None
+        self, steps: KeeperSteps[Result], keeper: HoldKeeper[asyncio.Event] | None = None
     ) -> Result:
         outcome: Outcome = None
         while True:
@@ -160,7 +165,7 @@ class AsyncClient(BaseClient[Awaited]):
                 outcome = InterruptedError("the task was cancelled")
 
     async def _take(
-        self, step: Send | Wait | float, keeper: Keeper[asyncio.Event] | None
+        self, step: Send | Wait | float, keeper: HoldKeeper[asyncio.Event] | None
     ) -> Outcome:
         if isinstance(step, Send):
             return await self._send(step)
@@ -176,22 +181,22 @@ class AsyncClient(BaseClient[Awaited]):
 
     async def _send(self, step: Send) -> httpx.Response:
         """Calls queue here, since httpx's own queue costs more per call the longer it is."""
-        here = self._here()
+        state = self._loop_state()
         try:
             async with asyncio.timeout(step.timeout):
-                await here.turns.acquire()
+                await state.slots.acquire()
         except TimeoutError:
             raise httpx.PoolTimeout("every connection is in use") from None
         try:
-            if not here.pool.is_closed:
-                return await here.pool.request(**vars(step))
-            # A call or a block that began before `aclose` is seen through.
+            if not state.pool.is_closed:
+                return await state.pool.request(**vars(step))
+            # Calls and blocks that began before `aclose` still finish.
             async with self._new_pool() as once:
                 return await once.request(**vars(step))
         finally:
-            here.turns.release()
+            state.slots.release()
 
-    def _here(self) -> _OnLoop:
+    def _loop_state(self) -> _LoopState:
         pid = os.getpid()
         place = (pid, asyncio.get_running_loop())
         if place not in self._loops:
@@ -200,7 +205,7 @@ class AsyncClient(BaseClient[Awaited]):
                     raise RuntimeError("a transport cannot be shared with a forked process")
                 if loop.is_closed():
                     self._loops.pop((other_pid, loop), None)
-            self._loops[place] = _OnLoop(self._new_pool())
+            self._loops[place] = _LoopState(self._new_pool())
         return self._loops[place]
 
     def _new_pool(self) -> httpx.AsyncClient:

@@ -1,4 +1,4 @@
-"""What the two clients share, which is all but how they wait."""
+"""The base class of the blocking client and the async one."""
 
 import ssl
 import uuid
@@ -9,8 +9,8 @@ from typing import Any
 import httpx
 
 from tallyhall._answers import Amounts
-from tallyhall._calls import Calls, Result, Unsent
-from tallyhall._keeper import MAX_KEEPERS_TO_PURSUE, Event, Keeper
+from tallyhall._calls import CallBuilder, Calls, Result
+from tallyhall._hold_keeper import MAX_KEEPERS_FOR_FOLLOW_UP, Event, HoldKeeper
 from tallyhall._resending import Resender
 
 NETWORK_ERRORS = (httpx.RequestError, OSError)
@@ -45,10 +45,10 @@ class BaseClient(Calls[Result]):
         owner: str | None,
         keepers: int,
         **options: Any,
-    ) -> Keeper[Event]:
+    ) -> HoldKeeper[Event]:
         self._check_not_closed()
-        # Whoever gave an owner may try again as that owner, and must find the hold still there.
-        pursues = owner is None and keepers < MAX_KEEPERS_TO_PURSUE
+        # A caller that gave an owner may resume the hold later, so it must not be released.
+        follows_up = owner is None and keepers < MAX_KEEPERS_FOR_FOLLOW_UP
         owner = str(uuid.uuid4()) if owner is None else owner
-        reserve = Unsent().reserve(workspace, amounts, owner=owner, **options)
-        return Keeper(self._resender, reserve, new_event, pursues=pursues)
+        reserve = CallBuilder().reserve(workspace, amounts, owner=owner, **options)
+        return HoldKeeper(self._resender, reserve, new_event, follows_up=follows_up)

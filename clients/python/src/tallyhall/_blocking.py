@@ -14,13 +14,13 @@ import httpx
 from tallyhall._answers import Amounts, Answer
 from tallyhall._base import NETWORK_ERRORS, BaseClient
 from tallyhall._call import Call
-from tallyhall._keeper import Keeper, KeeperSteps, Result, Wait
+from tallyhall._hold_keeper import HoldKeeper, KeeperSteps, Result, Wait
 from tallyhall._replies import Outcome
 from tallyhall._resending import Send
 from tallyhall._reservations import Reservation
 
 # The holds that are being kept, by the threads that keep them.
-_kept: dict[threading.Thread, tuple["Client", Keeper[threading.Event]]] = {}
+_kept: dict[threading.Thread, tuple["Client", HoldKeeper[threading.Event]]] = {}
 
 
 class Client(BaseClient[Answer]):
@@ -89,7 +89,7 @@ class Client(BaseClient[Answer]):
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _start(self, keeper: Keeper[threading.Event]) -> None:
+    def _start(self, keeper: HoldKeeper[threading.Event]) -> None:
         def keep() -> None:
             try:
                 self._keep(keeper, keeper.steps())
@@ -104,7 +104,7 @@ class Client(BaseClient[Answer]):
         thread.start()
 
     def _end(
-        self, hold: Reservation, keeper: Keeper[threading.Event], failure: BaseException | None
+        self, hold: Reservation, keeper: HoldKeeper[threading.Event], failure: BaseException | None
     ) -> None:
         # A process that was forked inside the block leaves the hold to its parent.
         if keeper.pid == os.getpid():
@@ -113,7 +113,7 @@ class Client(BaseClient[Answer]):
             keeper.reported.wait()
             hold._check_settled(failure)
 
-    def _keep(self, keeper: Keeper[threading.Event], steps: KeeperSteps[None]) -> None:
+    def _keep(self, keeper: HoldKeeper[threading.Event], steps: KeeperSteps[None]) -> None:
         try:
             self._drive(steps, keeper.woken)
         except Exception as error:
@@ -152,12 +152,12 @@ class Client(BaseClient[Answer]):
         except RuntimeError:
             if not pool.is_closed:
                 raise
-        # A call or a block that began before `close` is seen through.
+        # Calls and blocks that began before `close` still finish.
         with self._new_pool() as once:
             return once.request(**vars(step))
 
     def _pool(self) -> httpx.Client:
-        """On a connection that two processes share, either may read the other's answer."""
+        """One pool for each process: on a shared connection they would swap answers."""
         pid = os.getpid()
         pools = self._pools
         if pid not in pools:

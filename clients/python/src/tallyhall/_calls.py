@@ -29,7 +29,11 @@ class Calls(ABC, Generic[Result]):
         first_sent_at: datetime | None = None,
     ) -> Result:
         """Checks and charges, at most once for the key. Without a key, one is made."""
-        fields = {"key": _or_new(key), "amounts": _copy(amounts), "finish_only": finish_only}
+        fields = {
+            "key": _key_or_new(key),
+            "amounts": _copy_amounts(amounts),
+            "finish_only": finish_only,
+        }
         return self._decide("charge", workspace, fields, include_usage, first_sent_at)
 
     def reserve(
@@ -48,7 +52,11 @@ class Calls(ABC, Generic[Result]):
 
         While the hold is open, a reserve of its key by another `owner` is a `conflict`.
         """
-        fields = {"key": _or_new(key), "amounts": _copy(amounts), "finish_only": finish_only}
+        fields = {
+            "key": _key_or_new(key),
+            "amounts": _copy_amounts(amounts),
+            "finish_only": finish_only,
+        }
         fields |= {"ttl_ms": _milliseconds(ttl), "owner": owner}
         return self._decide("reserve", workspace, fields, include_usage, first_sent_at)
 
@@ -61,7 +69,7 @@ class Calls(ABC, Generic[Result]):
         include_usage: bool = False,
     ) -> Result:
         """Turns a hold into usage: these amounts of every reserved meter, or else all of it."""
-        fields = {"key": key, "amounts": None if amounts is None else _copy(amounts)}
+        fields = {"key": key, "amounts": None if amounts is None else _copy_amounts(amounts)}
         return self._decide("commit", workspace, fields, include_usage)
 
     def record(
@@ -74,7 +82,7 @@ class Calls(ABC, Generic[Result]):
         first_sent_at: datetime | None = None,
     ) -> Result:
         """Bills work that is already done, once for the key. What does not fit is `overage`."""
-        fields = {"key": _or_new(key), "amounts": _copy(amounts)}
+        fields = {"key": _key_or_new(key), "amounts": _copy_amounts(amounts)}
         return self._decide("record", workspace, fields, include_usage, first_sent_at)
 
     def release(self, workspace: str, key: str, *, include_usage: bool = False) -> Result:
@@ -90,7 +98,7 @@ class Calls(ABC, Generic[Result]):
 
     def check(self, workspace: str, amounts: Amounts, *, include_usage: bool = False) -> Result:
         """Whether the amounts would fit now. Changes nothing."""
-        return self._decide("check", workspace, {"amounts": _copy(amounts)}, include_usage)
+        return self._decide("check", workspace, {"amounts": _copy_amounts(amounts)}, include_usage)
 
     def lookup(self, workspace: str, key: str, *, include_usage: bool = False) -> Result:
         """What was decided for a key. Changes nothing."""
@@ -100,7 +108,7 @@ class Calls(ABC, Generic[Result]):
         self, workspace: str, *, at: datetime | None = None, include_deleted: bool = False
     ) -> Result:
         """The figures of the current periods, or of those that hold `at`."""
-        query = _given(at=_instant(at), include_deleted=include_deleted or None)
+        query = _without_none(at=_instant(at), include_deleted=include_deleted or None)
         return self._run(Call("usage", "GET", (workspace, "usage"), query=query))
 
     def limits(self, workspace: str) -> Result:
@@ -120,7 +128,7 @@ class Calls(ABC, Generic[Result]):
         replace: bool = False,
     ) -> Result:
         """Creates a limit or changes its size. With `replace`, anything else may change too."""
-        body = _given(
+        body = _without_none(
             limit=limit,
             period=period,
             meter=meter,
@@ -132,12 +140,12 @@ class Calls(ABC, Generic[Result]):
         return self._run(Call("put_limit", "PUT", (workspace, "limits", name), body))
 
     def delete_limit(self, workspace: str, name: str, *, if_version: int | None = None) -> Result:
-        query = _given(if_version=if_version)
+        query = _without_none(if_version=if_version)
         return self._run(Call("delete_limit", "DELETE", (workspace, "limits", name), query=query))
 
     def grant(self, workspace: str, name: str, amount: int, *, key: str | None = None) -> Result:
         """Adds to this period's limit, once for the key."""
-        body = {"key": _or_new(key), "amount": amount}
+        body = {"key": _key_or_new(key), "amount": amount}
         return self._run(Call("grant", "POST", (workspace, "limits", name, "grants"), body))
 
     def _decide(
@@ -149,25 +157,25 @@ class Calls(ABC, Generic[Result]):
         first_sent_at: datetime | None = None,
     ) -> Result:
         sent = _instant(first_sent_at or datetime.now(UTC))
-        body = _given(
+        body = _without_none(
             workspace=workspace, include_usage=include_usage, first_sent_at=sent, **fields
         )
         return self._run(Call(op, "POST", (), body))
 
 
-class Unsent(Calls[Call]):
-    """Gives each call back instead of sending it."""
+class CallBuilder(Calls[Call]):
+    """Builds each call and returns it unsent."""
 
     def _run(self, call: Call) -> Call:
         return call
 
 
-def _or_new(key: str | None) -> str:
-    """An empty key is the caller's mistake, for the server to refuse, not a wish for a new one."""
+def _key_or_new(key: str | None) -> str:
+    """An empty key is sent as it is, so that the node refuses it."""
     return str(uuid.uuid4()) if key is None else key
 
 
-def _given(**fields: Any) -> dict[str, Any]:
+def _without_none(**fields: Any) -> dict[str, Any]:
     return {name: value for name, value in fields.items() if value is not None}
 
 
@@ -177,7 +185,7 @@ def _instant(when: datetime | None) -> str | None:
     return None if when is None else when.isoformat()
 
 
-def _copy(amounts: Amounts) -> dict[str, int]:
+def _copy_amounts(amounts: Amounts) -> dict[str, int]:
     """JSON would turn a meter of `None` or `1` into text, and `dict` keep the last of two pairs."""
     if not isinstance(amounts, Mapping) or not all(isinstance(meter, str) for meter in amounts):
         raise TypeError(f"amounts must map the names of meters to whole numbers, not {amounts!r}")

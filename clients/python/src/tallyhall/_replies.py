@@ -12,7 +12,7 @@ Outcome = httpx.Response | Exception | None
 _NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 
 # The HTTP codes of each status, and the fields that a node always sends with it.
-_FORMS: dict[str, tuple[set[int], set[str]]] = {
+_SHAPES: dict[str, tuple[set[int], set[str]]] = {
     "ok": ({200}, set()),
     "allowed": ({200}, {"decided_at"}),
     "committed": ({200}, {"amounts"}),
@@ -35,11 +35,11 @@ _FORMS: dict[str, tuple[set[int], set[str]]] = {
     "unauthorized": ({401}, {"message"}),
     "forbidden": ({403}, {"message"}),
 }
-_OF_ANY_CALL = {
+_COMMON_STATUSES = {
     "moving", "busy", "unknown", "mismatch", "no_limit", "too_old", "invalid", "unauthorized",
     "forbidden",
 }  # fmt: skip
-_OF_CALL = {
+_STATUSES_BY_OP = {
     "charge": {"allowed", "denied", "voided"},
     "reserve": {"allowed", "denied", "voided", "conflict"},
     "check": {"allowed", "denied"},
@@ -54,11 +54,11 @@ _OF_CALL = {
     "put_limit": {"ok", "conflict"},
     "delete_limit": {"ok", "conflict", "not_found"},
 }
-_FIELD_OF_OK = {"put_limit": "version", "delete_limit": "version"}
+_RESULT_FIELDS = {"put_limit": "version", "delete_limit": "version"}
 
 
 def read_reply(outcome: Outcome, url: str, call: Call) -> Answer:
-    """What is not this call's answer says nothing of what a node did, so it is `unknown`."""
+    """A reply that is not this call's answer gives `unknown`: the node may have acted."""
     if isinstance(outcome, _NEVER_SENT):
         return Answer("busy", call.key, f"{url} could not be reached: {outcome!r}")
     if not isinstance(outcome, httpx.Response):
@@ -86,11 +86,11 @@ def _echoes(body: Any, call: Call) -> bool:
 
 def _is_answer(body: Any, code: int, call: Call) -> bool:
     status = body["status"]
-    if status not in _OF_ANY_CALL and status not in _OF_CALL[call.op]:
+    if status not in _COMMON_STATUSES and status not in _STATUSES_BY_OP[call.op]:
         return False
-    codes, fields = _FORMS[status]
+    codes, fields = _SHAPES[status]
     if status == "ok":
-        fields = {_FIELD_OF_OK.get(call.op, call.op)}
+        fields = {_RESULT_FIELDS.get(call.op, call.op)}
     return (
         # Some gateways pass every body on under 200.
         (code in codes or code == 200)

@@ -65,14 +65,14 @@ class Resender:
             outcome = yield Send(call.method, url + call.path, headers, content, timeout)
             answer = read_reply(outcome, url, call)
             if answer.status not in UNDECIDED:
-                if not in_doubt or _binds_earlier_attempts(answer, call):
+                if not in_doubt or _resolves_doubt(answer, call):
                     return answer
                 break
             in_doubt = in_doubt or answer.status == "unknown"
             self._node = (node + 1) % len(self._urls)
             pause = max(answer.retry_after_ms / 1000, random.uniform(backoff / 2, backoff))
             backoff = min(2 * backoff, _MAX_PAUSE_SECONDS)
-            # An attempt with next to no time would only turn a refusal into doubt.
+            # A shorter attempt would probably time out, and end `unknown` instead of `busy`.
             seconds = deadline - time.monotonic() - pause
             if seconds < 0.05:
                 break
@@ -86,8 +86,8 @@ class Resender:
         return answer
 
 
-def _binds_earlier_attempts(answer: Answer, call: Call) -> bool:
-    """An attempt in doubt may yet arrive, and only the key's record says what it will then do."""
+def _resolves_doubt(answer: Answer, call: Call) -> bool:
+    """True if the answer comes from the key's record, which also governs a late attempt."""
     if answer.status == "conflict":
         return not call.segments
     return call.is_read or bool(answer) or answer.status in ("denied", "voided", "expired")

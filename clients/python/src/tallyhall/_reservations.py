@@ -8,7 +8,7 @@ from typing import Any, Generic
 
 from tallyhall._answers import Answer, Refused, Usage
 from tallyhall._calls import Calls, Result
-from tallyhall._keeper import Keeper, is_open
+from tallyhall._hold_keeper import HoldKeeper, is_open
 
 Awaited = Coroutine[Any, Any, Answer]
 
@@ -16,7 +16,7 @@ _MAX_AMOUNT = 2**53 - 1
 
 
 class _Hold(Generic[Result]):
-    def __init__(self, calls: Calls[Result], keeper: Keeper[Any]) -> None:
+    def __init__(self, calls: Calls[Result], keeper: HoldKeeper[Any]) -> None:
         self._calls = calls
         self._keeper = keeper
         self._lock = threading.Lock()

@@ -1,4 +1,4 @@
-/** Shows the view that the address names, keeps it fresh, and says when it is not. */
+/** Shows the view that the URL names, refreshes it, and warns when it is stale. */
 import { useToken } from "./api.js";
 import { keyView } from "./views/key.js";
 import { keyspaceView } from "./views/keyspace.js";
@@ -11,8 +11,8 @@ const VIEWS = new Map([
   ["workspace", workspaceView],
   ["key", keyView],
 ]);
-const SHORTEST_PAUSE_MS = 1_000;
-const LONGEST_PAUSE_MS = 5_000;
+const MIN_PAUSE_MS = 1_000;
+const MAX_PAUSE_MS = 5_000;
 const OVERDUE_MS = 3_000;
 const problem = /** @type {HTMLElement} */ (document.getElementById("problem"));
 const token = /** @type {HTMLInputElement} */ (document.getElementById("token"));
@@ -38,7 +38,7 @@ async function show() {
   };
   report("");
   while (view.root.isConnected) {
-    let pause = SHORTEST_PAUSE_MS;
+    let pause = MIN_PAUSE_MS;
     if (document.hidden) {
       report("Refreshing…");
     } else {
@@ -49,7 +49,7 @@ async function show() {
         updatedAt = new Date().toLocaleTimeString("en-GB");
         report("");
         // A large cluster takes longer to list, and so is asked less often.
-        pause = Math.min(LONGEST_PAUSE_MS, Math.max(pause, 5 * (performance.now() - began)));
+        pause = Math.min(MAX_PAUSE_MS, Math.max(pause, 5 * (performance.now() - began)));
       } catch (error) {
         report(/** @type {Error} */ (error).message);
       }

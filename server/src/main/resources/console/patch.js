@@ -1,16 +1,16 @@
 /** Redraws in place, so that a refresh keeps the selection, the focus and a click under way. */
 
-const LONGEST_CLICK_MS = 2_000;
+const MAX_CLICK_MS = 2_000;
 
 let click = Promise.resolve();
 addEventListener("pointerdown", () => {
   click = new Promise((resume) => {
     addEventListener("pointerup", () => setTimeout(resume), { once: true });
-    setTimeout(resume, LONGEST_CLICK_MS);
+    setTimeout(resume, MAX_CLICK_MS);
   });
 });
 
-/** Resolves once no button is down, because rows that move would take the click away. */
+/** Resolves once no button is down, because moving a row would cancel its click. */
 export function clickEnded() {
   return click;
 }

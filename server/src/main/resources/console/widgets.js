@@ -4,7 +4,7 @@ import { patch } from "./patch.js";
 /** @typedef {Node | string} Content */
 /** @typedef {{root: HTMLElement, refresh: () => Promise<void>}} View */
 
-const MOST_ROWS = 100;
+const MAX_ROWS = 100;
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -96,10 +96,10 @@ export function table(rows, columns) {
         ...Object.keys(columns).map((title, i) => element("th", { ...aligned[i] }, title)),
       ),
     ),
-    element("tbody", {}, ...rows.slice(0, MOST_ROWS).map(line)),
+    element("tbody", {}, ...rows.slice(0, MAX_ROWS).map(line)),
   );
   const cut =
-    rows.length > MOST_ROWS ? [note(`The first ${MOST_ROWS} of ${count(rows.length)}.`)] : [];
+    rows.length > MAX_ROWS ? [note(`The first ${MAX_ROWS} of ${count(rows.length)}.`)] : [];
   return element("div", {}, grid, ...cut);
 }
 

@@ -14,9 +14,9 @@ import { rangeChanges } from "./range-changes.js";
 
 /** @typedef {import("../api.js").RangeInfo} RangeInfo */
 
-const MOST_BARS = 400;
-const MOST_CHANGES = 200;
-const MOST_IN_LEGEND = 16;
+const MAX_BARS = 400;
+const MAX_CHANGES = 200;
+const MAX_IN_LEGEND = 16;
 
 /** @type {(parameters: URLSearchParams) => import("../widgets.js").View} */
 export const keyspaceView = (parameters) => {
@@ -47,10 +47,10 @@ export const keyspaceView = (parameters) => {
     const time = new Date().toLocaleTimeString("en-GB");
     changes.prepend(
       ...rangeChanges(before, ranges)
-        .slice(0, MOST_CHANGES)
+        .slice(0, MAX_CHANGES)
         .map((change) => element("li", {}, `${time} ${change}`)),
     );
-    for (const old of [...changes.children].slice(MOST_CHANGES)) {
+    for (const old of [...changes.children].slice(MAX_CHANGES)) {
       old.remove();
     }
     before = ranges;
@@ -76,7 +76,7 @@ export const keyspaceView = (parameters) => {
  * @param {RangeInfo[]} ranges
  */
 function loadChart(ranges) {
-  const run = Math.max(1, Math.ceil(ranges.length / MOST_BARS));
+  const run = Math.max(1, Math.ceil(ranges.length / MAX_BARS));
   const bars = Array.from({ length: Math.ceil(ranges.length / run) }, (_, i) =>
     ranges
       .slice(i * run, (i + 1) * run)
@@ -110,7 +110,7 @@ function loadChart(ranges) {
     svg.append(bar);
   }
   const legend =
-    leaders.length > MOST_IN_LEGEND
+    leaders.length > MAX_IN_LEGEND
       ? []
       : [...colours].map(([name, colour]) => {
           const swatch = shape("svg", { class: "swatch", fill: colour, viewBox: "0 0 1 1" });

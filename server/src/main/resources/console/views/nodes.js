@@ -4,7 +4,7 @@ import { count, element, filtered, heading, note, table, tiles, unconfirmed } fr
 
 /** @typedef {import("../api.js").NodeInfo} NodeInfo */
 
-const MOST_NAMED = 3;
+const MAX_NAMED = 3;
 
 /** @type {Record<string, string>} */
 const STATES = {
@@ -48,7 +48,7 @@ export const nodesView = () => {
       }),
       ...waits(status),
     );
-    // Trouble first: in a large cluster it would otherwise be below the rows that are shown.
+    // Unhealthy nodes go first, because only the first rows are shown.
     list.show(
       nodes.toSorted(
         (a, b) =>
@@ -63,7 +63,7 @@ export const nodesView = () => {
 /** @param {{unavailable: {range: number, waits_for: string}[], unavailable_ranges: number}} status */
 function waits({ unavailable, unavailable_ranges }) {
   const unlisted = unavailable_ranges - unavailable.filter((wait) => wait.range !== 0).length;
-  // One dead node stops many ranges for one reason.
+  // Grouped by cause, since one dead node stops many ranges.
   const reasons = [...Map.groupBy(unavailable, (wait) => wait.waits_for)];
   return unavailable.length === 0
     ? []
@@ -73,10 +73,9 @@ function waits({ unavailable, unavailable_ranges }) {
           "Waiting for": ([reason]) => reason,
           Ranges: ([, each]) =>
             each
-              .slice(0, MOST_NAMED)
+              .slice(0, MAX_NAMED)
               .map((wait) => wait.range || "the directory")
-              .join(", ") +
-            (each.length > MOST_NAMED ? ` and ${each.length - MOST_NAMED} more` : ""),
+              .join(", ") + (each.length > MAX_NAMED ? ` and ${each.length - MAX_NAMED} more` : ""),
         }),
         ...(unlisted > 0 ? [note(`${count(unlisted)} more ranges wait and are not listed.`)] : []),
       ];

@@ -2,8 +2,8 @@ import { call, pages } from "../api.js";
 import { patch } from "../patch.js";
 import { address, addressForm, amounts, element, heading, note, table } from "../widgets.js";
 
-const MOST_LISTED = 50;
-const MOST_ALLOTMENTS = 256;
+const MAX_LISTED = 50;
+const MAX_ALLOTMENTS = 256;
 
 /** @type {(parameters: URLSearchParams) => import("../widgets.js").View} */
 export const workspaceView = (parameters) => {
@@ -17,7 +17,7 @@ export const workspaceView = (parameters) => {
 };
 
 async function someWorkspaces() {
-  const { items, more } = await pages("workspaces", "workspaces", MOST_LISTED);
+  const { items, more } = await pages("workspaces", "workspaces", MAX_LISTED);
   const list = table(items.sort(), {
     Workspace: (workspace) =>
       element("a", { href: address("workspace", { workspace }) }, workspace),
@@ -30,8 +30,8 @@ async function describe(workspace) {
   const path = `workspaces/${encodeURIComponent(workspace)}`;
   const [{ usage }, allotments, holds] = await Promise.all([
     call(`${path}/usage`),
-    pages(`${path}/allotments`, "allotments", MOST_ALLOTMENTS),
-    pages(`${path}/holds`, "holds", MOST_LISTED),
+    pages(`${path}/allotments`, "allotments", MAX_ALLOTMENTS),
+    pages(`${path}/holds`, "holds", MAX_LISTED),
   ]);
   return [
     heading("Usage"),
@@ -53,7 +53,7 @@ async function describe(workspace) {
       Free: (share) => share.free,
       Used: (share) => share.used,
     }),
-    heading(holds.more ? `The first ${MOST_LISTED} open holds` : "Open holds"),
+    heading(holds.more ? `The first ${MAX_LISTED} open holds` : "Open holds"),
     table(holds.items, {
       Key: (hold) => element("a", { href: address("key", { workspace, key: hold.key }) }, hold.key),
       Amounts: (hold) => amounts(hold.amounts),

@@ -15,16 +15,16 @@ from typing import Any, Generic, Protocol, TypeVar
 
 from tallyhall._answers import UNDECIDED, Amounts, Answer, Usage
 from tallyhall._call import Call
-from tallyhall._calls import Unsent
+from tallyhall._calls import CallBuilder
 from tallyhall._replies import Outcome
 from tallyhall._resending import Resender, Send
 
-# With this many holds in its care, a client leaves a reserve that ended `unknown` to expire.
-MAX_KEEPERS_TO_PURSUE = 1_000
+# Above this many unsettled holds, a reserve that ended `unknown` is left to expire.
+MAX_KEEPERS_FOR_FOLLOW_UP = 1_000
 _GRACE_SECONDS = 2.0
 _RESEND_PAUSE_SECONDS = 1.0
 _RESEND_SECONDS = 3_600.0
-_CALLS = Unsent()
+_CALLS = CallBuilder()
 
 
 def record_key(key: str) -> str:
@@ -33,13 +33,13 @@ def record_key(key: str) -> str:
 
 
 def is_open(reserved: Answer) -> bool:
-    """A replayed reservation is allowed even when its hold is long gone."""
+    """A replayed reservation is `allowed` even if its hold has ended, so check both."""
     return reserved.allowed and reserved.hold == "open"
 
 
 @dataclass(frozen=True)
 class Wait:
-    """A sleep that `Keeper.woken` cuts short."""
+    """A sleep that `HoldKeeper.woken` cuts short."""
 
     seconds: float
 
@@ -53,14 +53,14 @@ Result = TypeVar("Result")
 KeeperSteps = Generator[Send | Wait | float, Outcome, Result]
 
 
-class Keeper(Generic[Event]):
+class HoldKeeper(Generic[Event]):
     """`started` is set once `reserved` is known, and `reported` once `settlement` is.
 
-    With `pursues`, a reserve that ends `unknown` is followed up, and its hold released.
+    With `follows_up`, a reserve that ends `unknown` is followed up, and its hold released.
     """
 
     def __init__(
-        self, resender: Resender, reserve: Call, new_event: Callable[[], Event], *, pursues: bool
+        self, resender: Resender, reserve: Call, new_event: Callable[[], Event], *, follows_up: bool
     ) -> None:
         fields: Any = reserve.body
         self.pid = os.getpid()
@@ -80,15 +80,15 @@ class Keeper(Generic[Event]):
         self._reserve = reserve
         self._ttl: float = fields["ttl_ms"] / 1000
         self._include_usage: bool = fields.get("include_usage", False)
-        self._pursues = pursues
+        self._follows_up = follows_up
         self._settle_by = math.inf
         self._billed: Amounts = {}
-        self._handover = threading.Lock()
+        self._end_lock = threading.Lock()
         self._outlived = False
 
     def end(self, *, succeeded: bool) -> bool:
         """The work is over. If it outlived `steps`, the caller must run `record_rest`."""
-        with self._handover:
+        with self._end_lock:
             self.succeeded = succeeded
             outlived = self._outlived
         self.woken.set()
@@ -100,7 +100,7 @@ class Keeper(Generic[Event]):
         self.woken.set()
 
     def stopped(self) -> None:
-        """The steps are over, for whatever reason: nobody may wait for them any longer."""
+        """Wakes everything that waits for the steps, however they ended."""
         self.started.set()
         self.reported.set()
 
@@ -113,14 +113,14 @@ class Keeper(Generic[Event]):
         answer = yield from self._resender.steps(self._reserve)
         self.reserved, self.usage, self.expires_at = answer, answer.usage, answer.expires_at
         self.started.set()
-        if answer.status == "unknown" and self._pursues:
+        if answer.status == "unknown" and self._follows_up:
             answer = yield from self._resend(self._reserve.finish_only(), answer, self._ttl)
         if not is_open(answer):
             return
         # A hold that was resumed may be about to expire.
         yield from self._extend(0 if answer.replayed else sent + self._ttl / 3)
         yield from self._settle()
-        with self._handover:
+        with self._end_lock:
             self._outlived = outlived = self.succeeded is None
         if not outlived:
             yield from self.record_rest()
@@ -163,7 +163,7 @@ class Keeper(Generic[Event]):
         yield from self._bill(_CALLS.record(self.workspace, amounts, key=key, include_usage=usage))
 
     def _bill(self, call: Call) -> KeeperSteps[Answer]:
-        """The scope waits for one timeout. The call is resent for longer, behind its back."""
+        """The scope waits for one timeout. After that the call is resent in the background."""
         answer = yield from self._resender.steps(call)
         if answer.status in UNDECIDED:
             message = f"the {call.op} is resent for an hour or until the client closes: "

@@ -16,7 +16,7 @@ export async function recordKey(key: string): Promise<string> {
   return `record:${Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("")}`;
 }
 
-/** A replayed reservation is allowed even when its hold is long gone. */
+/** A replayed reservation is `allowed` even if its hold has ended, so check both. */
 export function isOpen(reserved: Decision): boolean {
   return reserved.status === "allowed" && reserved.hold === "open";
 }
@@ -26,7 +26,7 @@ export function isBilled(bill: Bill | undefined): boolean {
 }
 
 /** The life of a scoped reservation's hold: reserve, extend, settle. It runs beside the work. */
-export class Keeper {
+export class HoldKeeper {
   readonly reserved: Promise<Decision>;
   /** The hold is settled, or given up on. */
   readonly stopped: Promise<void>;
@@ -48,13 +48,13 @@ export class Keeper {
   #settleBy = Number.POSITIVE_INFINITY;
   #billed: Amounts = {};
 
-  /** With `pursues`, a reserve that ends `unknown` is followed up, and its hold released. */
+  /** With `followsUp`, a reserve that ends `unknown` is followed up, and its hold released. */
   constructor(
     calls: Calls,
     workspace: string,
     amounts: Amounts,
     options: ReserveOptions,
-    pursues: boolean,
+    followsUp: boolean,
   ) {
     this.#calls = calls;
     this.#workspace = workspace;
@@ -65,7 +65,7 @@ export class Keeper {
       this.#reportDelay = resolve;
     });
     this.reserved = this.#reserve(amounts);
-    this.stopped = this.#keep(pursues);
+    this.stopped = this.#keep(followsUp);
   }
 
   /** The work is over. Resolves once it is billed, or one timeout has passed. */
@@ -100,10 +100,10 @@ export class Keeper {
     return answer;
   }
 
-  async #keep(pursues: boolean): Promise<void> {
+  async #keep(followsUp: boolean): Promise<void> {
     const sent = performance.now();
     let answer = await this.reserved;
-    if (answer.status === "unknown" && pursues) {
+    if (answer.status === "unknown" && followsUp) {
       const options = { ...this.#options, key: this.key, finishOnly: true };
       const finish = () => this.#calls.reserve(this.#workspace, this.amounts, options);
       answer = await this.#resend(finish, answer, this.#ttlMs);
@@ -174,7 +174,7 @@ export class Keeper {
     await this.#bill(() => this.#calls.record(this.#workspace, amounts, options));
   }
 
-  /** The scope waits for one timeout. The call is resent for longer, behind its back. */
+  /** The scope waits for one timeout. After that the call is resent in the background. */
   async #bill(send: () => Promise<Bill>): Promise<Bill> {
     let answer = await send();
     if (isUndecided(answer)) {

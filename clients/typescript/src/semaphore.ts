@@ -1,17 +1,17 @@
 /** Lets only so many tasks run at once; the others wait in order. */
-export class Turns {
+export class Semaphore {
   readonly #waiting = new Set<() => void>();
   #free: number;
 
-  constructor(atOnce: number) {
-    this.#free = atOnce;
+  constructor(permits: number) {
+    this.#free = permits;
   }
 
-  /** The task's result, or undefined if its turn did not come in time. */
-  async run<T>(task: () => Promise<T>, patienceMs: number): Promise<T | undefined> {
+  /** The task's result, or undefined if no permit came in time. */
+  async run<T>(task: () => Promise<T>, timeoutMs: number): Promise<T | undefined> {
     if (this.#free > 0) {
       this.#free--;
-    } else if (!(await this.#wait(patienceMs))) {
+    } else if (!(await this.#wait(timeoutMs))) {
       return undefined;
     }
     try {
@@ -26,7 +26,7 @@ export class Turns {
     }
   }
 
-  #wait(patienceMs: number): Promise<boolean> {
+  #wait(timeoutMs: number): Promise<boolean> {
     return new Promise((resolve) => {
       const end = (granted: boolean) => {
         this.#waiting.delete(grant);
@@ -34,7 +34,7 @@ export class Turns {
         resolve(granted);
       };
       const grant = () => end(true);
-      const timer = setTimeout(() => end(false), patienceMs);
+      const timer = setTimeout(() => end(false), timeoutMs);
       this.#waiting.add(grant);
     });
   }
