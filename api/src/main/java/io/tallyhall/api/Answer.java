@@ -3,7 +3,7 @@ package io.tallyhall.api;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Everything that can be answered. Instants are milliseconds since 1970. */
+/** Every kind of answer. Instants are milliseconds since 1970. */
 public sealed interface Answer {
   /** The end of a lifetime limit's period. */
   long NEVER = Long.MAX_VALUE;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a limit caps and how its periods fall: all that only a replacing PUT can change. */
 public record LimitSpec(String meter, PeriodKind period, String timeZone, @Nullable Long anchorMs) {
-  /** At most, as from 2096 to 2104. */
+  /** The longest gap between leap years, as from 2096 to 2104. */
   private static final int MONTHS_BETWEEN_LEAP_DAYS = 96;
 
   public LimitSpec {

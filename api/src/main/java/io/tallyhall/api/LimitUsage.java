@@ -1,7 +1,7 @@
 package io.tallyhall.api;
 
 /**
- * One limit's figures for one period.
+ * One limit's counters for one period.
  *
  * @param nextLimit the next period's limit, which may equal {@code limit}
  * @param periodEndMs {@link Answer#NEVER} for a lifetime limit

@@ -33,7 +33,7 @@ final class DevCluster implements AutoCloseable {
   private static final int POLL_MS = 50;
   private static final int PROBE_TIMEOUT_MS = 2_000;
   private static final Duration STOP_GRACE = Duration.ofMillis(1_500);
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration SLOW_START_WARNING = Duration.ofSeconds(30);
 
   /** One entry of cluster.json. */
   record Member(
@@ -110,7 +110,7 @@ final class DevCluster implements AutoCloseable {
     // Otherwise another cluster on these ports would seem to be ours, and ready.
     for (int port : layout.ports().toArray()) {
       try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.ofLiteral(DevLayout.HOST))) {
-        // Binding was the whole check.
+        // The bind succeeded, so the port is free.
       } catch (BindException e) {
         throw new IOException(
             "cannot listen on port %d (%s); choose other ports with --port"
@@ -150,13 +150,13 @@ final class DevCluster implements AutoCloseable {
             : ((JdkSslContext) Credentials.read(credentials).toNodes())
                 .context()
                 .getSocketFactory();
-    Instant complainAt = Instant.now().plus(PATIENCE);
+    Instant complainAt = Instant.now().plus(SLOW_START_WARNING);
     for (Member member : members) {
       while (!isReady(member, tls)) {
         checkAllAlive();
         if (Instant.now().isAfter(complainAt)) {
           System.err.println("still waiting for " + member.name() + "; see " + member.log());
-          complainAt = complainAt.plus(PATIENCE);
+          complainAt = complainAt.plus(SLOW_START_WARNING);
         }
         Thread.sleep(POLL_MS);
       }
@@ -197,7 +197,7 @@ final class DevCluster implements AutoCloseable {
     }
   }
 
-  /** With all of them stopping there is nobody to hand over to, so they get little time. */
+  /** The grace is short, since no node stays up to take over leadership. */
   private synchronized void stopNodes() {
     closed = true;
     try {

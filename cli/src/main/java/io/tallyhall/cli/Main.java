@@ -104,7 +104,7 @@ public final class Main {
     return Path.of(argument);
   }
 
-  /** What the user can put right gets one line; a bug keeps its stack trace. */
+  /** Prints one line for an error that the user can correct, and a stack trace for a bug. */
   private static int report(Exception failure, CommandLine command) throws Exception {
     if (!(failure instanceof IOException
         || failure instanceof UncheckedIOException

@@ -20,7 +20,8 @@ class BadFileTest {
     "limits import DIR, there is no file named"
   })
   void aFileThatCannotBeReadIsAUsageError(String line, String message) {
-    Run run = Run.against("http://127.0.0.1:9299", line.replace("DIR", dir.toString()));
+    CommandResult run =
+        CommandResult.against("http://127.0.0.1:9299", line.replace("DIR", dir.toString()));
     assertThat(run.code()).isEqualTo(2);
     assertThat(run.err()).contains(message);
   }
@@ -30,7 +31,8 @@ class BadFileTest {
   void aTokenFileWithAnythingElseIsNamedAndNotQuoted(String text, String message)
       throws IOException {
     Path file = Files.writeString(dir.resolve("token"), text + "\r\n");
-    Run run = Run.against("http://127.0.0.1:9299", "status --token-file " + file);
+    CommandResult run =
+        CommandResult.against("http://127.0.0.1:9299", "status --token-file " + file);
     assertThat(run.code()).isEqualTo(2);
     assertThat(run.err()).contains(message).doesNotContain("th_secret");
   }

@@ -74,7 +74,7 @@ class BillingCommandsTest {
     run("limits set =Zoë 1.0 0 --period week --meter none --time-zone Asia/Tokyo").ok();
     run("limits set emptied calls 1 --period day").ok();
     run("limits delete emptied calls").ok();
-    Run json = run("limits export --json");
+    CommandResult json = run("limits export --json");
     assertThat(json.ok()).contains("00123", "+01:00", "=Zoë").doesNotContain("emptied");
 
     for (String text : List.of(run("limits export").ok(), json.out())) {
@@ -109,8 +109,8 @@ class BillingCommandsTest {
   }
 
   private static void assertFails(String line, String cause) {
-    Run run = run(line);
-    assertThat(run).extracting(Run::code, Run::out).containsExactly(1, "");
+    CommandResult run = run(line);
+    assertThat(run).extracting(CommandResult::code, CommandResult::out).containsExactly(1, "");
     assertThat(run.err()).contains(cause);
   }
 
@@ -118,7 +118,7 @@ class BillingCommandsTest {
     return Files.writeString(Files.createTempFile(dir, "limits", ""), text);
   }
 
-  private static Run run(String line) {
-    return Run.against(cluster.url(0), line);
+  private static CommandResult run(String line) {
+    return CommandResult.against(cluster.url(0), line);
   }
 }

@@ -44,7 +44,7 @@ class RemoteCommandsTest {
     assertThat(run("usage acme").ok()).containsPattern("5,007 +1,400 +3 +3,604");
     assertThat(run("lookup acme k").ok()).containsPattern("allowed +tokens=1400");
     assertThat(run("holds acme").ok()).containsPattern("h +tokens=3");
-    Run unseen = run("lookup acme unseen --json");
+    CommandResult unseen = run("lookup acme unseen --json");
     assertThat(unseen.code()).isEqualTo(1);
     assertThat(unseen.json().path("status").asText()).isEqualTo("not_found");
     run("limits delete acme tokens").ok();
@@ -83,9 +83,11 @@ class RemoteCommandsTest {
         .hasSize(1_100)
         .allMatch(row -> row.startsWith("\"'=Zoë/"));
     assertThat(run("export --name seats --require-final"))
-        .extracting(Run::code, Run::out)
+        .extracting(CommandResult::code, CommandResult::out)
         .containsExactly(1, "");
-    assertThat(run("export --name seets")).extracting(Run::code, Run::out).containsExactly(1, "");
+    assertThat(run("export --name seets"))
+        .extracting(CommandResult::code, CommandResult::out)
+        .containsExactly(1, "");
   }
 
   @Test
@@ -105,7 +107,7 @@ class RemoteCommandsTest {
     assertThat(run("usage upgraded --json").json().path("usage")).hasSize(1);
     assertThat(run("usage upgraded --include-deleted").ok()).contains("DELETED");
 
-    Run invoice =
+    CommandResult invoice =
         run(
             "export --name calls --require-final --at "
                 + LocalDate.now(ZoneOffset.UTC).minusMonths(2));
@@ -115,7 +117,8 @@ class RemoteCommandsTest {
 
   @Test
   void aFileWithABadRowChangesNothing() throws IOException {
-    Run refused = run("limits import " + limitsFile("untouched;t;1;day\nother;t;many;day"));
+    CommandResult refused =
+        run("limits import " + limitsFile("untouched;t;1;day\nother;t;many;day"));
     assertThat(refused.code()).isEqualTo(2);
     assertThat(refused.err()).contains("line 3", "many");
     assertThat(run("limits list untouched").err()).contains("not_found");
@@ -124,7 +127,8 @@ class RemoteCommandsTest {
   @Test
   void aRowThatConflictsIsNamedAndTheRestAreSet() throws IOException {
     run("limits set fixed t 1 --period day").ok();
-    Run partial = run("limits import --json " + limitsFile("fixed;t;1;week\nfree;t;1;week"));
+    CommandResult partial =
+        run("limits import --json " + limitsFile("fixed;t;1;week\nfree;t;1;week"));
     assertThat(partial.code()).isEqualTo(1);
     assertThat(partial.json().at("/imported").asInt()).isEqualTo(1);
     assertThat(partial.json().at("/failed/0/place").asText()).isEqualTo("line 2");
@@ -170,7 +174,7 @@ class RemoteCommandsTest {
         Files.createTempFile(dir, "limits", ".csv"), "workspace;name;limit;period\n" + rows);
   }
 
-  private static Run run(String line) {
-    return Run.against(cluster.url(0), line);
+  private static CommandResult run(String line) {
+    return CommandResult.against(cluster.url(0), line);
   }
 }

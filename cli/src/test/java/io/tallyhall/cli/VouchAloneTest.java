@@ -30,7 +30,7 @@ class VouchAloneTest {
       String range =
           http.get("/v1/admin/ranges?workspace=" + workspace).json().at("/ranges/0/id").asText();
       // Only this range: the node may also be a learner in one that has lost its majority.
-      assertThat(Run.against(url, "vouch %s --range %s".formatted(name, range)).ok())
+      assertThat(CommandResult.against(url, "vouch %s --range %s".formatted(name, range)).ok())
           .startsWith("nothing changed");
       byte[] lookup =
           "{\"workspace\":\"%s\",\"key\":\"before\"}".formatted(workspace).getBytes(UTF_8);
@@ -39,9 +39,9 @@ class VouchAloneTest {
 
       String advised = "vouch %s --range %s --alone".formatted(name, range);
       TestCluster.await(
-          "status advises it", () -> Run.against(url, "status").out().contains(advised));
+          "status advises it", () -> CommandResult.against(url, "status").out().contains(advised));
 
-      assertThat(Run.against(url, advised).ok())
+      assertThat(CommandResult.against(url, advised).ok())
           .startsWith(name + " goes on without ")
           .contains("(range " + range + ")");
 

@@ -6,7 +6,7 @@ import java.util.regex.Pattern;
 
 /**
  * Keeps text intact on its way through a spreadsheet. Text that a spreadsheet would change, or that
- * an import would doubt, is written with an apostrophe in front, which an import drops.
+ * an import would refuse, is written with an apostrophe in front, which an import drops.
  */
 final class Cells {
   static final Pattern SCIENTIFIC = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d+");
@@ -62,7 +62,7 @@ final class Cells {
     return needsEscape(text) ? "'" + text : text;
   }
 
-  /** The text that a cell stands for. Throws if it looks like an accident. */
+  /** The text that a cell stands for. Throws if a spreadsheet seems to have changed it. */
   static String read(String column, String cell) {
     if (cell.startsWith("'") && needsEscape(cell.substring(1))) {
       return cell.substring(1);

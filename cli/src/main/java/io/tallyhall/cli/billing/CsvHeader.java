@@ -44,7 +44,7 @@ record CsvHeader(int line, String separator, List<String> names) {
     return best;
   }
 
-  /** As when two files were joined. */
+  /** Whether a later row repeats this header, as when two files were joined. */
   boolean isRepeatedBy(List<String> cells) {
     return columnNames(cells).equals(names);
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Api {
   static final JsonMapper JSON = new JsonMapper();
 
-  /** A call that came to anything but success. If its outcome is in doubt, it is "unknown". */
+  /** A call that did not succeed. If its outcome is in doubt, it is "unknown". */
   static final class Refusal extends IOException {
     final transient JsonNode answer;
 
@@ -107,7 +107,7 @@ final class Api {
     return run(new Call(kind, method, path, Map.of(), body));
   }
 
-  /** If so, an answer that says "done already" may be speaking of this very command. */
+  /** If so, an answer that says "done already" may refer to an attempt of this command. */
   boolean hasResentInDoubt() {
     return resentInDoubt;
   }

@@ -30,7 +30,7 @@ final class Attempts {
   private static final Set<String> FROM_THE_RECORD =
       Set.of("denied", "voided", "expired", "conflict");
 
-  private record Attempt(String url, CompletableFuture<Outcome> outcome) {}
+  private record Attempt(String url, CompletableFuture<AttemptResult> outcome) {}
 
   private final Endpoints endpoints;
   private final Call call;
@@ -110,7 +110,7 @@ final class Attempts {
     awaitedUntil = 0;
     String url = attempt.url();
     switch (attempt.outcome().join()) {
-      case Outcome.Answered(JsonNode answer, boolean success) -> {
+      case AttemptResult.Answered(JsonNode answer, boolean success) -> {
         boolean temporary = TEMPORARY.contains(answer.path("status").asText());
         endpoints.note(url, temporary ? Endpoints.Health.REFUSING : Endpoints.Health.SERVING);
         if (success) {
@@ -125,13 +125,13 @@ final class Attempts {
           refused(new Api.Refusal(answer));
         }
       }
-      case Outcome.NotSent(String problem, boolean lasting) -> {
+      case AttemptResult.NotSent(String problem, boolean lasting) -> {
         unanswered(url, problem);
         if (lasting) {
           due.remove(url);
         }
       }
-      case Outcome.Lost(String problem) -> {
+      case AttemptResult.Lost(String problem) -> {
         unanswered(url, problem);
         doubt = problem;
       }

@@ -36,7 +36,7 @@ final class Endpoints {
     SILENT
   }
 
-  /** A node that is well answers within 2 s, if only with "unknown". */
+  /** A healthy node answers within 2 s, if only with "unknown". */
   private static final Duration LONGEST_SILENCE = Duration.ofMillis(2_500);
 
   private static final Call PROBE =
@@ -52,15 +52,19 @@ final class Endpoints {
   private boolean probed;
 
   /**
-   * @param patient whether to use the whole timeout even if no node has ever answered
+   * @param useWholeTimeout whether to use the whole timeout even if no node has ever answered
    */
   Endpoints(
-      HttpClient.Builder http, List<String> urls, String token, Duration timeout, boolean patient) {
+      HttpClient.Builder http,
+      List<String> urls,
+      String token,
+      Duration timeout,
+      boolean useWholeTimeout) {
     this.http = http.version(HttpClient.Version.HTTP_1_1).connectTimeout(timeout).build();
     this.urls = urls.stream().distinct().toList();
     this.token = token;
     this.timeout = timeout;
-    this.worthWaitingFor = patient;
+    this.worthWaitingFor = useWholeTimeout;
   }
 
   Duration timeout() {
@@ -107,7 +111,7 @@ final class Endpoints {
               .thenAccept(
                   outcome -> {
                     boolean ready = false;
-                    if (outcome instanceof Outcome.Answered answered) {
+                    if (outcome instanceof AttemptResult.Answered answered) {
                       ready = answered.success();
                       note(url, ready ? Health.SERVING : Health.REFUSING);
                     }
@@ -120,7 +124,7 @@ final class Endpoints {
   }
 
   /** Cancelling the result closes the attempt's connection. */
-  CompletableFuture<Outcome> attempt(String url, Call call) {
+  CompletableFuture<AttemptResult> attempt(String url, Call call) {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(url + call.path()))
             .header("Content-Type", "application/json")
@@ -137,8 +141,9 @@ final class Endpoints {
   }
 
   /** A proxy's own error says nothing of what the node did, even if it is JSON. */
-  private Outcome read(String url, HttpResponse<byte[]> response) {
-    Outcome foreign = lost(url, "HTTP " + response.statusCode() + " without Tallyhall's JSON");
+  private AttemptResult read(String url, HttpResponse<byte[]> response) {
+    AttemptResult foreign =
+        lost(url, "HTTP " + response.statusCode() + " without Tallyhall's JSON");
     try {
       JsonNode answer = Api.JSON.readTree(response.body());
       Status status = Status.valueOf(answer.path("status").asText().toUpperCase(Locale.ROOT));
@@ -146,16 +151,16 @@ final class Endpoints {
         return foreign;
       }
       worthWaitingFor = true;
-      return new Outcome.Answered(answer, status.httpCode() == Status.OK.httpCode());
+      return new AttemptResult.Answered(answer, status.httpCode() == Status.OK.httpCode());
     } catch (IOException | IllegalArgumentException e) {
       return foreign;
     }
   }
 
-  private static Outcome failed(String url, Throwable failure) {
+  private static AttemptResult failed(String url, Throwable failure) {
     Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
     if (cause instanceof ConnectException || cause instanceof HttpConnectTimeoutException) {
-      return new Outcome.NotSent(
+      return new AttemptResult.NotSent(
           "cannot reach " + url + "; start a cluster with `tallyhall dev`, or give --url", false);
     } else if (!(cause instanceof SSLException)) {
       return lost(url, String.valueOf(cause.getMessage()));
@@ -166,12 +171,12 @@ final class Endpoints {
         Stream.iterate(cause, Objects::nonNull, Throwable::getCause)
             .anyMatch(CertificateException.class::isInstance);
     return cause instanceof SSLHandshakeException
-        ? new Outcome.NotSent(problem, untrusted)
-        : new Outcome.Lost(problem);
+        ? new AttemptResult.NotSent(problem, untrusted)
+        : new AttemptResult.Lost(problem);
   }
 
-  private static Outcome lost(String url, String how) {
-    return new Outcome.Lost(
+  private static AttemptResult lost(String url, String how) {
+    return new AttemptResult.Lost(
         "no answer from " + url + " (is that its HTTP port and scheme?): " + how);
   }
 }

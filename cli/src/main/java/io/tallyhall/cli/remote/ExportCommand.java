@@ -16,9 +16,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/**
- * Prints nothing until every workspace has been read, so a failure cannot pass for a short bill.
- */
+/** Prints nothing until every workspace has been read, so a failure leaves no partial bill. */
 @Command(name = "export", description = "Prints every workspace's usage, as CSV.")
 public final class ExportCommand extends RemoteCommand {
   @Option(

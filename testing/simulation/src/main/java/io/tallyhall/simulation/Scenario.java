@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The shape of one run. Drawing a subset of the faults for each seed finds more than mixing all of
- * them every time, where the harsh ones would crowd out the subtle.
+ * The size and faults of one run. Each seed draws only a subset of the faults, since the severe
+ * ones would otherwise hide the effects of the mild ones.
  *
  * @param rounds each is load with faults, healing and an audit; hours pass between them
  */
@@ -24,25 +24,26 @@ record Scenario(int nodes, int replicas, long latencyNanos, int rounds, List<Fau
         || (replicas > 3 && faults.stream().anyMatch(Fault::losesData));
   }
 
-  static Scenario draw(SeededRandom dice, Set<Fault> allowed) {
-    int replicas = dice.chance(0.2) ? 5 : 3;
+  static Scenario draw(SeededRandom random, Set<Fault> allowed) {
+    int replicas = random.chance(0.2) ? 5 : 3;
     List<Fault> faults =
-        new ArrayList<>(dice.some(List.of(Fault.values()), dice.pickInt(10, 25, 50, 100) / 100.0));
-    if (dice.chance(0.7) && !faults.contains(Fault.SPLIT)) {
+        new ArrayList<>(
+            random.some(List.of(Fault.values()), random.pickInt(10, 25, 50, 100) / 100.0));
+    if (random.chance(0.7) && !faults.contains(Fault.SPLIT)) {
       faults.add(Fault.SPLIT);
     }
     faults.retainAll(allowed);
-    int nodes = dice.chance(0.04) ? 1 : replicas + dice.pickInt(0, 1, 1, 2);
+    int nodes = random.chance(0.04) ? 1 : replicas + random.pickInt(0, 1, 1, 2);
     if (nodes == 1) {
-      // A lone node has nobody to outvote its clock or to rebuild its disk from.
+      // A single node has no peers to correct its clock or rebuild its disk.
       faults.removeIf(
           fault -> fault.losesData() || fault == Fault.CLOCK_JUMP || fault == Fault.SLEEP);
     }
     return new Scenario(
         nodes,
         replicas,
-        dice.scaleBetween(50 * MICRO, 3_000 * MICRO),
-        dice.pickInt(1, 1, 2, 3),
+        random.scaleBetween(50 * MICRO, 3_000 * MICRO),
+        random.pickInt(1, 1, 2, 3),
         faults);
   }
 }

@@ -29,14 +29,14 @@ final class Simulation {
   private static final long HOUR = 3_600 * SECOND;
 
   /** A healed cluster gets this long for a step before an operator looks, and four times in all. */
-  private static final long PATIENCE = 15 * SECOND;
+  private static final long RECOVERY_STEP = 15 * SECOND;
 
   private static final int MAX_WAITS = 4;
   private static final long LAST_HOLDS_MS = 2_000;
   private static final int OUTAGE_KEYS = 40;
 
   private final World world;
-  private final SeededRandom dice;
+  private final SeededRandom random;
   private final Scenario scenario;
   private final History history = new History();
   private final SimulatedCluster cluster;
@@ -45,8 +45,8 @@ final class Simulation {
 
   private Simulation(World world, Set<Fault> allowed) {
     this.world = world;
-    dice = world.newDice();
-    scenario = Scenario.draw(dice, allowed);
+    random = world.newRandom();
+    scenario = Scenario.draw(random, allowed);
     world.trace(scenario::toString);
     cluster =
         new SimulatedCluster(
@@ -54,7 +54,8 @@ final class Simulation {
             scenario.nodes(),
             scenario.replicas(),
             scenario.latencyNanos(),
-            new SmallSizes(world.newDice(), scenario, new ReplicaWatch(world, history.periods())));
+            new SmallSizes(
+                world.newRandom(), scenario, new ReplicaWatch(world, history.periods())));
     workload = new RandomWorkload(world, cluster, history);
     nemesis = new Nemesis(world, cluster, scenario.faults(), workload.workspaces());
   }
@@ -74,9 +75,9 @@ final class Simulation {
   }
 
   private void run() {
-    cluster.machines().forEach(m -> world.after(dice.between(0, 300 * MILLI), m::start));
-    if (dice.chance(0.15)) {
-      nemesis.startBeforeFounding((int) dice.between(1, 10), SECOND);
+    cluster.machines().forEach(m -> world.after(random.between(0, 300 * MILLI), m::start));
+    if (random.chance(0.15)) {
+      nemesis.startBeforeFounding((int) random.between(1, 10), SECOND);
       world.runFor(2 * SECOND);
       nemesis.heal();
     }
@@ -94,7 +95,7 @@ final class Simulation {
     complete("asking for every key again", workload::askForEveryKey);
     nemesis.restartEverything();
     complete("asking for every key after a restart", workload::askForEveryKey);
-    if (dice.chance(0.25)) {
+    if (random.chance(0.25)) {
       letHoldsExpireInAFreeze();
     }
     complete("spending the rest", workload::spendTheRest);
@@ -104,21 +105,22 @@ final class Simulation {
   }
 
   private void runRound(int round) {
-    long duration = dice.between(2 * SECOND, 8 * SECOND);
-    nemesis.start((int) dice.scaleBetween(2, 25), duration);
+    long duration = random.between(2 * SECOND, 8 * SECOND);
+    nemesis.start((int) random.scaleBetween(2, 25), duration);
     if (round > 1) {
-      // Hours pass only once faults have begun, so that some nodes sleep through them.
+      // Skip hours only once faults have begun, so that some nodes are down meanwhile.
       world.runFor(duration / 8);
-      cluster.leap(dice.pickInt(1, 23, 25, 29, 60) * HOUR + dice.between(0, 59 * 60) * SECOND);
+      cluster.skipTime(
+          random.pickInt(1, 23, 25, 29, 60) * HOUR + random.between(0, 59 * 60) * SECOND);
     }
     long startMs = world.epochMillis();
-    workload.start((int) dice.scaleBetween(60, 600) / scenario.rounds(), duration);
-    if (round == 1 && dice.chance(0.02)) {
+    workload.start((int) random.scaleBetween(60, 600) / scenario.rounds(), duration);
+    if (round == 1 && random.chance(0.02)) {
       world.reached("flood");
-      workload.flood(dice.between(0, duration));
+      workload.flood(random.between(0, duration));
     }
-    if (dice.chance(0.3)) {
-      workload.abandonHolds(dice.between(0, duration / 2));
+    if (random.chance(0.3)) {
+      workload.abandonHolds(random.between(0, duration / 2));
     }
     world.runFor(duration);
     healAndAudit(startMs);
@@ -138,7 +140,7 @@ final class Simulation {
   private void letHoldsExpireInAFreeze() {
     Runnable spend = workload.holdTheRest(LAST_HOLDS_MS);
     demand("holding the rest", workload::isIdle);
-    cluster.leap((LAST_HOLDS_MS + dice.between(1_500, 5_000)) * MILLI);
+    cluster.skipTime((LAST_HOLDS_MS + random.between(1_500, 5_000)) * MILLI);
     complete("spending what expired holds had", spend);
   }
 
@@ -148,12 +150,12 @@ final class Simulation {
   }
 
   private void demand(String step, BooleanSupplier done) {
-    for (int waits = 1; !world.runUntil(done, PATIENCE); waits++) {
+    for (int waits = 1; !world.runUntil(done, RECOVERY_STEP); waits++) {
       if (waits == MAX_WAITS) {
         throw new Violation(
             "progress", "stuck at " + step + workload.describe() + cluster.describe());
       }
-      nemesis.help();
+      nemesis.callOperator();
     }
     nemesis.dismissOperator();
   }

@@ -21,33 +21,33 @@ final class SmallSizes implements SimulatedCluster.Tuner {
   private final int expiringAtOnce;
   private final ReplicaWatch watch;
 
-  SmallSizes(SeededRandom dice, Scenario scenario, ReplicaWatch watch) {
+  SmallSizes(SeededRandom random, Scenario scenario, ReplicaWatch watch) {
     this.watch = watch;
     StorageSettings tiny = StorageSettings.TINY;
     storage =
         new StorageSettings(
             tiny.minSegmentBytes(),
             tiny.maxSegmentBytes(),
-            dice.pickInt(4, 8, 32, 256),
+            random.pickInt(4, 8, 32, 256),
             tiny.blockBytes(),
             tiny.memoryBytes(),
             tiny.reserveBytes());
     replication =
         new ReplicationSettings(
-            dice.scaleBetween(1 << 10, 64 << 10),
-            dice.scaleBetween(1 << 8, 64 << 10),
-            dice.scaleBetween(64 << 10, 4 << 20),
-            dice.pickInt(1, 2));
+            random.scaleBetween(1 << 10, 64 << 10),
+            random.scaleBetween(1 << 8, 64 << 10),
+            random.scaleBetween(64 << 10, 4 << 20),
+            random.pickInt(1, 2));
     placement =
         new PlacementSettings(
-            dice.pickInt(1, 1, 2),
-            dice.chance(0.2) ? 20 : PlacementSettings.DEFAULTS.minSplitRate(),
-            dice.chance(0.2) ? 4 << 10 : PlacementSettings.DEFAULTS.maxRangeBytes(),
+            random.pickInt(1, 1, 2),
+            random.chance(0.2) ? 20 : PlacementSettings.DEFAULTS.minSplitRate(),
+            random.chance(0.2) ? 4 << 10 : PlacementSettings.DEFAULTS.maxRangeBytes(),
             scenario.usesUpTheMinority()
                 ? LONGER_THAN_ANY_OUTAGE_MS
-                : dice.scaleBetween(1_000, 12_000),
-            dice.chance(0.7));
-    expiringAtOnce = dice.pickInt(1, 4, Tuning.DEFAULTS.expiringAtOnce());
+                : random.scaleBetween(1_000, 12_000),
+            random.chance(0.7));
+    expiringAtOnce = random.pickInt(1, 4, Tuning.DEFAULTS.expiringAtOnce());
   }
 
   @Override

@@ -15,7 +15,7 @@ import java.util.List;
 final class DiskLoss {
   private final World world;
   private final SimulatedCluster cluster;
-  private final SeededRandom dice;
+  private final SeededRandom random;
   private final FileFaults files;
   private final List<Machine> unlucky = new ArrayList<>();
   private final List<List<MemoryDisk>> backups = new ArrayList<>();
@@ -24,11 +24,11 @@ final class DiskLoss {
   DiskLoss(World world, SimulatedCluster cluster) {
     this.world = world;
     this.cluster = cluster;
-    this.dice = world.newDice();
+    this.random = world.newRandom();
     this.files = new FileFaults(world, cluster);
     List<Machine> others = new ArrayList<>(cluster.machines());
     while (unlucky.size() < cluster.replicas() / 2 && !others.isEmpty()) {
-      unlucky.add(dice.pick(others));
+      unlucky.add(random.pick(others));
       others.remove(unlucky.getLast());
       backups.add(new ArrayList<>());
     }
@@ -36,7 +36,7 @@ final class DiskLoss {
 
   /** The machine aimed at if it is one of the minority, and otherwise one that is. */
   Machine victim(Machine aimedAt) {
-    return unlucky.contains(aimedAt) ? aimedAt : dice.pick(unlucky);
+    return unlucky.contains(aimedAt) ? aimedAt : random.pick(unlucky);
   }
 
   /** Whether any disk may have lost something so far. */
@@ -52,7 +52,7 @@ final class DiskLoss {
 
   void restore(Machine victim) {
     if (!backupsOf(victim).isEmpty()) {
-      replaceDisk(victim, dice.pick(backupsOf(victim)).copy());
+      replaceDisk(victim, random.pick(backupsOf(victim)).copy());
     }
   }
 
@@ -67,7 +67,7 @@ final class DiskLoss {
   }
 
   void wipe(Machine victim) {
-    replaceDisk(victim, new MemoryDisk(dice.random().split()));
+    replaceDisk(victim, new MemoryDisk(random.random().split()));
   }
 
   /** Rot in the log's last write looks like a torn tail, which makes the disk an old copy. */

@@ -26,7 +26,7 @@ public enum Fault {
   DEATH_IN_A_DISK_CALL,
   SLOW_DISK,
   FULL_DISK,
-  /** A node is at or over its budget of memory for accounts, holds and replicas. */
+  /** A node is at or over its memory limit for accounts, holds and replicas. */
   FULL_HEAP,
   FAILED_SYNC,
   BIT_ROT,

@@ -12,7 +12,7 @@ import java.util.TreeSet;
 
 /** Deletes some files of a folder, or swaps them for those of another age or another node. */
 final class FileFaults {
-  /** Files that a careless command takes together. */
+  /** Groups of files that one mistaken rm or cp would affect together. */
   private static final List<String> GROUPS =
       List.of(
           "node-1",
@@ -28,14 +28,14 @@ final class FileFaults {
 
   private final World world;
   private final SimulatedCluster cluster;
-  private final SeededRandom dice;
+  private final SeededRandom random;
   private final MemoryDisk empty;
 
   FileFaults(World world, SimulatedCluster cluster) {
     this.world = world;
     this.cluster = cluster;
-    this.dice = world.newDice();
-    this.empty = new MemoryDisk(dice.random().split());
+    this.random = world.newRandom();
+    this.empty = new MemoryDisk(random.random().split());
   }
 
   /** The node may be running. */
@@ -47,24 +47,24 @@ final class FileFaults {
   void mix(Machine victim, List<MemoryDisk> backups) {
     victim.kill();
     List<MemoryDisk> ages = new ArrayList<>(backups);
-    if (!backups.isEmpty() && dice.chance(0.3)) {
+    if (!backups.isEmpty() && random.chance(0.3)) {
       // On top of an old copy, today's files are the newer ones.
       ages.add(victim.disk());
-      victim.replaceDisk(dice.pick(backups).copy());
+      victim.replaceDisk(random.pick(backups).copy());
     }
     do {
-      MemoryDisk stray = dice.chance(0.6) ? empty : dice.pick(cluster.machines()).disk();
-      take(victim, ages.isEmpty() || dice.chance(0.5) ? stray : dice.pick(ages));
-    } while (dice.chance(0.4));
+      MemoryDisk stray = random.chance(0.6) ? empty : random.pick(cluster.machines()).disk();
+      take(victim, ages.isEmpty() || random.chance(0.5) ? stray : random.pick(ages));
+    } while (random.chance(0.4));
   }
 
   private void take(Machine victim, MemoryDisk source) {
     Set<String> names = new TreeSet<>(victim.disk().list());
     names.addAll(source.list());
-    String group = dice.pick(GROUPS);
+    String group = random.pick(GROUPS);
     List<String> chosen =
-        dice.chance(0.3)
-            ? dice.some(names, 0.2)
+        random.chance(0.3)
+            ? random.some(names, 0.2)
             : names.stream().filter(name -> name.matches(group)).toList();
     world.trace(() -> victim.name() + (source.equals(empty) ? " loses " : " swaps ") + chosen);
     victim.takeFiles(source, chosen);

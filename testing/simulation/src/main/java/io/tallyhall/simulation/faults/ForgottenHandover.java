@@ -20,7 +20,7 @@ final class ForgottenHandover {
   private final DiskLoss diskLoss;
   private final Machine victim;
   private final Machine peer;
-  private final SeededRandom dice;
+  private final SeededRandom random;
   private final List<Runnable> repairs = new ArrayList<>();
   private boolean struck;
   private boolean over;
@@ -32,16 +32,16 @@ final class ForgottenHandover {
     this.diskLoss = diskLoss;
     this.victim = victim;
     this.peer = peer;
-    this.dice = world.newDice();
+    this.random = world.newRandom();
     diskLoss.takeBackup(victim);
   }
 
-  void reached(FaultPoint moment, Machine machine) {
-    if (!struck && moment == FaultPoint.HANDOVER && machine.equals(victim)) {
+  void reached(FaultPoint point, Machine machine) {
+    if (!struck && point == FaultPoint.HANDOVER && machine.equals(victim)) {
       struck = true;
       world.reached("a leader forgot its handover");
-      long restartsAfter = dice.between(2 * MILLI, 10 * MILLI);
-      repairs.add(cluster.wires().holdBack(victim, restartsAfter));
+      long restartsAfter = random.between(2 * MILLI, 10 * MILLI);
+      repairs.add(cluster.network().holdBack(victim, restartsAfter));
       world.after(restartsAfter, this::restore);
     }
   }
@@ -59,7 +59,7 @@ final class ForgottenHandover {
     diskLoss.restore(victim);
     victim.start();
     world.after(
-        dice.between(50 * MILLI, 250 * MILLI),
+        random.between(50 * MILLI, 250 * MILLI),
         () -> {
           if (!over) {
             repairs.add(cluster.isolate(peer));

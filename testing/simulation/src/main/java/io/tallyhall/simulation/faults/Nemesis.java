@@ -21,7 +21,7 @@ import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Strikes at random times and at delicate moments, and undoes every fault when told to heal. */
+/** Injects faults at random times and at {@link FaultPoint}s, and undoes them all on heal. */
 public final class Nemesis {
   private static final long TWO_DAYS_MS = 48 * 3_600_000L;
   private static final long YEAR_MS = Duration.ofDays(365).toMillis();
@@ -34,7 +34,7 @@ public final class Nemesis {
 
   private final World world;
   private final SimulatedCluster cluster;
-  private final SeededRandom dice;
+  private final SeededRandom random;
   private final List<Fault> allFaults;
   private final List<FaultPoint> aims;
   private final SimulatedOperator operator;
@@ -53,17 +53,17 @@ public final class Nemesis {
       World world, SimulatedCluster cluster, List<Fault> faults, List<String> workspaces) {
     this.world = world;
     this.cluster = cluster;
-    this.dice = world.newDice();
+    this.random = world.newRandom();
     this.allFaults = faults;
-    this.aims = dice.some(List.of(FaultPoint.values()), 0.4);
+    this.aims = random.some(List.of(FaultPoint.values()), 0.4);
     this.operator = new SimulatedOperator(world, cluster, workspaces);
     this.runbook = new Runbook(world, operator);
     this.diskLoss = new DiskLoss(world, cluster);
-    this.wrongClock = dice.pick(cluster.machines());
-    cluster.onMoment(this::aim);
+    this.wrongClock = random.pick(cluster.machines());
+    cluster.onFaultPoint(this::strikeAt);
   }
 
-  /** Plans that many strikes over the duration, apart from the aimed ones. */
+  /** Plans that many faults over the duration, apart from those at fault points. */
   public void start(int strikes, long durationNanos) {
     start(allFaults, strikes, durationNanos);
   }
@@ -100,7 +100,7 @@ public final class Nemesis {
    * together can leave no majority for any time of day, so that clock is put right. A cluster that
    * has lost nothing must recover by itself.
    */
-  public void help() {
+  public void callOperator() {
     operator.undoDrains();
     boolean gone = !cluster.goneIdentities().isEmpty();
     if (gone) {
@@ -117,13 +117,13 @@ public final class Nemesis {
 
   /** Sometimes runs an {@link Outage} to its end, and says whether it did. Then {@link #heal}. */
   public boolean runOutage(LongConsumer startLoad) {
-    if (cluster.replicas() != 3 || !dice.chance(OUTAGE_CHANCE)) {
+    if (cluster.replicas() != 3 || !random.chance(OUTAGE_CHANCE)) {
       return false;
     }
     Outage outage = new Outage(world, cluster, runbook, startLoad);
     boolean rots = allFaults.contains(Fault.BIT_ROT);
     boolean cuts = allFaults.contains(Fault.PARTITION);
-    if (rots && (!cuts || dice.chance(0.5))) {
+    if (rots && (!cuts || random.chance(0.5))) {
       outage.besideDamage(diskLoss.victim(anyMachine()));
     } else if (cuts) {
       outage.duringRepair();
@@ -137,21 +137,24 @@ public final class Nemesis {
     freezesLeft = MAX_FREEZES_PER_ROUND;
     aimedLeft = MAX_AIMED_PER_ROUND;
     if (faults.contains(Fault.SPLIT)) {
-      world.after(dice.scaleBetween(MILLI, durationNanos), () -> strike(Fault.SPLIT, anyMachine()));
+      world.after(
+          random.scaleBetween(MILLI, durationNanos), () -> strike(Fault.SPLIT, anyMachine()));
     }
     for (int i = 0; active && i < strikes; i++) {
-      world.after(dice.between(0, durationNanos), () -> strike(dice.pick(faults), anyMachine()));
+      world.after(
+          random.between(0, durationNanos), () -> strike(random.pick(faults), anyMachine()));
     }
   }
 
-  private void aim(FaultPoint moment, Machine machine) {
-    ambushes.forEach(ambush -> ambush.reached(moment, machine));
-    handovers.forEach(handover -> handover.reached(moment, machine));
-    if (active && aimedLeft > 0 && aims.contains(moment) && dice.chance(0.1)) {
+  private void strikeAt(FaultPoint point, Machine machine) {
+    ambushes.forEach(oldDiskAtSplit -> oldDiskAtSplit.reached(point, machine));
+    handovers.forEach(handover -> handover.reached(point, machine));
+    if (active && aimedLeft > 0 && aims.contains(point) && random.chance(0.1)) {
       aimedLeft--;
-      world.reached("fault aimed at " + moment);
-      Machine target = dice.chance(0.6) ? machine : anyMachine();
-      world.after(dice.scaleBetween(MICRO, 10 * MILLI), () -> strike(dice.pick(faults), target));
+      world.reached("fault aimed at " + point);
+      Machine target = random.chance(0.6) ? machine : anyMachine();
+      world.after(
+          random.scaleBetween(MICRO, 10 * MILLI), () -> strike(random.pick(faults), target));
     }
   }
 
@@ -170,7 +173,7 @@ public final class Nemesis {
     undos.add(undo);
     boolean staged = fault == Fault.OLD_DISK_AT_A_SPLIT || fault == Fault.OLD_DISK_AT_A_HANDOVER;
     long least = staged ? 3 * SECOND : 5 * MILLI;
-    world.after(dice.scaleBetween(least, 6 * SECOND), () -> undo(undo));
+    world.after(random.scaleBetween(least, 6 * SECOND), () -> undo(undo));
   }
 
   private void undo(Runnable undo) {
@@ -181,7 +184,7 @@ public final class Nemesis {
 
   /** Returns what ends the fault. */
   private Runnable inflict(Fault fault, Machine target) {
-    SimulatedNetwork wires = cluster.wires();
+    SimulatedNetwork network = cluster.network();
     Machine victim = diskLoss.victim(target);
     return switch (fault) {
       case SPLIT -> once(operator::split);
@@ -191,29 +194,31 @@ public final class Nemesis {
       case RETIREMENT -> once(() -> retireIfSpare(target));
       case INSPECTION -> once(operator::inspect);
       case GRACEFUL_RESTART -> until(() -> stopGracefully(target), target::start);
-      case LOSS -> until(() -> wires.setLoss(rate()), () -> wires.setLoss(0));
-      case DUPLICATION -> until(() -> wires.setDuplication(rate()), () -> wires.setDuplication(0));
-      case REORDERING -> until(() -> wires.setReordering(rate()), () -> wires.setReordering(0));
+      case LOSS -> until(() -> network.setLoss(rate()), () -> network.setLoss(0));
+      case DUPLICATION ->
+          until(() -> network.setDuplication(rate()), () -> network.setDuplication(0));
+      case REORDERING -> until(() -> network.setReordering(rate()), () -> network.setReordering(0));
       case STALLED_LINKS -> stallLinks(target);
-      case CONNECTION_RESET -> once(() -> cluster.machines().forEach(m -> wires.reset(m, target)));
+      case CONNECTION_RESET ->
+          once(() -> cluster.machines().forEach(m -> network.reset(m, target)));
       case PARTITION -> partition(target, true, true);
       case ONE_WAY_PARTITION ->
-          dice.chance(0.5) ? partition(target, true, false) : partition(target, false, true);
+          random.chance(0.5) ? partition(target, true, false) : partition(target, false, true);
       case PAUSE -> target.pause();
       case KILL -> until(target::kill, target::start);
       case POWER_CUT -> until(target::cutPower, target::start);
       case POWER_CUT_EVERYWHERE -> until(this::cutAllPower, this::startAll);
-      case DEATH_IN_A_DISK_CALL -> dieSoon(target.disk());
+      case DEATH_IN_A_DISK_CALL -> crashInDiskCall(target.disk());
       case SLOW_DISK ->
           until(
-              () -> target.setDiskSlowdown(dice.scaleBetween(5, 1_000)),
+              () -> target.setDiskSlowdown(random.scaleBetween(5, 1_000)),
               () -> target.setDiskSlowdown(1));
       case FULL_DISK -> fillDisk(target.disk());
       case FULL_HEAP -> fillHeap(target.process());
       case FAILED_SYNC -> once(target.disk()::failNextSync);
       case BIT_ROT -> until(() -> diskLoss.rot(victim), () -> restartSometimes(victim));
       case OLD_DISK -> until(() -> diskLoss.takeBackup(victim), () -> restore(victim));
-      case OLD_DISK_AT_A_SPLIT -> ambush(victim);
+      case OLD_DISK_AT_A_SPLIT -> oldDiskAtSplit(victim);
       case OLD_DISK_AT_A_HANDOVER -> forgetHandover(victim);
       case MIXED_FILES -> until(() -> diskLoss.takeBackup(victim), () -> mixFiles(victim));
       case VANISHING_FILES ->
@@ -243,16 +248,16 @@ public final class Nemesis {
   /** Cuts off the target and perhaps some others; a bridge may still reach both sides. */
   private Runnable partition(Machine target, boolean outward, boolean inward) {
     List<Machine> inside =
-        new ArrayList<>(dice.some(cluster.machines(), dice.chance(0.5) ? 0 : 0.3));
+        new ArrayList<>(random.some(cluster.machines(), random.chance(0.5) ? 0 : 0.3));
     inside.add(target);
     List<Runnable> repairs = new ArrayList<>();
-    for (Machine outsider : dice.some(cluster.machines(), dice.chance(0.7) ? 1 : 0.6)) {
+    for (Machine outsider : random.some(cluster.machines(), random.chance(0.7) ? 1 : 0.6)) {
       for (Machine insider : inside.contains(outsider) ? List.<Machine>of() : inside) {
         if (outward) {
-          repairs.add(cluster.wires().cut(insider, outsider));
+          repairs.add(cluster.network().cut(insider, outsider));
         }
         if (inward) {
-          repairs.add(cluster.wires().cut(outsider, insider));
+          repairs.add(cluster.network().cut(outsider, insider));
         }
       }
     }
@@ -260,10 +265,10 @@ public final class Nemesis {
   }
 
   private Runnable stallLinks(Machine target) {
-    boolean inward = dice.chance(0.6);
-    long nanos = dice.scaleBetween(2 * MILLI, 3 * SECOND);
-    for (Machine other : dice.some(cluster.machines(), 0.6)) {
-      cluster.wires().stall(inward ? other : target, inward ? target : other, nanos);
+    boolean inward = random.chance(0.6);
+    long nanos = random.scaleBetween(2 * MILLI, 3 * SECOND);
+    for (Machine other : random.some(cluster.machines(), 0.6)) {
+      cluster.network().stall(inward ? other : target, inward ? target : other, nanos);
     }
     return () -> {};
   }
@@ -282,7 +287,7 @@ public final class Nemesis {
         () -> {
           if (Objects.equals(stopping, target.process())) {
             target.kill();
-            world.after(dice.scaleBetween(MILLI, SECOND), target::start);
+            world.after(random.scaleBetween(MILLI, SECOND), target::start);
           }
         };
     target.input(node -> node.handOver(() -> world.after(0, exit)));
@@ -293,11 +298,11 @@ public final class Nemesis {
   }
 
   private void startAll() {
-    cluster.machines().forEach(m -> world.after(dice.scaleBetween(MILLI, SECOND), m::start));
+    cluster.machines().forEach(m -> world.after(random.scaleBetween(MILLI, SECOND), m::start));
   }
 
   private Runnable fillDisk(MemoryDisk disk) {
-    disk.setCapacity(disk.usedBytes() + dice.scaleBetween(1, 100_000) - 1);
+    disk.setCapacity(disk.usedBytes() + random.scaleBetween(1, 100_000) - 1);
     return () -> disk.setCapacity(Long.MAX_VALUE);
   }
 
@@ -305,30 +310,31 @@ public final class Nemesis {
     if (process == null) {
       return () -> {};
     }
-    long percent = dice.between(60, 100);
+    long percent = random.between(60, 100);
     process.input(node -> node.limitState(node.stats().state().usedBytes() * percent / 100));
     return () -> process.input(node -> node.limitState(Long.MAX_VALUE));
   }
 
-  private Runnable dieSoon(MemoryDisk disk) {
-    disk.crashAfter(dice.between(0, 12));
+  private Runnable crashInDiskCall(MemoryDisk disk) {
+    disk.crashAfter(random.between(0, 12));
     return () -> disk.crashAfter(Integer.MAX_VALUE);
   }
 
   private void restartSometimes(Machine victim) {
-    if (dice.chance(0.7)) {
+    if (random.chance(0.7)) {
       victim.kill();
       victim.start();
     }
   }
 
-  private Runnable ambush(Machine victim) {
-    OldDiskAtSplit ambush = new OldDiskAtSplit(world, cluster, diskLoss, victim, anyMachine());
-    ambushes.add(ambush);
+  private Runnable oldDiskAtSplit(Machine victim) {
+    OldDiskAtSplit oldDiskAtSplit =
+        new OldDiskAtSplit(world, cluster, diskLoss, victim, anyMachine());
+    ambushes.add(oldDiskAtSplit);
     operator.split();
     return () -> {
-      ambush.end();
-      ambushes.remove(ambush);
+      oldDiskAtSplit.end();
+      ambushes.remove(oldDiskAtSplit);
     };
   }
 
@@ -344,39 +350,39 @@ public final class Nemesis {
 
   private void mixFiles(Machine victim) {
     diskLoss.mixFiles(victim);
-    world.after(dice.scaleBetween(MILLI, SECOND), victim::start);
+    world.after(random.scaleBetween(MILLI, SECOND), victim::start);
     // Only a leader looks keys up, so only a leader shows that it lacks some.
-    world.after(dice.scaleBetween(SECOND / 2, 3 * SECOND), () -> operator.makeLeader(victim));
+    world.after(random.scaleBetween(SECOND / 2, 3 * SECOND), () -> operator.makeLeader(victim));
   }
 
   private void restore(Machine victim) {
     diskLoss.restore(victim);
-    world.after(dice.scaleBetween(MILLI, SECOND), victim::start);
+    world.after(random.scaleBetween(MILLI, SECOND), victim::start);
   }
 
   /** One clock only, since a majority of wrong clocks is the time. It may stay wrong for good. */
   private Runnable jumpClock() {
-    long jumpMs = dice.chance(0.5) ? TWO_DAYS_MS : dice.scaleBetween(100, TWO_DAYS_MS);
-    wrongClock.setClockJump(dice.chance(0.7) ? jumpMs : -jumpMs);
-    return dice.chance(0.3) ? () -> {} : () -> wrongClock.setClockJump(0);
+    long jumpMs = random.chance(0.5) ? TWO_DAYS_MS : random.scaleBetween(100, TWO_DAYS_MS);
+    wrongClock.setClockJump(random.chance(0.7) ? jumpMs : -jumpMs);
+    return random.chance(0.3) ? () -> {} : () -> wrongClock.setClockJump(0);
   }
 
   private void changeRetention(Machine target) {
     target.kill();
-    target.setRetention(Duration.ofHours(dice.pickInt(24, 24, 48, 168)));
+    target.setRetention(Duration.ofHours(random.pickInt(24, 24, 48, 168)));
   }
 
   private void freeze() {
     if (freezesLeft-- > 0) {
-      cluster.leap(dice.scaleBetween(SECOND, 150 * SECOND));
+      cluster.skipTime(random.scaleBetween(SECOND, 150 * SECOND));
     }
   }
 
   private double rate() {
-    return dice.scaleBetween(5, 500) / 1_000.0;
+    return random.scaleBetween(5, 500) / 1_000.0;
   }
 
   private Machine anyMachine() {
-    return dice.pick(cluster.machinesInService());
+    return random.pick(cluster.machinesInService());
   }
 }

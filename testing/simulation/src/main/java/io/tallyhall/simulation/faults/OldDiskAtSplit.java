@@ -30,12 +30,12 @@ final class OldDiskAtSplit {
     this.cluster = cluster;
     this.victim = victim;
     this.laggard = laggard;
-    SeededRandom dice = world.newDice();
+    SeededRandom random = world.newRandom();
     diskLoss.takeBackup(victim);
-    long lagsAfter = dice.between(50 * MILLI, 300 * MILLI);
+    long lagsAfter = random.between(50 * MILLI, 300 * MILLI);
     world.after(lagsAfter, () -> cutFromTheRest(laggard));
     world.after(
-        lagsAfter + dice.between(100 * MILLI, 600 * MILLI),
+        lagsAfter + random.between(100 * MILLI, 600 * MILLI),
         () -> {
           if (!over) {
             diskLoss.restore(victim);
@@ -45,8 +45,8 @@ final class OldDiskAtSplit {
         });
   }
 
-  void reached(FaultPoint moment, Machine machine) {
-    if (armed && moment == FaultPoint.SPLIT && machine.equals(victim)) {
+  void reached(FaultPoint point, Machine machine) {
+    if (armed && point == FaultPoint.SPLIT && machine.equals(victim)) {
       armed = false;
       world.reached("an old disk applied a split again");
       cutFromTheRest(victim);
@@ -61,8 +61,8 @@ final class OldDiskAtSplit {
   private void cutFromTheRest(Machine one) {
     for (Machine other : cluster.machines()) {
       if (!over && !other.equals(victim) && !other.equals(laggard)) {
-        repairs.add(cluster.wires().cut(one, other));
-        repairs.add(cluster.wires().cut(other, one));
+        repairs.add(cluster.network().cut(one, other));
+        repairs.add(cluster.network().cut(other, one));
       }
     }
   }

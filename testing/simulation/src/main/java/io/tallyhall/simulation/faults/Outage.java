@@ -24,7 +24,7 @@ final class Outage {
   private final SimulatedCluster cluster;
   private final Runbook runbook;
   private final LongConsumer startLoad;
-  private final SeededRandom dice;
+  private final SeededRandom random;
 
   /** {@code startLoad} sends requests for that many nanoseconds. */
   Outage(World world, SimulatedCluster cluster, Runbook runbook, LongConsumer startLoad) {
@@ -32,7 +32,7 @@ final class Outage {
     this.cluster = cluster;
     this.runbook = runbook;
     this.startLoad = startLoad;
-    this.dice = world.newDice();
+    this.random = world.newRandom();
   }
 
   /** Of the two machines with a range's newest entries, one is damaged and the other stays away. */
@@ -40,14 +40,14 @@ final class Outage {
     if (victim.replicas().isEmpty() || !victim.disk().list().contains(CHECKPOINT)) {
       return;
     }
-    List<Long> voters = dice.pick(List.copyOf(victim.replicas())).voters();
+    List<Long> voters = random.pick(List.copyOf(victim.replicas())).voters();
     List<Machine> others = new ArrayList<>(running());
     others.removeIf(machine -> machine.equals(victim) || !voters.contains(idOf(machine)));
     if (others.size() != 2) {
       return;
     }
     world.reached("long outage beside damage");
-    Machine absent = dice.pick(others);
+    Machine absent = random.pick(others);
     others.remove(absent);
     Runnable reconnect = cluster.isolate(others.getFirst());
     runUnderLoad(2 * SECOND);
@@ -56,8 +56,8 @@ final class Outage {
     victim.disk().rot(CHECKPOINT, victim.disk().size(CHECKPOINT) / 2);
     reconnect.run();
     victim.start();
-    world.runFor(dice.between(0, 80 * SECOND));
-    if (dice.chance(0.5)) {
+    world.runFor(random.between(0, 80 * SECOND));
+    if (random.chance(0.5)) {
       victim.kill();
       victim.start();
     }
@@ -69,7 +69,7 @@ final class Outage {
     if (running().size() <= cluster.replicas()) {
       return;
     }
-    dice.pick(running()).cutPower();
+    random.pick(running()).cutPower();
     world.runUntil(() -> followerOfAPair().isPresent(), 20 * SECOND);
     followerOfAPair()
         .ifPresent(

@@ -21,7 +21,7 @@ final class SimulatedOperator {
 
   private final World world;
   private final SimulatedCluster cluster;
-  private final SeededRandom dice;
+  private final SeededRandom random;
   private final List<String> workspaces;
   private final Set<Machine> drained = new LinkedHashSet<>();
   private @Nullable Machine retiring;
@@ -30,22 +30,22 @@ final class SimulatedOperator {
   SimulatedOperator(World world, SimulatedCluster cluster, List<String> workspaces) {
     this.world = world;
     this.cluster = cluster;
-    this.dice = world.newDice();
+    this.random = world.newRandom();
     this.workspaces = workspaces;
   }
 
   void split() {
     ask(
         new AdminRequest.Split(
-            dice.pick(workspaces), dice.pickInt(2, 2, 3, 4, 8), null, stallMs()));
+            random.pick(workspaces), random.pickInt(2, 2, 3, 4, 8), null, stallMs()));
   }
 
   void move() {
     ask(
-        new AdminRequest.ListRanges(dice.pick(workspaces)),
+        new AdminRequest.ListRanges(random.pick(workspaces)),
         reply -> {
           if (reply instanceof AdminReply.Ranges listed && !listed.ranges().isEmpty()) {
-            move(dice.pick(listed.ranges()));
+            move(random.pick(listed.ranges()));
           }
         });
   }
@@ -90,7 +90,7 @@ final class SimulatedOperator {
 
   void inspect() {
     ask(
-        dice.pick(
+        random.pick(
             List.of(
                 new AdminRequest.ReadStatus(),
                 new AdminRequest.ListNodes(),
@@ -121,7 +121,7 @@ final class SimulatedOperator {
     List<String> successors = new ArrayList<>(range.replicas());
     successors.remove(leader.name());
     if (!successors.isEmpty()) {
-      ask(new AdminRequest.Move(range.id(), leader.name(), dice.pick(successors), 0, true));
+      ask(new AdminRequest.Move(range.id(), leader.name(), random.pick(successors), 0, true));
     }
   }
 
@@ -144,7 +144,7 @@ final class SimulatedOperator {
   }
 
   private void move(AdminReply.RangeInfo range) {
-    boolean leaderOnly = dice.chance(0.3);
+    boolean leaderOnly = random.chance(0.3);
     List<String> targets =
         cluster.machinesInService().stream()
             .map(Machine::name)
@@ -153,15 +153,15 @@ final class SimulatedOperator {
     if (targets.isEmpty() || range.replicas().isEmpty()) {
       return;
     }
-    String from = dice.pick(range.replicas());
-    String to = dice.pick(targets);
+    String from = random.pick(range.replicas());
+    String to = random.pick(targets);
     if (!from.equals(to)) {
       ask(new AdminRequest.Move(range.id(), from, to, stallMs(), leaderOnly));
     }
   }
 
   private long stallMs() {
-    return dice.chance(0.1) ? dice.between(1, 300) : 0;
+    return random.chance(0.1) ? random.between(1, 300) : 0;
   }
 
   private void ask(AdminRequest request) {
@@ -169,7 +169,7 @@ final class SimulatedOperator {
   }
 
   private void ask(AdminRequest request, Consumer<AdminReply> then) {
-    ask(dice.pick(cluster.machinesInService()), request, then);
+    ask(random.pick(cluster.machinesInService()), request, then);
   }
 
   void ask(Machine machine, AdminRequest request, Consumer<AdminReply> then) {

@@ -1,4 +1,4 @@
-/** What goes wrong, and when. */
+/** The faults, their schedule, and the operator who repairs them. */
 @NullMarked
 package io.tallyhall.simulation.faults;
 

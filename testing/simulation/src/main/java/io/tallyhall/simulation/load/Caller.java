@@ -31,7 +31,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The production router and resender, speaking the production codec over simulated wires. */
+/** The production router and resender, speaking the production codec over the simulated network. */
 public final class Caller implements Transport, Scheduler {
   private static final int MAX_CALLS = 100_000;
   private static final Answer DIED = new Answer.Retry(Status.UNKNOWN, "the process died", 0, null);
@@ -53,7 +53,7 @@ public final class Caller implements Transport, Scheduler {
     this.world = world;
     this.cluster = cluster;
     this.history = history;
-    RandomGenerator random = world.newDice().random();
+    RandomGenerator random = world.newRandom().random();
     List<String> seeds = cluster.machines().stream().map(m -> m.settings().binary()).toList();
     router = new Router(this, this, random, seeds, MAX_CALLS);
     resender = new Resender(router, this, random, MAX_CALLS);
@@ -85,7 +85,7 @@ public final class Caller implements Transport, Scheduler {
       callsByAttemptId.put(id, requireNonNull(callsByPosition.get(position)));
     }
     byte[] body = frame(writer -> writer.request(id, timeoutMs, request));
-    cluster.wires().carry(() -> connection.arrive(body));
+    cluster.network().carry(() -> connection.arrive(body));
   }
 
   @Override
@@ -182,7 +182,7 @@ public final class Caller implements Transport, Scheduler {
 
     private void reply(long id, Answer answer) {
       byte[] body = frame(writer -> writer.answer(id, answer));
-      cluster.wires().carry(() -> Frames.readAnswers(body, 0, body.length, this::answered));
+      cluster.network().carry(() -> Frames.readAnswers(body, 0, body.length, this::answered));
     }
 
     private void answered(long id, Answer answer) {
@@ -197,7 +197,7 @@ public final class Caller implements Transport, Scheduler {
       }
       ended = true;
       world.after(
-          cluster.wires().trip(),
+          cluster.network().trip(),
           () -> {
             connections.remove(address);
             if (process == null) {

@@ -17,10 +17,10 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Several independent callers, and the calls that they still owe an outcome. */
+/** Several independent callers, and their unanswered calls. */
 final class Callers {
   private static final int COUNT = 3;
-  private static final long PATIENT_MS = 3_000;
+  private static final long MAX_TIMEOUT_MS = 3_000;
 
   /** A call under way. */
   private static final class Pending {
@@ -33,13 +33,13 @@ final class Callers {
   }
 
   private final World world;
-  private final SeededRandom dice;
+  private final SeededRandom random;
   private final List<Caller> callers = new ArrayList<>();
   private final Set<Pending> pending = new LinkedHashSet<>();
 
   Callers(World world, SimulatedCluster cluster, History history) {
     this.world = world;
-    this.dice = world.newDice();
+    this.random = world.newRandom();
     for (int i = 0; i < COUNT; i++) {
       callers.add(new Caller(world, cluster, history));
     }
@@ -47,19 +47,19 @@ final class Callers {
 
   /** Gives up after a random time, which is sometimes shorter than a decision takes. */
   void call(Request request, Consumer<Answer> done) {
-    send(new Pending(request), dice.scaleBetween(2, PATIENT_MS), _ -> true, done);
+    send(new Pending(request), random.scaleBetween(2, MAX_TIMEOUT_MS), _ -> true, done);
   }
 
   /** Resends for as long as it takes to get more than "try again". */
-  void insist(Request request, Consumer<Answer> done) {
-    insist(request, _ -> true, done);
+  void askUntilDecided(Request request, Consumer<Answer> done) {
+    askUntilDecided(request, _ -> true, done);
   }
 
   /** The same, until the answer is also a wanted one. */
-  void insist(Request request, Predicate<Answer> wanted, Consumer<Answer> done) {
+  void askUntilDecided(Request request, Predicate<Answer> wanted, Consumer<Answer> done) {
     send(
         new Pending(request),
-        PATIENT_MS,
+        MAX_TIMEOUT_MS,
         a -> !(a instanceof Answer.Retry) && wanted.test(a),
         done);
   }
@@ -88,7 +88,8 @@ final class Callers {
 
   private void send(Pending call, long timeoutMs, Predicate<Answer> ends, Consumer<Answer> done) {
     pending.add(call);
-    dice.pick(callers)
+    random
+        .pick(callers)
         .call(
             call.request,
             timeoutMs,

@@ -23,7 +23,7 @@ public final class RandomWorkload {
   private static final int MOST_WORKSPACES = 8;
 
   private final World world;
-  private final SeededRandom dice;
+  private final SeededRandom random;
   private final Callers callers;
   private final List<Workspace> workspaces = new ArrayList<>();
 
@@ -41,15 +41,16 @@ public final class RandomWorkload {
 
   public RandomWorkload(World world, SimulatedCluster cluster, History history) {
     this.world = world;
-    this.dice = world.newDice();
+    this.random = world.newRandom();
     this.callers = new Callers(world, cluster, history);
-    for (int i = dice.pickInt(1, 1, 2, 2, 3, 6); i > 0; i--) {
-      workspaces.add(new Workspace("w" + dice.between(100, 999) + "-" + i, world, callers, false));
+    for (int i = random.pickInt(1, 1, 2, 2, 3, 6); i > 0; i--) {
+      workspaces.add(
+          new Workspace("w" + random.between(100, 999) + "-" + i, world, callers, false));
     }
-    reserveShare = dice.pickInt(0, 30, 60, 90) / 100.0;
-    recordShare = dice.pickInt(0, 10, 50) / 100.0;
-    changeShare = dice.pickInt(0, 1, 5) / 100.0;
-    grantShare = dice.pickInt(0, 1, 5) / 100.0;
+    reserveShare = random.pickInt(0, 30, 60, 90) / 100.0;
+    recordShare = random.pickInt(0, 10, 50) / 100.0;
+    changeShare = random.pickInt(0, 1, 5) / 100.0;
+    grantShare = random.pickInt(0, 1, 5) / 100.0;
   }
 
   public List<String> workspaces() {
@@ -67,10 +68,10 @@ public final class RandomWorkload {
     running = true;
     workspaces.forEach(Workspace::forgetGrants);
     for (int left = newKeys; left > 0; ) {
-      long burstAt = dice.between(0, durationNanos);
-      long spread = dice.scaleBetween(100 * MICRO, 200 * MILLI);
-      for (long i = dice.scaleBetween(1, 40); i > 0; i--, left--) {
-        later(burstAt + dice.between(0, spread), this::arrive);
+      long burstAt = random.between(0, durationNanos);
+      long spread = random.scaleBetween(100 * MICRO, 200 * MILLI);
+      for (long i = random.scaleBetween(1, 40); i > 0; i--, left--) {
+        later(burstAt + random.between(0, spread), this::arrive);
       }
     }
   }
@@ -81,11 +82,11 @@ public final class RandomWorkload {
         afterNanos,
         () -> {
           Workspace workspace = workspaces.getFirst();
-          long ttlMs = dice.scaleBetween(100, 3_000);
-          for (long left = dice.scaleBetween(10, 200); left > 0; left--) {
+          long ttlMs = random.scaleBetween(100, 3_000);
+          for (long left = random.scaleBetween(10, 200); left > 0; left--) {
             Request.Decide reserve =
                 admission(workspace, Op.RESERVE, workspace.someAmounts(), ttlMs);
-            keys.add(new Key(callers, dice, reserve, Amounts.NONE));
+            keys.add(new Key(callers, random, reserve, Amounts.NONE));
             keys.getLast().admit();
           }
         });
@@ -94,7 +95,7 @@ public final class RandomWorkload {
   /** Enough requests in a few milliseconds to fill batches and queues, and to be refused. */
   public void flood(long afterNanos) {
     for (int i = 0; i < FLOOD_KEYS; i++) {
-      later(afterNanos + dice.between(0, MILLI), () -> newKey(workspaces.getFirst()));
+      later(afterNanos + random.between(0, MILLI), () -> newKey(workspaces.getFirst()));
     }
   }
 
@@ -125,7 +126,8 @@ public final class RandomWorkload {
   public void spendTheRest() {
     for (Workspace workspace : workspaces) {
       workspace.spendTheRest(
-          (amounts, done) -> callers.insist(admission(workspace, Op.CHARGE, amounts, 0), done));
+          (amounts, done) ->
+              callers.askUntilDecided(admission(workspace, Op.CHARGE, amounts, 0), done));
     }
   }
 
@@ -141,13 +143,13 @@ public final class RandomWorkload {
           (rest, _) -> {
             for (int i = 0; i < HOLDS_FOR_THE_REST; i++) {
               Amounts piece = divided(rest, HOLDS_FOR_THE_REST);
-              callers.insist(admission(workspace, Op.RESERVE, piece, ttlMs), _ -> {});
+              callers.askUntilDecided(admission(workspace, Op.RESERVE, piece, ttlMs), _ -> {});
             }
             afterwards.add(Request.Decide.check(workspace.name, divided(rest, 2)));
             afterwards.add(admission(workspace, Op.CHARGE, divided(rest, 2), 0));
           });
     }
-    return () -> afterwards.forEach(request -> callers.insist(request, _ -> {}));
+    return () -> afterwards.forEach(request -> callers.askUntilDecided(request, _ -> {}));
   }
 
   public boolean isIdle() {
@@ -164,7 +166,7 @@ public final class RandomWorkload {
   }
 
   private void arrive() {
-    Workspace workspace = dice.chance(0.5) ? workspaces.getFirst() : dice.pick(workspaces);
+    Workspace workspace = random.chance(0.5) ? workspaces.getFirst() : random.pick(workspaces);
     newKey(workspace);
     maybe(changeShare, workspace::changeALimit);
     maybe(changeShare / 2, this::signUp);
@@ -174,7 +176,7 @@ public final class RandomWorkload {
     maybe(
         0.06,
         () -> callers.call(Request.Decide.check(workspace.name, workspace.someAmounts()), _ -> {}));
-    maybe(0.3, () -> dice.pick(keys).askAgain());
+    maybe(0.3, () -> random.pick(keys).askAgain());
   }
 
   private void signUp() {
@@ -186,29 +188,29 @@ public final class RandomWorkload {
   }
 
   private void newKey(Workspace workspace) {
-    boolean reserves = dice.chance(reserveShare);
+    boolean reserves = random.chance(reserveShare);
     Amounts amounts = workspace.someAmounts();
     // An open hold of 0 would keep its period from being final, with nothing to show for it.
-    boolean outlivesRound = dice.chance(0.05) && !amounts.toMap().containsValue(0L);
-    long ttlMs = outlivesRound ? Rules.MAX_TTL_MS / 2 : dice.scaleBetween(5, 10_000);
+    boolean outlivesRound = random.chance(0.05) && !amounts.toMap().containsValue(0L);
+    long ttlMs = outlivesRound ? Rules.MAX_TTL_MS / 2 : random.scaleBetween(5, 10_000);
     Key key =
         new Key(
             callers,
-            dice,
+            random,
             reserves
                 ? admission(workspace, Op.RESERVE, amounts, ttlMs)
-                    .ownedBy(dice.chance(0.3) ? "first" : "")
+                    .ownedBy(random.chance(0.3) ? "first" : "")
                 : admission(
-                    workspace, dice.chance(recordShare) ? Op.RECORD : Op.CHARGE, amounts, 0),
+                    workspace, random.chance(recordShare) ? Op.RECORD : Op.CHARGE, amounts, 0),
             commitOf(amounts));
     keys.add(key);
     key.admit();
-    while (dice.chance(reserves ? 0.65 : 0.3)) {
-      boolean racesExpiry = reserves && ttlMs < 10_000 && dice.chance(0.2);
+    while (random.chance(reserves ? 0.65 : 0.3)) {
+      boolean racesExpiry = reserves && ttlMs < 10_000 && random.chance(0.2);
       later(
           racesExpiry
-              ? ttlMs * MILLI + dice.between(-3 * MILLI, 3 * MILLI)
-              : dice.scaleBetween(20 * MICRO, 3 * SECOND),
+              ? ttlMs * MILLI + random.between(-3 * MILLI, 3 * MILLI)
+              : random.scaleBetween(20 * MICRO, 3 * SECOND),
           key::followUp);
     }
   }
@@ -221,8 +223,9 @@ public final class RandomWorkload {
   /** The whole hold, or on each meter anything from nothing to three times as much. */
   private Amounts commitOf(Amounts held) {
     Map<String, Long> amounts = held.toMap();
-    amounts.replaceAll((_, amount) -> dice.between(0, dice.chance(0.5) ? amount : 3 * amount + 1));
-    return dice.chance(0.2) ? Amounts.NONE : Amounts.of(amounts);
+    amounts.replaceAll(
+        (_, amount) -> random.between(0, random.chance(0.5) ? amount : 3 * amount + 1));
+    return random.chance(0.2) ? Amounts.NONE : Amounts.of(amounts);
   }
 
   private static Amounts divided(Amounts whole, int parts) {
@@ -232,7 +235,7 @@ public final class RandomWorkload {
   }
 
   private void maybe(double probability, Runnable action) {
-    if (dice.chance(probability)) {
+    if (random.chance(probability)) {
       action.run();
     }
   }

@@ -47,7 +47,7 @@ final class Workspace {
   final String name;
   private final World world;
   private final Callers callers;
-  private final SeededRandom dice;
+  private final SeededRandom random;
   private final long typicalAmount;
   private final List<Limit> limits = new ArrayList<>();
   private final List<Request.Grant> grants = new ArrayList<>();
@@ -61,11 +61,11 @@ final class Workspace {
     this.name = name;
     this.world = world;
     this.callers = callers;
-    this.dice = world.newDice();
-    this.typicalAmount = dice.pickInt(1, 3, 100, 1_000_000_000);
-    for (int i = dice.pickInt(1, 1, 2, 3); i > 0; i--) {
+    this.random = world.newRandom();
+    this.typicalAmount = random.pickInt(1, 3, 100, 1_000_000_000);
+    for (int i = random.pickInt(1, 1, 2, 3); i > 0; i--) {
       PeriodKind period =
-          dice.pick(
+          random.pick(
               List.of(
                   PeriodKind.MINUTE,
                   PeriodKind.MINUTE,
@@ -74,13 +74,13 @@ final class Workspace {
                   PeriodKind.LIFETIME));
       // An anchor a few seconds ahead makes a period end while the load runs.
       Long anchorMs =
-          period != PeriodKind.LIFETIME && dice.chance(0.7)
-              ? Long.valueOf(world.epochMillis() + dice.between(1_000, 12_000))
+          period != PeriodKind.LIFETIME && random.chance(0.7)
+              ? Long.valueOf(world.epochMillis() + random.between(1_000, 12_000))
               : null;
       LimitSpec spec =
-          anchorMs != null && !amidFaults && dice.chance(0.5)
-              ? new LimitSpec(dice.pick(METERS), period, ZoneTable.withMidnightAt(anchorMs), null)
-              : new LimitSpec(dice.pick(METERS), period, "UTC", anchorMs);
+          anchorMs != null && !amidFaults && random.chance(0.5)
+              ? new LimitSpec(random.pick(METERS), period, ZoneTable.withMidnightAt(anchorMs), null)
+              : new LimitSpec(random.pick(METERS), period, "UTC", anchorMs);
       Limit limit = new Limit("limit" + i, spec);
       limit.other = period == PeriodKind.LIFETIME ? null : shifted(limit.spec);
       limits.add(limit);
@@ -96,10 +96,10 @@ final class Workspace {
   Amounts someAmounts() {
     Map<String, Long> amounts = new TreeMap<>();
     do {
-      String meter = dice.chance(0.01) ? dice.pick(METERS) : dice.pick(limits).spec.meter();
-      long most = typicalAmount * (dice.chance(0.05) ? 50 : 2);
-      amounts.put(meter, dice.between(dice.chance(0.1) ? 0 : 1, most));
-    } while (dice.chance(0.5));
+      String meter = random.chance(0.01) ? random.pick(METERS) : random.pick(limits).spec.meter();
+      long most = typicalAmount * (random.chance(0.05) ? 50 : 2);
+      amounts.put(meter, random.between(random.chance(0.1) ? 0 : 1, most));
+    } while (random.chance(0.5));
     return Amounts.of(amounts);
   }
 
@@ -107,33 +107,33 @@ final class Workspace {
     if (changing) {
       return;
     }
-    Limit limit = dice.pick(limits);
-    if (limit.exists && dice.chance(0.15)) {
-      change(limit, new Request.DeleteLimit(name, limit.name, null, dice.random().nextLong()));
-    } else if (limit.exists && limit.other != null && dice.chance(0.25)) {
+    Limit limit = random.pick(limits);
+    if (limit.exists && random.chance(0.15)) {
+      change(limit, new Request.DeleteLimit(name, limit.name, null, random.random().nextLong()));
+    } else if (limit.exists && limit.other != null && random.chance(0.25)) {
       LimitSpec old = limit.spec;
       limit.spec = limit.other;
       limit.other = old;
       change(limit, putOf(limit, null).replacing());
     } else {
-      put(limit, dice.chance(0.1) ? Long.valueOf(Rules.MAX_AMOUNT) : null);
+      put(limit, random.chance(0.1) ? Long.valueOf(Rules.MAX_AMOUNT) : null);
     }
   }
 
   /** A new grant, or an earlier one again. */
   void grant() {
-    if (grants.isEmpty() || dice.chance(0.6)) {
-      long amount = dice.between(0, 20 * typicalAmount);
-      grants.add(new Request.Grant(name, dice.pick(limits).name, "grant" + ++grantsMade, amount));
-      callers.insist(grants.getLast(), _ -> {});
+    if (grants.isEmpty() || random.chance(0.6)) {
+      long amount = random.between(0, 20 * typicalAmount);
+      grants.add(new Request.Grant(name, random.pick(limits).name, "grant" + ++grantsMade, amount));
+      callers.askUntilDecided(grants.getLast(), _ -> {});
     } else {
-      callers.insist(dice.pick(grants), _ -> {});
+      callers.askUntilDecided(random.pick(grants), _ -> {});
     }
   }
 
   /** A grant refused for a deleted limit may have a late copy that went through. */
   void settleGrants() {
-    grants.forEach(grant -> callers.insist(grant, _ -> {}));
+    grants.forEach(grant -> callers.askUntilDecided(grant, _ -> {}));
   }
 
   /** Grant keys last only as long as their period's usage, so old ones must not be sent again. */
@@ -142,12 +142,14 @@ final class Workspace {
   }
 
   void read() {
-    if (dice.chance(0.2)) {
+    if (random.chance(0.2)) {
       callers.call(new Request.ListLimits(name), _ -> {});
     } else {
       Long atMs =
-          dice.chance(0.2) ? Long.valueOf(world.epochMillis() - dice.between(1_000, 70_000)) : null;
-      callers.call(new Request.ReadUsage(name, atMs, dice.chance(0.3)), this::noteUsage);
+          random.chance(0.2)
+              ? Long.valueOf(world.epochMillis() - random.between(1_000, 70_000))
+              : null;
+      callers.call(new Request.ReadUsage(name, atMs, random.chance(0.3)), this::noteUsage);
     }
   }
 
@@ -155,11 +157,11 @@ final class Workspace {
   void browse() {
     Position home = Position.home(name);
     Position from =
-        dice.chance(0.5) ? home : new Position(home.workspace(), dice.random().nextLong(), 0);
+        random.chance(0.5) ? home : new Position(home.workspace(), random.random().nextLong(), 0);
     callers.call(
-        dice.pick(
+        random.pick(
             List.of(
-                new Request.ListHolds(name, from, dice.pickInt(1, 100)),
+                new Request.ListHolds(name, from, random.pickInt(1, 100)),
                 new Request.ReadAllotments(name, from),
                 new Request.ListWorkspaces(from, 10))),
         _ -> {});
@@ -168,10 +170,10 @@ final class Workspace {
   /** Reads the periods that hold an instant, until those that are over and settled are final. */
   void audit(long atMs) {
     long now = world.epochMillis();
-    callers.insist(
+    callers.askUntilDecided(
         new Request.ReadUsage(name, atMs, true),
         answer ->
-            figures(answer).stream()
+            usages(answer).stream()
                 .allMatch(
                     u -> u.closed() || u.held() > 0 || u.periodEndMs() > now - FINAL_AFTER_MS),
         _ -> {});
@@ -179,11 +181,11 @@ final class Workspace {
 
   /** Whatever a usage read says remains must be spendable, in one piece. */
   void spendTheRest(BiConsumer<Amounts, Consumer<Answer>> charge) {
-    callers.insist(
+    callers.askUntilDecided(
         new Request.ReadUsage(name, null),
         read -> {
           Map<String, Long> remaining = new TreeMap<>();
-          figures(read).forEach(u -> remaining.merge(u.meter(), u.remaining(), Math::min));
+          usages(read).forEach(u -> remaining.merge(u.meter(), u.remaining(), Math::min));
           charge.accept(Amounts.of(remaining), answer -> requireSpent(read, answer));
         });
   }
@@ -191,44 +193,44 @@ final class Workspace {
   private static void requireSpent(Answer read, Answer answer) {
     boolean periodEnded =
         answer instanceof Answer.Denied denied
-            && figures(read).stream().anyMatch(u -> u.periodEndMs() <= denied.decidedAtMs());
+            && usages(read).stream().anyMatch(u -> u.periodEndMs() <= denied.decidedAtMs());
     if (answer.status() != Status.ALLOWED && !periodEnded) {
       throw new Violation("P8", "charging what remained of " + read + " gave " + answer);
     }
   }
 
   /**
-   * No period of the result starts when one of {@code spec} does, so the judges can tell them
+   * No period of the result starts when one of {@code spec} does, so the checkers can tell them
    * apart.
    */
   private LimitSpec shifted(LimitSpec spec) {
-    long anchorMs = Objects.requireNonNullElse(spec.anchorMs(), 0L) + dice.between(1, 59_999);
+    long anchorMs = Objects.requireNonNullElse(spec.anchorMs(), 0L) + random.between(1, 59_999);
     if (ZoneTable.isDisputed(spec.timeZone())) {
       anchorMs |= 1; // Any whole second may be a boundary there.
     }
     return new LimitSpec(
-        spec.meter(), dice.pick(List.of(PeriodKind.MINUTE, PeriodKind.HOUR)), "UTC", anchorMs);
+        spec.meter(), random.pick(List.of(PeriodKind.MINUTE, PeriodKind.HOUR)), "UTC", anchorMs);
   }
 
   private void put(Limit limit, @Nullable Long ifVersion) {
     Request.PutLimit put = putOf(limit, ifVersion);
-    change(limit, dice.chance(0.3) ? put.withKey("change" + put.changeId()) : put);
+    change(limit, random.chance(0.3) ? put.withKey("change" + put.changeId()) : put);
   }
 
   /** Sizes lie around what is taken, so that limits are often cut, exhausted or nearly so. */
   private Request.PutLimit putOf(Limit limit, @Nullable Long ifVersion) {
-    long room = dice.scaleBetween(1, 2_000) * typicalAmount;
+    long room = random.scaleBetween(1, 2_000) * typicalAmount;
     long size =
-        dice.chance(0.25)
-            ? dice.between(0, limit.lastTaken + typicalAmount)
+        random.chance(0.25)
+            ? random.between(0, limit.lastTaken + typicalAmount)
             : limit.lastTaken + room;
     return new Request.PutLimit(
-        name, limit.name, limit.spec, size, ifVersion, dice.random().nextLong());
+        name, limit.name, limit.spec, size, ifVersion, random.random().nextLong());
   }
 
   private void change(Limit limit, Request.LimitChange request) {
     changing = true;
-    callers.insist(
+    callers.askUntilDecided(
         request,
         answer -> {
           changing = false;
@@ -245,10 +247,10 @@ final class Workspace {
 
   private void reuseKey(Limit limit, String key) {
     Request other =
-        dice.chance(0.5)
+        random.chance(0.5)
             ? putOf(limit, null).replacing().withKey(key)
             : new Request.DeleteLimit(name, limit.name, null, 0).withKey(key);
-    callers.insist(
+    callers.askUntilDecided(
         other,
         answer -> {
           if (answer.status() != Status.MISMATCH) {
@@ -258,14 +260,14 @@ final class Workspace {
   }
 
   private void noteUsage(Answer answer) {
-    for (LimitUsage usage : figures(answer)) {
+    for (LimitUsage usage : usages(answer)) {
       limits.stream()
           .filter(limit -> limit.name.equals(usage.name()) && !usage.deleted())
           .forEach(limit -> limit.lastTaken = usage.used() + usage.held());
     }
   }
 
-  private static List<LimitUsage> figures(Answer answer) {
+  private static List<LimitUsage> usages(Answer answer) {
     return answer instanceof Answer.Usage usage ? usage.limits() : List.of();
   }
 }

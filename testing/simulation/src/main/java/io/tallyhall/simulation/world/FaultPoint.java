@@ -1,6 +1,6 @@
 package io.tallyhall.simulation.world;
 
-/** A delicate step on some node, at which faults are aimed. */
+/** A step on some node, such as a split, at which a fault is most likely to expose a bug. */
 public enum FaultPoint {
   ELECTION,
   HANDOVER,

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Machine {
   private final SimulatedCluster cluster;
   private final World world;
-  private final SeededRandom dice;
+  private final SeededRandom random;
   private final long usualClockErrorMs;
   private final Map<Long, ReplicaView> replicas = new TreeMap<>();
   private final Set<Long> identities = new LinkedHashSet<>();
@@ -45,11 +45,11 @@ public final class Machine {
   Machine(SimulatedCluster cluster, World world, NodeSettings settings) {
     this.cluster = cluster;
     this.world = world;
-    this.dice = world.newDice();
+    this.random = world.newRandom();
     this.settings = settings;
-    this.disk = new MemoryDisk(dice.random().split());
-    this.usualClockErrorMs = dice.between(-30, 30);
-    this.zones = ZoneTable.draw(dice, true);
+    this.disk = new MemoryDisk(random.random().split());
+    this.usualClockErrorMs = random.between(-30, 30);
+    this.zones = ZoneTable.draw(random, true);
   }
 
   public String name() {
@@ -155,7 +155,7 @@ public final class Machine {
 
   /** Restarts on a JDK with other zone rules, which lacks some zones unless {@code complete}. */
   public void changeJdk(boolean complete) {
-    zones = ZoneTable.draw(dice, complete);
+    zones = ZoneTable.draw(random, complete);
     world.trace(() -> name() + " gets " + zones);
     if (process != null) {
       kill();
@@ -194,8 +194,8 @@ public final class Machine {
     diskSlowdown = factor;
   }
 
-  public void reached(FaultPoint moment) {
-    cluster.reached(moment, this);
+  public void reached(FaultPoint point) {
+    cluster.reached(point, this);
   }
 
   void opened(long id) {
@@ -248,7 +248,7 @@ public final class Machine {
     boolean lostIdentity = hasStrayFiles && String.valueOf(cause.getMessage()).contains("node-1");
     if (cause instanceof DamagedException && (lostIdentity || rots >= Math.max(1, copies))) {
       world.reached("emptied a disk that its node refused");
-      disk = new MemoryDisk(dice.random().split());
+      disk = new MemoryDisk(random.random().split());
       restartAfter(cause);
     } else if (cause instanceof Disk.FullException) {
       restartAfter(cause);
@@ -273,12 +273,12 @@ public final class Machine {
 
   private void restartAfter(Throwable cause) {
     world.trace(() -> name() + " stopped with " + cause);
-    if (dice.chance(0.7)) {
+    if (random.chance(0.7)) {
       cutPower();
     } else {
       kill();
     }
-    world.after(dice.scaleBetween(10 * MILLI, 1_000 * MILLI), this::start);
+    world.after(random.scaleBetween(10 * MILLI, 1_000 * MILLI), this::start);
   }
 
   private void end(boolean closingConnections) {
@@ -290,7 +290,7 @@ public final class Machine {
     process = null;
     replicas.clear();
     if (closingConnections) {
-      cluster.machines().forEach(peer -> cluster.wires().reset(peer, this));
+      cluster.machines().forEach(peer -> cluster.network().reset(peer, this));
     }
   }
 }

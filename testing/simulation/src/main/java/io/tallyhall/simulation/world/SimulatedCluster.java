@@ -17,19 +17,19 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
-/** Machines that run the production {@link Node}, and the wires between them. */
+/** Machines that run the production {@link Node}, and the network between them. */
 public final class SimulatedCluster {
   private static final int MAX_SEEDS = 3;
 
   private final World world;
-  private final SimulatedNetwork wires;
+  private final SimulatedNetwork network;
   private final int founders;
   private final int replicas;
   private final Tuner tuner;
   private final ForkCheck forkCheck = new ForkCheck();
   private final List<Machine> machines = new ArrayList<>();
   private final Map<String, Machine> byAddress = new HashMap<>();
-  private BiConsumer<FaultPoint, Machine> onMoment = (_, _) -> {};
+  private BiConsumer<FaultPoint, Machine> onFaultPoint = (_, _) -> {};
 
   /** Gives the tuning of a machine's next process, which must report to the listener. */
   public interface Tuner {
@@ -39,7 +39,7 @@ public final class SimulatedCluster {
   /** Adds the founders without starting them. */
   public SimulatedCluster(World world, int founders, int replicas, long latencyNanos, Tuner tuner) {
     this.world = world;
-    this.wires = new SimulatedNetwork(world, latencyNanos);
+    this.network = new SimulatedNetwork(world, latencyNanos);
     this.founders = founders;
     this.replicas = replicas;
     this.tuner = tuner;
@@ -91,16 +91,16 @@ public final class SimulatedCluster {
     return replicas;
   }
 
-  public SimulatedNetwork wires() {
-    return wires;
+  public SimulatedNetwork network() {
+    return network;
   }
 
   /** Cuts a machine off from all the others, until the action returned is run. */
   public Runnable isolate(Machine machine) {
     List<Runnable> repairs = new ArrayList<>();
     for (Machine other : machines) {
-      repairs.add(wires.cut(machine, other));
-      repairs.add(wires.cut(other, machine));
+      repairs.add(network.cut(machine, other));
+      repairs.add(network.cut(other, machine));
     }
     return () -> repairs.forEach(Runnable::run);
   }
@@ -131,14 +131,14 @@ public final class SimulatedCluster {
   }
 
   /** The listener is called from inside a node's turn, so it may only schedule. */
-  public void onMoment(BiConsumer<FaultPoint, Machine> listener) {
-    onMoment = listener;
+  public void onFaultPoint(BiConsumer<FaultPoint, Machine> listener) {
+    onFaultPoint = listener;
   }
 
-  /** Freezes every machine and wire while time passes. */
-  public void leap(long nanos) {
+  /** Freezes every machine and link while time passes. */
+  public void skipTime(long nanos) {
     world.trace(() -> "time leaps by " + Duration.ofNanos(nanos));
-    world.leap(nanos);
+    world.skipTime(nanos);
     machines.forEach(machine -> machine.input(_ -> {}));
   }
 
@@ -160,9 +160,9 @@ public final class SimulatedCluster {
     return text.toString();
   }
 
-  void reached(FaultPoint moment, Machine machine) {
-    world.reached("moment " + moment);
-    onMoment.accept(moment, machine);
+  void reached(FaultPoint point, Machine machine) {
+    world.reached("point " + point);
+    onFaultPoint.accept(point, machine);
   }
 
   Network networkOf(Machine sender) {
@@ -171,7 +171,7 @@ public final class SimulatedCluster {
       if (lane == Network.Lane.BULK) {
         reached(FaultPoint.SNAPSHOT, sender);
       }
-      wires.send(sender, at(address), lane, frame);
+      network.send(sender, at(address), lane, frame);
     };
   }
 

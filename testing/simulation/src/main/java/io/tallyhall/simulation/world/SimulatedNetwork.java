@@ -18,7 +18,7 @@ public final class SimulatedNetwork {
   private record Hold(Machine from, long until, List<Runnable> arrivals) {}
 
   private final World world;
-  private final SeededRandom dice;
+  private final SeededRandom random;
   private final long latency;
   private final Map<Link, Integer> cuts = new HashMap<>();
   private final Map<Connection, Long> clearAt = new HashMap<>();
@@ -29,7 +29,7 @@ public final class SimulatedNetwork {
 
   SimulatedNetwork(World world, long latency) {
     this.world = world;
-    this.dice = world.newDice();
+    this.random = world.newRandom();
     this.latency = latency;
   }
 
@@ -75,19 +75,19 @@ public final class SimulatedNetwork {
 
   /** One trip between a caller and a node. Callers reach both sides of a partition. */
   public void carry(Runnable arrival) {
-    if (!dice.chance(loss / 2)) {
+    if (!random.chance(loss / 2)) {
       world.after(trip() + detour(), arrival);
     }
   }
 
   /** One trip that is neither lost nor held up. */
   public long trip() {
-    return dice.between(latency / 2, latency * 3 / 2);
+    return random.between(latency / 2, latency * 3 / 2);
   }
 
   void send(Machine from, Machine to, Network.Lane lane, byte[] frame) {
     Link link = new Link(from.name(), to.name());
-    if (cuts.containsKey(link) || dice.chance(loss)) {
+    if (cuts.containsKey(link) || random.chance(loss)) {
       return;
     }
     for (Hold hold : holds) {
@@ -98,9 +98,9 @@ public final class SimulatedNetwork {
     }
     long arrival = world.elapsed() + trip() + frame.length * MICRO / 1_000;
     long delay = clearAt.merge(new Connection(link, lane), arrival, Math::max) - world.elapsed();
-    if (dice.chance(duplication)) {
+    if (random.chance(duplication)) {
       byte[] copy = frame.clone();
-      world.after(delay + dice.scaleBetween(MICRO, 2_000 * MILLI), () -> arrive(from, to, copy));
+      world.after(delay + random.scaleBetween(MICRO, 2_000 * MILLI), () -> arrive(from, to, copy));
     }
     world.after(delay + detour(), () -> arrive(from, to, frame));
   }
@@ -121,6 +121,6 @@ public final class SimulatedNetwork {
   }
 
   private long detour() {
-    return dice.chance(reordering) ? dice.scaleBetween(100 * MICRO, 2_000 * MILLI) : 0;
+    return random.chance(reordering) ? random.scaleBetween(100 * MICRO, 2_000 * MILLI) : 0;
   }
 }

@@ -20,13 +20,13 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One life of a node's process: the driver loop, the worker threads and the monotonic clock. */
+/** One run of a node's process: the driver loop, the worker threads and the monotonic clock. */
 public final class SimulatedProcess implements Workers, Clock {
   private static final long NEVER = Long.MAX_VALUE;
 
   private final World world;
   private final Machine machine;
-  private final SeededRandom dice;
+  private final SeededRandom random;
   private final long[] laneClearAt = new long[Lane.values().length];
   private final Queue<Runnable> whilePaused = new ArrayDeque<>();
   private final List<Runnable> onExit = new ArrayList<>();
@@ -41,8 +41,8 @@ public final class SimulatedProcess implements Workers, Clock {
   SimulatedProcess(World world, Machine machine) {
     this.world = world;
     this.machine = machine;
-    this.dice = world.newDice();
-    this.nanosOrigin = dice.between(0, 1L << 50);
+    this.random = world.newRandom();
+    this.nanosOrigin = random.between(0, 1L << 50);
   }
 
   void open(Network network, Tuning tuning) {
@@ -50,7 +50,12 @@ public final class SimulatedProcess implements Workers, Clock {
         () -> {
           Environment environment =
               new Environment(
-                      this, new Timers(this), dice.random().split(), network, machine.disk(), this)
+                      this,
+                      new Timers(this),
+                      random.random().split(),
+                      network,
+                      machine.disk(),
+                      this)
                   .withZones(machine.zones());
           try {
             node = Node.open(machine.settings(), environment, tuning);
@@ -103,8 +108,8 @@ public final class SimulatedProcess implements Workers, Clock {
   public <T extends @Nullable Object> void submit(
       Lane lane, Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
     long start = Math.max(world.elapsed(), lane == Lane.READ ? 0 : laneClearAt[lane.ordinal()]);
-    long work = start + machine.diskDelay(dice) / 2;
-    long end = work + machine.diskDelay(dice) / 2 + (lane == Lane.MERGE ? 5 * MILLI : 0);
+    long work = start + machine.diskDelay(random) / 2;
+    long end = work + machine.diskDelay(random) / 2 + (lane == Lane.MERGE ? 5 * MILLI : 0);
     laneClearAt[lane.ordinal()] = end;
     Runnable[] callback = new Runnable[1];
     world.after(work - world.elapsed(), () -> run(() -> callback[0] = work(job, done, failed)));
@@ -183,7 +188,7 @@ public final class SimulatedProcess implements Workers, Clock {
 
   /** A short wait lets several inputs share a turn, as they do under load. */
   private void turnSoon() {
-    turnAfter(dice.between(MICRO, 60 * MICRO));
+    turnAfter(random.between(MICRO, 60 * MICRO));
   }
 
   private void turnAfter(long delay) {

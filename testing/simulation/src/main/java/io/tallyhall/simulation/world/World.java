@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One run's time, events and chance, with the counts and the digest of what has happened. */
+/** One run's time, events and randomness, with the counts and the digest of what has happened. */
 public final class World {
   public static final long MICRO = 1_000;
   public static final long MILLI = 1_000_000;
@@ -31,7 +31,7 @@ public final class World {
   private final @Nullable Consumer<String> trace;
   private final long maxEvents;
   private long elapsed;
-  private long leapt;
+  private long skipped;
   private long everyClockAheadMs;
   private long lastStamp;
   private long scheduled;
@@ -49,17 +49,17 @@ public final class World {
     this.trace = trace;
   }
 
-  /** A stream of chance of its own, so that one part's draws do not shift another's. */
-  public SeededRandom newDice() {
+  /** An independent generator, so that one part's draws do not shift another's. */
+  public SeededRandom newRandom() {
     return new SeededRandom(random.split());
   }
 
-  /** Since the start, leaps included. */
+  /** Since the start, skipped time included. */
   public long nanos() {
-    return elapsed + leapt;
+    return elapsed + skipped;
   }
 
-  /** Since the start, without leaps: the time by which events are due. */
+  /** Since the start, without skipped time: the time by which events are due. */
   long elapsed() {
     return elapsed;
   }
@@ -101,7 +101,6 @@ public final class World {
     return true;
   }
 
-  /** Time passes with everything frozen: clocks move on, and events keep their distances. */
   public void setEveryClockAhead(long millis) {
     everyClockAheadMs = millis;
   }
@@ -110,8 +109,9 @@ public final class World {
     return everyClockAheadMs;
   }
 
-  void leap(long nanos) {
-    leapt += nanos;
+  /** Time passes with everything frozen: clocks move on, and events keep their distances. */
+  void skipTime(long nanos) {
+    skipped += nanos;
   }
 
   /** Counts one more arrival at a path worth reporting. */

@@ -17,8 +17,8 @@ public record ZoneTable(int shiftSeconds, boolean complete) implements Zones {
   private static final String DISPUTED = "Disputed/";
   private static final int DAY_SECONDS = 86_400;
 
-  public static ZoneTable draw(SeededRandom dice, boolean complete) {
-    return new ZoneTable((int) dice.between(-MAX_SHIFT_SECONDS, MAX_SHIFT_SECONDS), complete);
+  public static ZoneTable draw(SeededRandom random, boolean complete) {
+    return new ZoneTable((int) random.between(-MAX_SHIFT_SECONDS, MAX_SHIFT_SECONDS), complete);
   }
 
   /** A disputed zone in which it is midnight at about that instant. */

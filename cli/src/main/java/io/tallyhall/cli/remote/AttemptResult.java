@@ -3,17 +3,17 @@ package io.tallyhall.cli.remote;
 import com.fasterxml.jackson.databind.JsonNode;
 
 /** How one attempt ended. */
-sealed interface Outcome {
+sealed interface AttemptResult {
   /** Tallyhall's own answer, with any status. */
-  record Answered(JsonNode answer, boolean success) implements Outcome {}
+  record Answered(JsonNode answer, boolean success) implements AttemptResult {}
 
   /**
    * The request reached no node.
    *
    * @param lasting whether trying that address again is pointless
    */
-  record NotSent(String problem, boolean lasting) implements Outcome {}
+  record NotSent(String problem, boolean lasting) implements AttemptResult {}
 
   /** The request may have reached a node, whose answer did not come back. */
-  record Lost(String problem) implements Outcome {}
+  record Lost(String problem) implements AttemptResult {}
 }

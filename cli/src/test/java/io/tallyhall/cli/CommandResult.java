@@ -9,8 +9,8 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 
 /** What one run of the command line came to. */
-record Run(int code, String out, String err) {
-  static Run against(String url, String line) {
+record CommandResult(int code, String out, String err) {
+  static CommandResult against(String url, String line) {
     StringWriter out = new StringWriter();
     StringWriter err = new StringWriter();
     int code =
@@ -18,7 +18,7 @@ record Run(int code, String out, String err) {
             .setOut(new PrintWriter(out, true))
             .setErr(new PrintWriter(err, true))
             .execute((line + " --url " + url).split(" "));
-    return new Run(code, out.toString(), err.toString());
+    return new CommandResult(code, out.toString(), err.toString());
   }
 
   String ok() {
