@@ -18,7 +18,7 @@ import java.util.random.RandomGenerator;
  */
 final class Election {
 
-  private final Identity self;
+  private final ReplicaId self;
   private final RaftLog log;
   private final Durability durability;
   private final RestartRecovery recovery;
@@ -42,10 +42,10 @@ final class Election {
   private int suspicionTicksLeft;
   private int quietTicks;
 
-  private int patience;
+  private int timeoutTicks;
 
   Election(
-      Identity self,
+      ReplicaId self,
       RaftLog log,
       Durability durability,
       RestartRecovery recovery,
@@ -63,7 +63,7 @@ final class Election {
     return leader;
   }
 
-  /** A dead leader's last words may be read after the reset, and would upset the election. */
+  /** A dead leader's last messages may be read after the reset, and would disturb the election. */
   boolean ignores(long node) {
     return node == lostLeader && suspicionTicksLeft > 0;
   }
@@ -98,7 +98,7 @@ final class Election {
     suspicionTicksLeft = Math.max(suspicionTicksLeft - 1, 0);
     if (leader == Raft.NOBODY && !mayStand()) {
       awaitFirstChance();
-    } else if (durability.isVoteSynced() && ++quietTicks >= patience && !backsAnother()) {
+    } else if (durability.isVoteSynced() && ++quietTicks >= timeoutTicks && !backsAnother()) {
       stand();
     }
   }
@@ -289,6 +289,6 @@ final class Election {
 
   private void waitTicks(int least, int jitter) {
     quietTicks = 0;
-    patience = least + random.nextInt(jitter + 1);
+    timeoutTicks = least + random.nextInt(jitter + 1);
   }
 }

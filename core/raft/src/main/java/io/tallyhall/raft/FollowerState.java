@@ -6,7 +6,7 @@ import io.tallyhall.raft.Message.Rejected;
 
 /** Takes one leader's entries for one term, and acknowledges them once per sync. */
 final class FollowerState {
-  private final Identity self;
+  private final ReplicaId self;
   private final RaftLog log;
   private final Durability durability;
   private final long leader;
@@ -20,7 +20,7 @@ final class FollowerState {
   private boolean counted;
   private boolean replyOwed;
 
-  FollowerState(Identity self, RaftLog log, Durability durability, long leader) {
+  FollowerState(ReplicaId self, RaftLog log, Durability durability, long leader) {
     this.self = self;
     this.log = log;
     this.durability = durability;

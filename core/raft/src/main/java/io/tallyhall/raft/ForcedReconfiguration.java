@@ -15,7 +15,7 @@ import java.util.random.RandomGenerator;
  * learner answers, none knows a newer membership, and the other voter stays silent.
  */
 final class ForcedReconfiguration {
-  private final Identity self;
+  private final ReplicaId self;
   private final RaftLog log;
   private final Durability durability;
   private final RandomGenerator random;
@@ -27,7 +27,8 @@ final class ForcedReconfiguration {
   private VouchOutcome outcome = VouchOutcome.NOT_WAITING;
   private int ticksLeft;
 
-  ForcedReconfiguration(Identity self, RaftLog log, Durability durability, RandomGenerator random) {
+  ForcedReconfiguration(
+      ReplicaId self, RaftLog log, Durability durability, RandomGenerator random) {
     this.self = self;
     this.log = log;
     this.durability = durability;

@@ -59,7 +59,8 @@ final class LeaderState {
   }
 
   boolean changeMembership(Change change, long node) {
-    // Serving implies a commit in this term, which buries any change of an earlier leader.
+    // Serving implies a commit in this term, which supersedes any uncommitted change of an earlier
+    // leader.
     if (!canPropose() || log.isChangingMembership()) {
       return false;
     }

@@ -32,9 +32,9 @@ final class Progress {
   private long firstTrustedRound;
 
   /** The follower may need entries that are gone, so it gets only heartbeats. */
-  private boolean stalled;
+  private boolean needsSnapshot;
 
-  private boolean shipping;
+  private boolean sendingSnapshot;
   private long snapshotIndex;
   private int catchUpTicksLeft;
 
@@ -71,8 +71,8 @@ final class Progress {
     counts |= reply.counts();
     matched = Math.max(matched, Math.min(reply.index(), log.lastIndex()));
     sent = Math.max(sent, matched);
-    if (stalled && matched >= log.base().index()) {
-      stalled = false;
+    if (needsSnapshot && matched >= log.base().index()) {
+      needsSnapshot = false;
       startRoundAt(matched);
     }
   }
@@ -81,27 +81,27 @@ final class Progress {
     if (!isFromCurrentRun(reply.round(), reply.incarnation())) {
       return;
     }
-    // A follower that is being sent a snapshot may be all that keeps this leader in office.
+    // A follower that is being sent a snapshot may be needed for the quorum check.
     counts |= reply.counts();
     if (reply.round() != round) {
       return;
     }
     long guess = Math.max(matched, log.lastPossibleMatch(reply.hint()));
-    stalled = guess < log.base().index();
-    if (!stalled) {
+    needsSnapshot = guess < log.base().index();
+    if (!needsSnapshot) {
       startRoundAt(guess);
       heartbeatDue = true;
-    } else if (!shipping && log.membershipAt(log.applied()).contains(node)) {
+    } else if (!sendingSnapshot && log.membershipAt(log.applied()).contains(node)) {
       // An earlier snapshot would tell its receiver that it is not a member.
-      shipping = true;
+      sendingSnapshot = true;
       snapshotIndex = log.applied();
       host.snapshotNeeded(node);
     }
   }
 
   void snapshotEnded() {
-    if (shipping) {
-      shipping = false;
+    if (sendingSnapshot) {
+      sendingSnapshot = false;
       catchUpTicksLeft = Timeouts.CATCH_UP;
       round++;
     }
@@ -120,24 +120,24 @@ final class Progress {
     heartbeatDue = true;
   }
 
-  /** How far the log may be dropped for all this follower cares, if not beyond {@code index}. */
+  /** The highest index, at most {@code index}, that this follower no longer needs in the log. */
   long droppableThrough(long index, long keepBytes) {
     boolean answers = silentTicks < Timeouts.ELECTION;
-    if (shipping || (answers && catchUpTicksLeft > 0)) {
+    if (sendingSnapshot || (answers && catchUpTicksLeft > 0)) {
       return Math.min(index, Math.max(matched, snapshotIndex));
     }
     long needed = Math.max(matched, roundBegin);
     boolean affordable =
         needed >= log.base().index() && log.bytesBetween(needed, log.lastIndex()) <= keepBytes;
-    return affordable && !stalled ? Math.min(index, needed) : index;
+    return affordable && !needsSnapshot ? Math.min(index, needed) : index;
   }
 
   void flush() {
-    if (stalled || sent < log.base().index()) {
-      stalled = true;
+    if (needsSnapshot || sent < log.base().index()) {
+      needsSnapshot = true;
       sent = log.base().index();
     }
-    while (!stalled && sent < log.lastIndex() && inFlightBytes() < MAX_IN_FLIGHT_BYTES) {
+    while (!needsSnapshot && sent < log.lastIndex() && inFlightBytes() < MAX_IN_FLIGHT_BYTES) {
       send(log.entriesAfter(sent, MAX_APPEND_BYTES));
     }
     if (heartbeatDue) {

@@ -21,7 +21,7 @@ final class RaftReplica implements Raft {
   /** Before every round: marks a rejection that only carries a term. */
   private static final long NO_ROUND = -1;
 
-  private final Identity self;
+  private final ReplicaId self;
   private final RaftHost host;
   private final RaftLog log;
   private final Durability durability;
@@ -38,7 +38,7 @@ final class RaftReplica implements Raft {
   private boolean questionsDue = true;
 
   RaftReplica(long group, long node, RaftStart start, RaftHost host, RandomGenerator random) {
-    this.self = new Identity(group, node, random.nextLong() | 1);
+    this.self = new ReplicaId(group, node, random.nextLong() | 1);
     this.host = host;
     log = new RaftLog(start);
     Vote vote = start.vote();

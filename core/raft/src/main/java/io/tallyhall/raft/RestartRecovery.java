@@ -23,13 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestartRecovery {
 
-  private enum Stage {
+  private enum Phase {
     ASKING,
     BEHIND,
     DONE
   }
 
-  private final Identity self;
+  private final ReplicaId self;
   private final RaftLog log;
   private final Durability durability;
   private final Map<Long, Report> reports = new TreeMap<>();
@@ -40,35 +40,35 @@ final class RestartRecovery {
 
   private boolean votesBesideEmptyVoters;
   private long round;
-  private Stage stage;
+  private Phase phase;
   private Membership newestSettled = Membership.NONE;
   private LogId bestLog = LogId.NONE;
   private List<Long> bestLogOwners = List.of();
 
   /** No earlier run of this replica can have applied an entry beyond this. */
-  private long doubtfulThrough;
+  private long possiblyAppliedThrough;
 
-  RestartRecovery(Identity self, RaftLog log, Durability durability, boolean recovering) {
+  RestartRecovery(ReplicaId self, RaftLog log, Durability durability, boolean recovering) {
     this.self = self;
     this.log = log;
     this.durability = durability;
-    this.stage = recovering ? Stage.ASKING : Stage.DONE;
+    this.phase = recovering ? Phase.ASKING : Phase.DONE;
   }
 
   boolean isAsking() {
-    return stage == Stage.ASKING;
+    return phase == Phase.ASKING;
   }
 
   boolean isDone() {
-    return stage == Stage.DONE;
+    return phase == Phase.DONE;
   }
 
   boolean allowsVoteFor(LogId last) {
-    return isDone() || (stage == Stage.BEHIND && !last.isBefore(bestLog));
+    return isDone() || (phase == Phase.BEHIND && !last.isBefore(bestLog));
   }
 
   boolean mayHaveAppliedBefore(long index) {
-    return isAsking() || index <= doubtfulThrough;
+    return isAsking() || index <= possiblyAppliedThrough;
   }
 
   /**
@@ -112,13 +112,13 @@ final class RestartRecovery {
     if (unheard().isEmpty()) {
       conclude();
     }
-    if (stage == Stage.BEHIND && !log.last().isBefore(bestLog)) {
+    if (phase == Phase.BEHIND && !log.last().isBefore(bestLog)) {
       finish();
     }
   }
 
   void vouch() {
-    doubtfulThrough = 0;
+    possiblyAppliedThrough = 0;
     finish();
   }
 
@@ -143,7 +143,7 @@ final class RestartRecovery {
     if (log.isEmpty()) {
       return new RecoveryWait(Reason.SNAPSHOT, isAsking() ? unheard() : bestLogOwners);
     }
-    return switch (stage) {
+    return switch (phase) {
       case ASKING -> new RecoveryWait(Reason.UNHEARD_VOTERS, unheard());
       case BEHIND -> new RecoveryWait(Reason.BETTER_LOG, bestLogOwners);
       case DONE -> null;
@@ -161,8 +161,8 @@ final class RestartRecovery {
       if (durability.vote().votedFor() == Raft.NOBODY) {
         durability.vote(durability.term(), self.node());
       }
-      doubtfulThrough = Math.max(bestLog.index(), log.lastIndex());
-      stage = Stage.BEHIND;
+      possiblyAppliedThrough = Math.max(bestLog.index(), log.lastIndex());
+      phase = Phase.BEHIND;
     }
   }
 
@@ -197,7 +197,7 @@ final class RestartRecovery {
   }
 
   private void finish() {
-    stage = Stage.DONE;
+    phase = Phase.DONE;
     recoveringRuns.clear();
     reports.clear();
     givenUp.clear();
@@ -219,7 +219,7 @@ final class RestartRecovery {
         .toList();
   }
 
-  /** Only those who know that they are voters set the bar: nobody else would stand to meet it. */
+  /** Only the logs of nodes that know that they are voters count, since no other would stand. */
   private List<Long> ahead() {
     return memberships()
         .flatMap(membership -> membership.voters().stream())

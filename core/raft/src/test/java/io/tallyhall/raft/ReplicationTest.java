@@ -127,7 +127,7 @@ class ReplicationTest {
   }
 
   @Test
-  void compactionWaitsForALaggardOnlyWithinItsBudget() {
+  void compactionWaitsForALaggardOnlyWithinItsAllowance() {
     group.isolate(3);
     group.commit(1, "a");
 

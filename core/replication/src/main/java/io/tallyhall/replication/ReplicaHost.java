@@ -7,6 +7,25 @@ import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.VouchOutcome;
+import io.tallyhall.replication.host.Checkpointer;
+import io.tallyhall.replication.host.ReplicaMaintenance;
+import io.tallyhall.replication.host.VouchHandler;
+import io.tallyhall.replication.local.HostContext;
+import io.tallyhall.replication.local.LocalReplica;
+import io.tallyhall.replication.local.RaftInbox;
+import io.tallyhall.replication.local.ReplicaRegistry;
+import io.tallyhall.replication.local.ReplicaViews;
+import io.tallyhall.replication.local.SnapshotRequests;
+import io.tallyhall.replication.persistence.ReplicaLog;
+import io.tallyhall.replication.persistence.ReplicaLogRecord;
+import io.tallyhall.replication.persistence.SnapshotFiles;
+import io.tallyhall.replication.persistence.StartupReplay;
+import io.tallyhall.replication.snapshot.RecordRepair;
+import io.tallyhall.replication.snapshot.SnapshotMessage;
+import io.tallyhall.replication.snapshot.SnapshotReceiver;
+import io.tallyhall.replication.snapshot.SnapshotSender;
+import io.tallyhall.replication.state.AppliedState;
+import io.tallyhall.replication.state.StateMachineFactories;
 import io.tallyhall.storage.StorageSettings;
 import io.tallyhall.storage.log.SharedLog;
 import io.tallyhall.storage.records.RecordStore;
@@ -25,9 +44,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicaHost {
   /** The directory's group, which has no positions and no records. */
-  public static final long DIRECTORY = 0;
+  public static final long DIRECTORY = Groups.DIRECTORY;
 
-  public static final int MAX_SPLIT_CHILDREN = 256;
+  public static final int MAX_SPLIT_CHILDREN = Groups.MAX_SPLIT_CHILDREN;
 
   /** After damage, the leaders of groups that the disk has forgotten have this long to call. */
   private static final long HEAR_LEADERS_MILLIS = 2_000;
@@ -42,26 +61,26 @@ public final class ReplicaHost {
   private final SnapshotReceiver receiver;
   private final ReplicaMaintenance maintenance;
   private final StateMemory memory;
-  private final Vouches vouches;
+  private final VouchHandler vouches;
   private long ticks;
   private long ticksToHearLeaders;
 
   private ReplicaHost(
-      HostContext host, SharedLog log, StartupReplay recovery, SnapshotFiles snapshotFiles) {
+      HostContext host, SharedLog log, StartupReplay replay, SnapshotFiles snapshotFiles) {
     this.host = host;
     this.log = log;
     SnapshotRequests requests = new SnapshotRequests();
-    views = new ReplicaViews(recovery.damage());
-    replicas = new ReplicaRegistry(host, views, requests, recovery);
+    views = new ReplicaViews(replay.damage());
+    replicas = new ReplicaRegistry(host, views, requests, replay);
     memory = new StateMemory(replicas);
     checkpointer =
-        new Checkpointer(host, log, replicas, memory, snapshotFiles, recovery.hasCheckpoint());
-    ticksToHearLeaders = recovery.lostState() ? HEAR_LEADERS_MILLIS / Raft.TICK_MILLIS : 0;
+        new Checkpointer(host, log, replicas, memory, snapshotFiles, replay.hasCheckpoint());
+    ticksToHearLeaders = replay.lostState() ? HEAR_LEADERS_MILLIS / Raft.TICK_MILLIS : 0;
     repair = new RecordRepair(host, replicas);
     sender = new SnapshotSender(host, replicas, requests);
     receiver = new SnapshotReceiver(host, replicas, snapshotFiles, repair, memory);
     maintenance = new ReplicaMaintenance(host, replicas, repair);
-    vouches = new Vouches(host, replicas);
+    vouches = new VouchHandler(host, replicas);
   }
 
   /** Recovers every replica from the disk, blocking. The caller has opened the record store. */
@@ -77,11 +96,11 @@ public final class ReplicaHost {
       throws IOException {
     StateMachineFactories machines = new StateMachineFactories(ranges, directory);
     SnapshotFiles snapshotFiles = new SnapshotFiles(environment);
-    StartupReplay recovery = new StartupReplay(machines, snapshotFiles);
-    SharedLog log = recovery.run(environment, storage, peers.self(), past, records.check());
+    StartupReplay replay = new StartupReplay(machines, snapshotFiles);
+    SharedLog log = replay.run(environment, storage, peers.self(), past, records.check());
     HostContext host =
         new HostContext(environment, peers, records, new ReplicaLog(log), machines, settings);
-    ReplicaHost replicaHost = new ReplicaHost(host, log, recovery, snapshotFiles);
+    ReplicaHost replicaHost = new ReplicaHost(host, log, replay, snapshotFiles);
     replicaHost.start();
     return replicaHost;
   }
@@ -89,8 +108,8 @@ public final class ReplicaHost {
   private void start() {
     host.replicaLog().write(new ReplicaLogRecord.StoreSaved(host.records().version()));
     replicas.applyCommitted();
-    listenWhileSound(Peers.Topic.RAFT, new RaftInbox(host, replicas));
-    listenWhileSound(Peers.Topic.SNAPSHOT, this::receiveSnapshot);
+    listenUnlessLogHasGap(Peers.Topic.RAFT, new RaftInbox(host, replicas));
+    listenUnlessLogHasGap(Peers.Topic.SNAPSHOT, this::receiveSnapshot);
     host.records()
         .onDamage(
             () -> {
@@ -102,8 +121,8 @@ public final class ReplicaHost {
     host.environment().timers().every(ReplicaMaintenance.INTERVAL_MILLIS, sender::releaseLogs);
   }
 
-  /** A node that hears nothing can promise nothing. */
-  private void listenWhileSound(Peers.Topic topic, Peers.Listener listener) {
+  /** Drops messages while a restart could not replay what the node would acknowledge. */
+  private void listenUnlessLogHasGap(Peers.Topic topic, Peers.Listener listener) {
     host.peers()
         .listen(
             topic,
@@ -266,7 +285,7 @@ public final class ReplicaHost {
     if (replica != null
         && state != null
         && replica.raft().leader() == Raft.NOBODY
-        && state.descriptor().generation() < generation) {
+        && state.config().generation() < generation) {
       // An old disk that asks must still learn of the voters that this replica knew.
       replicas.drop(replica, replica.raft().appliedMembership());
     }

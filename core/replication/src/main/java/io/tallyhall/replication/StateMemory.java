@@ -3,6 +3,9 @@ package io.tallyhall.replication;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.raft.Membership;
+import io.tallyhall.replication.local.LocalReplica;
+import io.tallyhall.replication.local.ReplicaRegistry;
+import io.tallyhall.replication.state.AppliedState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +19,7 @@ public final class StateMemory implements StateBudget {
   public record Use(long usedBytes, long budgetBytes) {}
 
   /** Consensus, routes and a leader's queues, which a replica has beside its state. */
-  static final long REPLICA_BYTES = 16 << 10;
+  public static final long REPLICA_BYTES = 16 << 10;
 
   /** Large enough to be no bound, and small enough to calculate with. */
   private static final long UNBOUNDED = 1L << 60;
@@ -36,7 +39,7 @@ public final class StateMemory implements StateBudget {
   private long usedBytes;
   private boolean measured;
 
-  StateMemory(ReplicaRegistry replicas) {
+  public StateMemory(ReplicaRegistry replicas) {
     this.replicas = replicas;
   }
 
@@ -91,13 +94,13 @@ public final class StateMemory implements StateBudget {
   }
 
   /** Whether a state of that size may take the place of the replica's own. */
-  boolean fitsSnapshot(LocalReplica replica, long heapBytes) {
+  public boolean fitsSnapshot(LocalReplica replica, long heapBytes) {
     long growth = REPLICA_BYTES + heapBytes - bytesOf(replica);
     return growth <= 0 || fitsReplica(growth, true);
   }
 
   /** Replicas change only in a step, so one measure serves until the next. */
-  void replicasStepped() {
+  public void replicasStepped() {
     measured = false;
   }
 

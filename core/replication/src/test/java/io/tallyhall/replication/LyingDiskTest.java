@@ -9,6 +9,7 @@ import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.raft.Message;
 import io.tallyhall.raft.VouchOutcome;
+import io.tallyhall.replication.local.RaftEnvelope;
 import io.tallyhall.storage.DamagedException;
 import java.io.IOException;
 import java.util.List;

@@ -7,6 +7,8 @@ import io.tallyhall.api.Position;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.raft.Message;
+import io.tallyhall.replication.local.RaftEnvelope;
+import io.tallyhall.replication.snapshot.SnapshotMessage;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Position;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.replication.snapshot.SnapshotMessage;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;

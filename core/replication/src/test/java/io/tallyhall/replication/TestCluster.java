@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.local.RaftEnvelope;
+import io.tallyhall.replication.snapshot.SnapshotMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -4,7 +4,7 @@ import io.tallyhall.platform.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 
-/** What a failed write means: a full disk passes, and anything else stops the node. */
+/** What a failed write means: a full disk is retried, and any other failure stops the node. */
 public final class DiskFailures {
   /** How long to wait before writing to a full disk again. */
   public static final long RETRY_MS = 200;

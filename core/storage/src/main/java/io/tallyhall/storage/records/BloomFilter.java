@@ -27,7 +27,7 @@ final class BloomFilter {
   private final MemorySegment words;
   private final long lines;
 
-  /** Tiny filters are left to the collector, which spares all threads a handshake. */
+  /** Tiny filters are left to the collector, since closing an arena pauses all threads. */
   BloomFilter(Memory memory, long bytes) {
     owner = bytes > COLLECTED_BYTES ? Arena.ofShared() : null;
     words = memory.allocate(owner == null ? Arena.ofAuto() : owner, bytes);

@@ -32,7 +32,7 @@ final class Catalog implements StoreCheck {
   private Lineage lineage;
   private Supplier<LogPosition> logSynced = () -> LogPosition.UNKNOWN;
   private BloomFilter[] filters = new BloomFilter[0];
-  private List<Loss> losses;
+  private List<LostRecords> losses;
   private List<Runnable> awaitingSave = new ArrayList<>();
   private Runnable changeListener = () -> {};
   private boolean saving;
@@ -65,7 +65,7 @@ final class Catalog implements StoreCheck {
       } else {
         LOG.error("{} is damaged or missing", RecordFile.NAMES.of(summary.id()));
         unusableFiles.add(RecordFile.NAMES.of(summary.id()));
-        losses.add(new Loss(summary.bounds(), summary.newestMs()));
+        losses.add(new LostRecords(summary.bounds(), summary.newestMs()));
       }
     }
     // Not yet: the manifest may be the wrong one, and the node may refuse to start.
@@ -106,7 +106,9 @@ final class Catalog implements StoreCheck {
       files.removeLast().delete(environment.disk());
     }
     reindex();
-    losses = new ArrayList<>(lost ? List.of(new Loss(Bounds.ALL, Loss.UNDATED)) : List.of());
+    losses =
+        new ArrayList<>(
+            lost ? List.of(new LostRecords(Bounds.ALL, LostRecords.UNDATED)) : List.of());
     forgottenThroughMs = 0;
     lineage = Lineage.NONE;
     saveNow();
@@ -192,7 +194,8 @@ final class Catalog implements StoreCheck {
   void expire(long oldestKeptMs) {
     List<RecordFile> expired =
         files.stream().filter(file -> file.summary.newestMs() < oldestKeptMs).toList();
-    List<Loss> lapsed = losses.stream().filter(loss -> loss.newestMs() < oldestKeptMs).toList();
+    List<LostRecords> lapsed =
+        losses.stream().filter(loss -> loss.newestMs() < oldestKeptMs).toList();
     expired.forEach(file -> noteForgotten(file.summary.newestMs()));
     lapsed.forEach(loss -> noteForgotten(loss.newestMs()));
     if (losses.removeAll(lapsed) || !expired.isEmpty()) {
@@ -234,7 +237,7 @@ final class Catalog implements StoreCheck {
     for (BadBlock bad : badBlocks) {
       RecordFile file = bad.file();
       if (file.badBlocks.add(bad.block())) {
-        losses.add(new Loss(file.index.bounds(bad.block()), file.summary.newestMs()));
+        losses.add(new LostRecords(file.index.bounds(bad.block()), file.summary.newestMs()));
         if (damageCount++ == before) {
           LOG.error(
               "Block {} of {} is damaged", bad.block(), RecordFile.NAMES.of(file.summary.id()));

@@ -13,11 +13,12 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The stored list of record files and losses. A file that it does not name is rubbish.
+ * The stored list of record files and losses. A file that it does not name is deleted.
  *
  * @param forgottenThroughMs the time of the newest record that has expired
  */
-record Manifest(List<Entry> files, List<Loss> losses, long forgottenThroughMs, Lineage lineage) {
+record Manifest(
+    List<Entry> files, List<LostRecords> losses, long forgottenThroughMs, Lineage lineage) {
   /** Version 1 did not record what it forgot, but kept every record for at least this long. */
   static final long VERSION_1_KEPT_MS = TimeUnit.HOURS.toMillis(25);
 
@@ -27,7 +28,8 @@ record Manifest(List<Entry> files, List<Loss> losses, long forgottenThroughMs, L
 
   private static final int VERSION = 2;
   private static final Manifest ALL_LOST =
-      new Manifest(List.of(), List.of(new Loss(Bounds.ALL, Loss.UNDATED)), 0, Lineage.NONE);
+      new Manifest(
+          List.of(), List.of(new LostRecords(Bounds.ALL, LostRecords.UNDATED)), 0, Lineage.NONE);
 
   /** A file, and those of its blocks whose loss is accounted for. */
   record Entry(FileSummary summary, List<Integer> badBlocks) {
@@ -66,7 +68,7 @@ record Manifest(List<Entry> files, List<Loss> losses, long forgottenThroughMs, L
         new ByteWriter()
             .u8(VERSION)
             .list(files, Entry::write)
-            .list(losses, Loss::write)
+            .list(losses, LostRecords::write)
             .varint(forgottenThroughMs);
     return lineage.write(out).toArray();
   }
@@ -83,7 +85,7 @@ record Manifest(List<Entry> files, List<Loss> losses, long forgottenThroughMs, L
     }
     return new Manifest(
         in.list(Entry::read),
-        in.list(Loss::read),
+        in.list(LostRecords::read),
         version == 1 ? FORGOTTEN_UNRECORDED : in.varint(),
         version == 1 ? Lineage.OF_VERSION_1 : Lineage.read(in));
   }

@@ -1,8 +1,8 @@
 package io.tallyhall.storage.records;
 
 /**
- * The rows of several files by position, and a key's rows newest first. Which file comes next is a
- * coin toss that no branch predictor wins, so a tournament of short keys finds it by arithmetic.
+ * The rows of several files by position, and a key's rows newest first. Which file comes next is
+ * unpredictable, so a tournament of short keys finds it by arithmetic, without branches.
  *
  * <p>A short key is the top of a row's key and then its cursor's index. Rows beyond the current
  * workspace get distinct keys above all of those.

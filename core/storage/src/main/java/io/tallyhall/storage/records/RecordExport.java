@@ -118,15 +118,15 @@ public final class RecordExport {
       if (block.size() > 0) {
         block.endBlock();
 
-        Chunk chunk =
-            new Chunk(
+        ExportChunk chunk =
+            new ExportChunk(
                 chunks++, file.summary.windowMs(), runRecords, forgottenThroughMs, block.toArray());
         runRecords = 0;
         return Optional.of(chunk.encode());
       }
     }
     return chunks == 0 && forgottenThroughMs != 0
-        ? Optional.of(new Chunk(chunks++, 0, 0, forgottenThroughMs, new byte[0]).encode())
+        ? Optional.of(new ExportChunk(chunks++, 0, 0, forgottenThroughMs, new byte[0]).encode())
         : Optional.empty();
   }
 

@@ -38,7 +38,7 @@ public final class RecordImport {
   public void add(byte[] chunk, Runnable done, Consumer<IOException> failed) {
     long id = catalog.reserveIds(1);
     submit(
-        () -> write(Chunk.decode(chunk), id),
+        () -> write(ExportChunk.decode(chunk), id),
         written -> {
           forgottenThroughMs = written.forgottenThroughMs();
           done.run();
@@ -111,7 +111,7 @@ public final class RecordImport {
     throw failure;
   }
 
-  private Chunk write(Chunk chunk, long id) throws IOException {
+  private ExportChunk write(ExportChunk chunk, long id) throws IOException {
     if (chunk.block().length == 0
         && chunk.runRecords() == 0
         && chunk.number() == chunks

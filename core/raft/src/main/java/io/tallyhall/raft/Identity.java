@@ -1,4 +1,0 @@
-package io.tallyhall.raft;
-
-/** Which replica this is, and which run of it. */
-record Identity(long group, long node, long incarnation) {}

@@ -1,0 +1,122 @@
+package io.tallyhall.replication.host;
+
+import io.tallyhall.raft.Raft;
+import io.tallyhall.replication.local.HostContext;
+import io.tallyhall.replication.local.LocalReplica;
+import io.tallyhall.replication.local.ReplicaRegistry;
+import io.tallyhall.replication.snapshot.RecordRepair;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Twice a second: trims logs, hands over what this node cannot lead, drops unused replicas. */
+public final class ReplicaMaintenance {
+  public static final long INTERVAL_MILLIS = 500;
+
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaMaintenance.class);
+  private static final int NO_ROOM_ROUNDS = 3;
+  private static final int NO_ROOM_REPEAT_ROUNDS = 10;
+
+  /** A stale message can make an empty replica that no leader will ever fill. */
+  private static final int STRAY_ROUNDS = 60;
+
+  private static final class Observations {
+    long appliedLastRound;
+    int leaderlessRounds;
+    boolean hasSettled;
+  }
+
+  private final HostContext host;
+  private final ReplicaRegistry replicas;
+  private final RecordRepair repair;
+  private final Map<LocalReplica, Observations> observations = new LinkedHashMap<>();
+  private int roundsWithoutRoom;
+
+  public ReplicaMaintenance(HostContext host, ReplicaRegistry replicas, RecordRepair repair) {
+    this.host = host;
+    this.replicas = replicas;
+    this.repair = repair;
+  }
+
+  public void run() {
+    observations.keySet().removeIf(LocalReplica::isRetired);
+    boolean outOfRoom = checkRoom();
+    List<LocalReplica> all = replicas.all();
+    long allowance = host.settings().keptLogBytes();
+    long spare = allowance - all.stream().mapToLong(replica -> replica.raft().logBytes()).sum();
+    for (LocalReplica replica : all) {
+      trimLog(replica, Math.max(allowance / all.size(), replica.raft().logBytes() + spare));
+      if (outOfRoom || repair.isNeededBy(replica)) {
+        handOver(replica);
+      }
+      replica.markRecords();
+      if (repair.isNeededBy(replica) && !replica.isServing()) {
+        // It may need followers that wait for a snapshot, which it cannot give them.
+        replica.drive().resign();
+      }
+      dropIfStray(replica);
+    }
+    repair.askLeaders();
+    replicas.earlyMessages().expire();
+  }
+
+  /** True now and then while there is no room: the next leader may have none either. */
+  private boolean checkRoom() {
+    boolean hasRoom = host.replicaLog().hasRoom() && host.records().hasRoom();
+    roundsWithoutRoom = hasRoom ? 0 : roundsWithoutRoom + 1;
+    if (roundsWithoutRoom == NO_ROOM_ROUNDS) {
+      LOG.warn("No room on the disk or in memory for new decisions; handing over leadership");
+    }
+    return roundsWithoutRoom % NO_ROOM_REPEAT_ROUNDS == NO_ROOM_ROUNDS;
+  }
+
+  /** Whether the replica has, at some time since it started, been a full and current member. */
+  public boolean hasSettled(LocalReplica replica) {
+    Raft raft = replica.raft();
+    Observations observed = observationsOf(replica);
+    observed.hasSettled |=
+        raft.recoveryWait() == null
+            && raft.leader() != Raft.NOBODY
+            && !replica.hasUnapplied()
+            && !(repair.isNeededBy(replica) && raft.membership().voters().size() > 1);
+    return observed.hasSettled;
+  }
+
+  /** Stays a round behind, so that a follower that comes to lead can serve the others. */
+  private void trimLog(LocalReplica replica, long keepBytes) {
+    Raft raft = replica.raft();
+    Observations observed = observationsOf(replica);
+
+    raft.compact(observed.appliedLastRound, keepBytes);
+    if (hasSettled(replica) || raft.logBytes() > keepBytes) {
+      observed.appliedLastRound = raft.applied().index();
+    }
+  }
+
+  private void handOver(LocalReplica replica) {
+    List<Long> voters = new ArrayList<>(replica.raft().membership().voters());
+    Collections.shuffle(voters, host.environment().random());
+    for (long voter : voters) {
+      if (voter != host.self() && replica.isServing() && replica.drive().transferTo(voter)) {
+        return;
+      }
+    }
+  }
+
+  private void dropIfStray(LocalReplica replica) {
+    Observations observed = observationsOf(replica);
+    boolean stray = replica.state() == null && replica.raft().leader() == Raft.NOBODY;
+    observed.leaderlessRounds = stray ? observed.leaderlessRounds + 1 : 0;
+    if (observed.leaderlessRounds > STRAY_ROUNDS) {
+      replicas.drop(replica, replicas.removedBy(replica.group()));
+    }
+  }
+
+  private Observations observationsOf(LocalReplica replica) {
+    return observations.computeIfAbsent(replica, _ -> new Observations());
+  }
+}

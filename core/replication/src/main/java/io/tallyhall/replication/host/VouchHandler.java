@@ -1,0 +1,50 @@
+package io.tallyhall.replication.host;
+
+import io.tallyhall.raft.Raft;
+import io.tallyhall.raft.VouchOutcome;
+import io.tallyhall.replication.local.HostContext;
+import io.tallyhall.replication.local.LocalReplica;
+import io.tallyhall.replication.local.ReplicaRegistry;
+import java.util.Collection;
+import java.util.function.Consumer;
+
+/** Passes a {@code vouch} command to one replica, unless that replica's disk was damaged. */
+public final class VouchHandler {
+  private final HostContext host;
+  private final ReplicaRegistry replicas;
+
+  public VouchHandler(HostContext host, ReplicaRegistry replicas) {
+    this.host = host;
+    this.replicas = replicas;
+  }
+
+  public VouchOutcome giveUpOn(long group, Collection<Long> gone) {
+    LocalReplica replica = replicas.get(group);
+    if (replicas.damage().affects(group)) {
+      return VouchOutcome.DAMAGED;
+    }
+    return replica == null ? VouchOutcome.NOT_WAITING : replica.drive().giveUpOn(gone);
+  }
+
+  public void goOnAlone(long group, Consumer<VouchOutcome> done) {
+    LocalReplica replica = replicas.get(group);
+    if (replicas.damage().affects(group)) {
+      done.accept(VouchOutcome.DAMAGED);
+    } else if (replica == null) {
+      done.accept(VouchOutcome.NOT_A_PAIR);
+    } else {
+      replica.drive().goOnAlone();
+      awaitOutcome(replica, done);
+    }
+  }
+
+  private void awaitOutcome(LocalReplica replica, Consumer<VouchOutcome> done) {
+    VouchOutcome outcome =
+        replica.isRetired() ? VouchOutcome.NEWER_MEMBERS : replica.raft().aloneOutcome();
+    if (outcome == VouchOutcome.ASKING) {
+      host.environment().timers().after(Raft.TICK_MILLIS, () -> awaitOutcome(replica, done));
+    } else {
+      host.replicaLog().whenDurable(() -> done.accept(outcome));
+    }
+  }
+}

@@ -1,0 +1,324 @@
+package io.tallyhall.replication.local;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.raft.Entry;
+import io.tallyhall.raft.LogId;
+import io.tallyhall.raft.Membership;
+import io.tallyhall.raft.Message;
+import io.tallyhall.raft.Raft;
+import io.tallyhall.raft.RaftHost;
+import io.tallyhall.raft.RaftStart;
+import io.tallyhall.raft.Vote;
+import io.tallyhall.replication.Groups;
+import io.tallyhall.replication.Replica;
+import io.tallyhall.replication.persistence.ReplicaLogRecord;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Appended;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Committed;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Started;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.StoreSaved;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Voted;
+import io.tallyhall.replication.persistence.SavedReplica;
+import io.tallyhall.replication.state.AppliedState;
+import io.tallyhall.replication.state.SnapshotHeader;
+import io.tallyhall.replication.state.Split;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Joins one group's Raft replica to its state machine, the shared log and the network. */
+public final class LocalReplica implements Replica, RaftHost {
+  /** What a replica asks of the set that it belongs to. */
+  interface Owner {
+    /** The replica needs a {@link #step} in this turn. */
+    void wake(LocalReplica replica);
+
+    void send(long node, RaftEnvelope envelope);
+
+    void splitApplied(LocalReplica parent, Entry split, List<AppliedState.Child> children);
+
+    void snapshotNeeded(long group, long node);
+  }
+
+  private record Proposal(long index, Object token) {}
+
+  /** A replica that is catching up must not hold up the groups that this node leads. */
+  private static final int APPLY_BYTES_PER_TURN = 64 << 10;
+
+  private final long group;
+  private final HostContext host;
+  private final Owner owner;
+  private final Raft raft;
+  private final Queue<Proposal> proposals = new ArrayDeque<>();
+  private final RecordMarks recordMarks = new RecordMarks();
+  private @Nullable AppliedState state;
+
+  /** The term in which the machine was told to lead, or 0 while it follows. */
+  private long leadingTerm;
+
+  private long lastReshapingIndex;
+  private long lastTicket;
+  private boolean awaitsSync;
+  private boolean installUnsynced;
+  private boolean retired;
+
+  LocalReplica(
+      long group, RaftStart start, @Nullable AppliedState state, HostContext host, Owner owner) {
+    this.group = group;
+    this.state = state;
+    this.host = host;
+    this.owner = owner;
+    this.raft = Raft.start(group, host.self(), start, this, host.environment().random());
+  }
+
+  @Override
+  public long group() {
+    return group;
+  }
+
+  /** For reading. To change it, use {@link #drive}. */
+  public Raft raft() {
+    return raft;
+  }
+
+  /** The Raft replica, which will be stepped in this turn. */
+  public Raft drive() {
+    owner.wake(this);
+    return raft;
+  }
+
+  public @Nullable AppliedState state() {
+    return state;
+  }
+
+  /** The positions whose records this replica needs: none if it is empty or the directory's. */
+  public @Nullable Bounds positions() {
+    return state == null || group == Groups.DIRECTORY ? null : state.bounds();
+  }
+
+  public RecordMarks recordMarks() {
+    return recordMarks;
+  }
+
+  public void markRecords() {
+    if (positions() != null) {
+      recordMarks.add(raft.applied().index(), host.records().mark());
+    }
+  }
+
+  public boolean isServing() {
+    return leadingTerm != 0 && leadingTerm == raft.servingTerm();
+  }
+
+  public boolean isRetired() {
+    return retired;
+  }
+
+  public boolean hasUnapplied() {
+    return raft.applied().index() < raft.committed();
+  }
+
+  @Override
+  public boolean canPropose() {
+    return isServing() && raft.canPropose() && host.replicaLog().hasRoom();
+  }
+
+  @Override
+  public void propose(byte[] command, Object proposal) {
+    if (command.length > MAX_COMMAND_BYTES) {
+      throw new IllegalArgumentException("a command of " + command.length + " bytes is too long");
+    }
+    proposals.add(new Proposal(drive().propose(AppliedState.COMMAND, command), proposal));
+  }
+
+  public boolean proposeSplit(List<Position> points) {
+    Bounds bounds = positions();
+    if (bounds == null || !mayReshape() || !Split.fits(bounds, points)) {
+      return false;
+    }
+    Split split = Split.at(bounds, points, host.self(), host.environment().random());
+    lastReshapingIndex = drive().propose(AppliedState.SPLIT, split.encode());
+    return true;
+  }
+
+  public boolean proposeChange(Membership.Change change, long node) {
+    if (!mayReshape() || !drive().changeMembership(change, node)) {
+      return false;
+    }
+    lastReshapingIndex = raft.lastIndex();
+    return true;
+  }
+
+  /** One split or change at a time, so each is proposed for the bounds and members it will meet. */
+  private boolean mayReshape() {
+    return canPropose() && lastReshapingIndex <= raft.applied().index();
+  }
+
+  /**
+   * Applies a turn's share of what is committed, stopping after a split, then sends. Returns true
+   * if it stopped at a split.
+   */
+  public boolean step() {
+    boolean split = applySome();
+    if (leadingTerm != raft.servingTerm()) {
+      follow();
+      leadIfServing();
+    }
+    raft.flush();
+    return split;
+  }
+
+  /** Returns true if it stopped at a split. */
+  boolean applySome() {
+    int bytes = 0;
+    while (bytes < APPLY_BYTES_PER_TURN) {
+      Entry entry = raft.nextCommitted();
+      if (entry == null) {
+        break;
+      }
+      apply(entry);
+      if (entry.kind() == AppliedState.SPLIT) {
+        return true;
+      }
+      bytes += entry.command().length + 1;
+    }
+    return false;
+  }
+
+  private void apply(Entry entry) {
+    // A deposed leader may still answer for the commands of its own term.
+    if (entry.term() != leadingTerm || (entry.kind() == AppliedState.SPLIT && !isServing())) {
+      follow();
+    }
+    Proposal next = proposals.peek();
+    Object token =
+        next != null && next.index() == entry.index() ? proposals.remove().token() : null;
+    List<AppliedState.Child> children = requireNonNull(state).apply(entry, token);
+    if (!children.isEmpty()) {
+      owner.splitApplied(this, entry, children);
+    }
+    if (entry.kind() != AppliedState.COMMAND) {
+      raft.announceCommit();
+    }
+  }
+
+  private void leadIfServing() {
+    leadingTerm = raft.servingTerm();
+    if (leadingTerm != 0) {
+      lastReshapingIndex = 0;
+      requireNonNull(state).machine().lead(this);
+    }
+  }
+
+  private void follow() {
+    if (leadingTerm != 0) {
+      leadingTerm = 0;
+      proposals.clear();
+      requireNonNull(state).machine().follow();
+    }
+  }
+
+  /** The replica is dropped or replaced; nothing calls into its Raft replica again. */
+  void retire() {
+    retired = true;
+    follow();
+  }
+
+  /** Jumps to a snapshot whose file and records are synced. False if it is of no use any more. */
+  public boolean install(long snapshot, SnapshotHeader header, AppliedState restored) {
+    // A split that is only in this log may be its children's last copy: apply it, do not skip it.
+    header.config().splits().forEach(drive()::learnCommitted);
+    while (holdsCommittedSplit()) {
+      applySome();
+    }
+    if (!drive().install(header.last(), header.membership())) {
+      return false;
+    }
+    follow();
+    state = restored;
+    recordMarks.clear();
+    host.replicaLog().write(new StoreSaved(host.records().version()));
+    host.replicaLog().write(new Started(save(), snapshot));
+    installUnsynced = true;
+    host.replicaLog().whenDurable(() -> installUnsynced = false);
+    return true;
+  }
+
+  private boolean holdsCommittedSplit() {
+    return hasUnapplied()
+        && raft.entriesAfter(raft.applied().index()).stream()
+            .anyMatch(e -> e.kind() == AppliedState.SPLIT && e.index() <= raft.committed());
+  }
+
+  SavedReplica save() {
+    LogId applied = raft.applied();
+    var start =
+        new RaftStart(
+            RaftStart.Mode.RECOVERING,
+            raft.vote(),
+            applied,
+            raft.appliedMembership(),
+            List.copyOf(raft.entriesAfter(applied.index())),
+            raft.committed());
+    return new SavedReplica(group, state == null ? null : state.config(), start);
+  }
+
+  @Override
+  public void send(long node, Message message) {
+    if (installUnsynced) {
+      // Nothing may acknowledge a snapshot that a power cut could still take back.
+      host.replicaLog().whenDurable(() -> transmit(node, message));
+    } else {
+      transmit(node, message);
+    }
+  }
+
+  private void transmit(long node, Message message) {
+    Bounds bounds = positions();
+    owner.send(node, new RaftEnvelope(group, bounds == null ? null : bounds.first(), message));
+  }
+
+  @Override
+  public long write(Entry entry) {
+    return writeRecord(new Appended(group, entry, Math.min(raft.committed(), entry.index() - 1)));
+  }
+
+  @Override
+  public long write(Vote vote) {
+    return writeRecord(new Voted(group, vote));
+  }
+
+  @Override
+  public long writeCommitted(long index) {
+    return writeRecord(new Committed(group, index));
+  }
+
+  @Override
+  public void snapshotNeeded(long node) {
+    owner.snapshotNeeded(group, node);
+  }
+
+  private long writeRecord(ReplicaLogRecord record) {
+    lastTicket = host.replicaLog().write(record);
+    if (!awaitsSync) {
+      awaitsSync = true;
+      host.replicaLog().onNextSync(this::synced);
+    }
+    return lastTicket;
+  }
+
+  private void synced() {
+    if (retired) {
+      return;
+    }
+    long durable = host.replicaLog().durable();
+    awaitsSync = lastTicket > durable;
+    if (awaitsSync) {
+      host.replicaLog().onNextSync(this::synced);
+    }
+    drive().persisted(durable);
+  }
+}

@@ -1,0 +1,59 @@
+package io.tallyhall.replication.local;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.Membership;
+import io.tallyhall.raft.Message;
+import org.jspecify.annotations.Nullable;
+
+/** Hands each Raft message to its replica, and decides what a message for no replica means. */
+public final class RaftInbox implements Peers.Listener {
+  private final HostContext host;
+  private final ReplicaRegistry replicas;
+
+  public RaftInbox(HostContext host, ReplicaRegistry replicas) {
+    this.host = host;
+    this.replicas = replicas;
+  }
+
+  @Override
+  public void receive(long from, byte[] bytes) {
+    RaftEnvelope envelope = RaftEnvelope.decode(bytes);
+    Message message = envelope.message();
+    if (!host.replicaLog().hasRoom()
+        && message instanceof Message.Append append
+        && !append.entries().isEmpty()) {
+      return;
+    }
+    LocalReplica replica = replicas.get(envelope.group());
+    if (replica != null) {
+      replica.drive().receive(from, message);
+    } else {
+      receiveForNoReplica(envelope, new EarlyMessages.Held(from, message, bytes.length));
+    }
+  }
+
+  private void receiveForNoReplica(RaftEnvelope envelope, EarlyMessages.Held held) {
+    long group = envelope.group();
+    Membership removedBy = replicas.removedBy(group);
+    if (removedBy.equals(Membership.NONE)) {
+      if (isCovered(envelope.first()) && replicas.earlyMessages().hold(group, held)) {
+        return;
+      }
+    } else if (held.message() instanceof Message.Question question) {
+      Message report = Message.Report.ofDropped(question, removedBy);
+      replicas.send(held.from(), new RaftEnvelope(group, null, report));
+      return;
+    }
+    if (held.message() instanceof Message.Append || held.message() instanceof Message.Question) {
+      replicas.startEmpty(group).drive().receive(held.from(), held.message());
+    }
+  }
+
+  private boolean isCovered(@Nullable Position position) {
+    return position != null
+        && replicas.all().stream()
+            .map(LocalReplica::positions)
+            .anyMatch(bounds -> bounds != null && bounds.contains(position));
+  }
+}

@@ -1,0 +1,246 @@
+package io.tallyhall.replication.local;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.Entry;
+import io.tallyhall.raft.Membership;
+import io.tallyhall.raft.RaftStart;
+import io.tallyhall.raft.Vote;
+import io.tallyhall.replication.StateMachine;
+import io.tallyhall.replication.persistence.Checkpoint;
+import io.tallyhall.replication.persistence.DamagedGroups;
+import io.tallyhall.replication.persistence.RecoveredReplica;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Dropped;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Repaired;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.SplitApplied;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Started;
+import io.tallyhall.replication.persistence.SavedReplica;
+import io.tallyhall.replication.persistence.StartupReplay;
+import io.tallyhall.replication.state.AppliedState;
+import io.tallyhall.replication.state.GroupConfig;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The replicas of one node: how they come and go, and which have work in this turn.
+ *
+ * <p>Two of them may overlap for a while, when one lags behind a split or has not yet learned of
+ * its removal. That does no harm: the stale one can commit nothing, and records are only ever
+ * added.
+ */
+public final class ReplicaRegistry implements LocalReplica.Owner {
+  private static final Logger LOG = LoggerFactory.getLogger(ReplicaRegistry.class);
+
+  private final HostContext host;
+  private final ReplicaViews views;
+  private final Map<Long, LocalReplica> byGroup = new LinkedHashMap<>();
+  private final Map<Long, Membership> tombstones;
+  private final LinkedHashSet<LocalReplica> awake = new LinkedHashSet<>();
+  private final EarlyMessages earlyMessages;
+  private final ByteWriter scratch = new ByteWriter();
+  private final SnapshotRequests snapshotRequests;
+  private final DamagedGroups damage;
+
+  public ReplicaRegistry(
+      HostContext host,
+      ReplicaViews views,
+      SnapshotRequests snapshotRequests,
+      StartupReplay replay) {
+    this.host = host;
+    this.views = views;
+    this.snapshotRequests = snapshotRequests;
+    this.earlyMessages = new EarlyMessages(host);
+    this.tombstones = replay.tombstones();
+    this.damage = replay.damage();
+    for (RecoveredReplica replica : replay.replicas()) {
+      start(replica.group(), replica.start(), replica.state());
+    }
+  }
+
+  public @Nullable LocalReplica get(long group) {
+    return byGroup.get(group);
+  }
+
+  /** A copy, so replicas may come and go while the caller walks it. */
+  public List<LocalReplica> all() {
+    return List.copyOf(byGroup.values());
+  }
+
+  public EarlyMessages earlyMessages() {
+    return earlyMessages;
+  }
+
+  /** Why this node dropped its replica of the group, or {@link Membership#NONE}. */
+  public Membership removedBy(long group) {
+    return tombstones.getOrDefault(group, Membership.NONE);
+  }
+
+  public DamagedGroups damage() {
+    return damage;
+  }
+
+  public boolean hasWork() {
+    return !awake.isEmpty();
+  }
+
+  /** At start-up, before anything is heard: applies all that the log shows to be committed. */
+  public void applyCommitted() {
+    for (LocalReplica replica : all()) {
+      while (replica.hasUnapplied()) {
+        replica.applySome();
+      }
+    }
+  }
+
+  /** Steps each replica that has work. One with more than a turn's share stays awake. */
+  public void step() {
+    List<LocalReplica> unfinished = new ArrayList<>();
+    while (!awake.isEmpty()) {
+      LocalReplica replica = awake.removeFirst();
+      if (!replica.isRetired() && step(replica)) {
+        unfinished.add(replica);
+      }
+    }
+    awake.addAll(unfinished);
+  }
+
+  private boolean step(LocalReplica replica) {
+    boolean split = replica.step();
+    Membership removedBy = replica.raft().removedBy();
+    if (removedBy != null && (replica.state() == null || !replica.hasUnapplied())) {
+      drop(replica, removedBy);
+      return false;
+    }
+    if (damage.affects(replica.group()) && replica.raft().recoveryWait() == null) {
+      damage.repaired(replica.group());
+      host.replicaLog().write(new Repaired(replica.group()));
+    }
+    views.report(replica);
+    if (split) {
+      // Behind its children, so that their routes are known when it turns their requests away.
+      awake.addLast(replica);
+    }
+    return !split && replica.hasUnapplied();
+  }
+
+  public void found(long group, Bounds bounds, List<Long> voters, boolean newIdentity) {
+    if (isInitialized(group) || tombstones.containsKey(group)) {
+      return;
+    }
+    if (damage.affects(group) && voters.size() == 1) {
+      throw new UncheckedIOException(StartupReplay.cannotRebuild("group " + group + " is missing"));
+    }
+    RaftStart start = RaftStart.founding(host.self(), voters, voters.getFirst());
+    if (!newIdentity || byGroup.containsKey(group)) {
+      start = start.filling(voteIn(group));
+    }
+    GroupConfig config = GroupConfig.founding(bounds);
+    host.replicaLog().write(new Started(new SavedReplica(group, config, start), Started.FOUNDED));
+    start(group, start, host.machines().empty(group, config));
+  }
+
+  LocalReplica startEmpty(long group) {
+    return start(group, RaftStart.empty(Vote.NONE, removedBy(group)), null);
+  }
+
+  public void installed(long group) {
+    tombstones.remove(group);
+  }
+
+  public void drop(LocalReplica replica, Membership removedBy) {
+    LOG.info("Dropping the replica of group {}", replica.group());
+    replica.retire();
+    byGroup.remove(replica.group());
+    tombstones.put(replica.group(), removedBy);
+    host.replicaLog().write(new Dropped(replica.group(), removedBy));
+    views.dropped(replica);
+  }
+
+  @Override
+  public void splitApplied(LocalReplica parent, Entry split, List<AppliedState.Child> children) {
+    List<Long> voters = parent.raft().appliedMembership().voters();
+    List<AppliedState.Child> made =
+        children.stream().filter(c -> voters.contains(host.self()) && mayMake(c.group())).toList();
+    // Whatever a child writes follows this record, so no crash keeps a child without its origin.
+    List<Long> groups = made.stream().map(AppliedState.Child::group).toList();
+    host.replicaLog().write(new SplitApplied(parent.group(), split.index(), groups));
+    for (AppliedState.Child child : made) {
+      RaftStart start = withoutLearners(parent.raft().childStart(split, child.firstLeader()));
+      boolean metBefore =
+          byGroup.containsKey(child.group()) || tombstones.containsKey(child.group());
+      start(child.group(), metBefore ? start.filling(voteIn(child.group())) : start, child.state());
+    }
+  }
+
+  /** A split never replaces what a snapshot has built, nor revives what has been removed. */
+  private boolean mayMake(long child) {
+    return !isInitialized(child) && removedBy(child).equals(Membership.NONE);
+  }
+
+  /** A move that is under way is the parent's alone. */
+  private static RaftStart withoutLearners(RaftStart start) {
+    Membership voters = Membership.first(start.membership().voters());
+    return new RaftStart(
+        start.mode(), start.vote(), start.base(), voters, start.entries(), start.committed());
+  }
+
+  private LocalReplica start(long group, RaftStart start, @Nullable AppliedState state) {
+    LocalReplica replica = new LocalReplica(group, start, state, host, this);
+    LocalReplica replaced = byGroup.put(group, replica);
+    if (replaced != null) {
+      replaced.retire();
+    }
+    if (state != null) {
+      tombstones.remove(group);
+    }
+    replica.markRecords();
+    wake(replica);
+    earlyMessages.take(group).forEach(m -> replica.raft().receive(m.from(), m.message()));
+    return replica;
+  }
+
+  private boolean isInitialized(long group) {
+    LocalReplica replica = byGroup.get(group);
+    return replica != null && replica.state() != null;
+  }
+
+  private Vote voteIn(long group) {
+    LocalReplica replica = byGroup.get(group);
+    return replica == null ? Vote.NONE : replica.raft().vote();
+  }
+
+  public Checkpoint freeze() {
+    List<Checkpoint.Part> parts = new ArrayList<>();
+    for (LocalReplica replica : byGroup.values()) {
+      AppliedState state = replica.state();
+      StateMachine.Image image = state == null ? _ -> {} : state.machine().freeze();
+      parts.add(new Checkpoint.Part(replica.save(), image));
+    }
+    return new Checkpoint(
+        damage.wasEverFound(), new TreeMap<>(tombstones), parts, damage.repairedGroups());
+  }
+
+  @Override
+  public void wake(LocalReplica replica) {
+    awake.add(replica);
+  }
+
+  @Override
+  public void send(long node, RaftEnvelope envelope) {
+    host.peers().send(node, Peers.Topic.RAFT, envelope.encode(scratch));
+  }
+
+  @Override
+  public void snapshotNeeded(long group, long node) {
+    snapshotRequests.add(group, node);
+  }
+}

@@ -1,0 +1,78 @@
+package io.tallyhall.replication.local;
+
+import io.tallyhall.raft.Membership;
+import io.tallyhall.raft.Raft;
+import io.tallyhall.raft.RecoveryWait;
+import io.tallyhall.replication.ReplicaListener;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.replication.persistence.DamagedGroups;
+import io.tallyhall.replication.state.AppliedState;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Describes replicas, and tells the listener when a description changes. */
+public final class ReplicaViews {
+  private final Map<Long, ReplicaView> reported = new HashMap<>();
+  private final DamagedGroups damage;
+  private @Nullable ReplicaListener listener;
+
+  public ReplicaViews(DamagedGroups damage) {
+    this.damage = damage;
+  }
+
+  public void listen(ReplicaListener listener) {
+    this.listener = listener;
+    reported.clear();
+  }
+
+  public ReplicaView of(LocalReplica replica) {
+    Raft raft = replica.raft();
+    AppliedState state = replica.state();
+    Membership members = state == null ? Membership.NONE : raft.appliedMembership();
+    RecoveryWait wait = raft.recoveryWait();
+    return new ReplicaView(
+        replica.group(),
+        state == null ? null : state.bounds(),
+        state == null ? 0 : state.config().generation(),
+        raft.term(),
+        raft.leader(),
+        members.voters(),
+        members.learners(),
+        replica.isServing(),
+        waitsFor(wait, raft.leader()),
+        wait == null ? List.of() : wait.nodes(),
+        damage.affects(replica.group()));
+  }
+
+  void report(LocalReplica replica) {
+    if (listener == null) {
+      return;
+    }
+    ReplicaView now = of(replica);
+    if (!now.equals(reported.get(replica.group()))) {
+      reported.put(replica.group(), now);
+      listener.changed(now);
+    }
+  }
+
+  /** Also for a replica never reported: the listener may know it from a listing. */
+  public void dropped(LocalReplica replica) {
+    ReplicaView last = reported.remove(replica.group());
+    if (listener != null) {
+      listener.dropped(last == null ? of(replica) : last);
+    }
+  }
+
+  private static ReplicaView.Wait waitsFor(@Nullable RecoveryWait wait, long leader) {
+    if (wait == null) {
+      return leader == Raft.NOBODY ? ReplicaView.Wait.LEADER : ReplicaView.Wait.NOTHING;
+    }
+    return switch (wait.reason()) {
+      case SNAPSHOT -> ReplicaView.Wait.SNAPSHOT;
+      case UNHEARD_VOTERS -> ReplicaView.Wait.PEERS;
+      case BETTER_LOG -> ReplicaView.Wait.BEST_LOG;
+    };
+  }
+}

@@ -1,0 +1,102 @@
+package io.tallyhall.replication.persistence;
+
+import io.tallyhall.raft.Entry;
+import io.tallyhall.raft.LogId;
+import io.tallyhall.raft.Membership;
+import io.tallyhall.raft.RaftStart;
+import io.tallyhall.raft.Vote;
+import io.tallyhall.replication.state.AppliedState;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica during {@link StartupReplay}. It applies only as far as its last split, so that the
+ * later entries are in Raft's memory afterwards, for any follower that lacks them.
+ */
+public final class RecoveredReplica {
+  private final long group;
+  private final @Nullable AppliedState state;
+  private final ArrayDeque<Entry> unapplied;
+  private Vote vote;
+  private LogId applied;
+  private Membership appliedMembership;
+  private long committed;
+
+  RecoveredReplica(long group, RaftStart start, @Nullable AppliedState state) {
+    this.group = group;
+    this.state = state;
+    this.unapplied = new ArrayDeque<>(start.entries());
+    this.vote = start.vote();
+    this.applied = start.base();
+    this.appliedMembership = start.membership();
+    this.committed = start.committed();
+  }
+
+  public long group() {
+    return group;
+  }
+
+  public @Nullable AppliedState state() {
+    return state;
+  }
+
+  public Vote vote() {
+    return vote;
+  }
+
+  public Membership appliedMembership() {
+    return appliedMembership;
+  }
+
+  /** The voters as of the last entry, applied or not. */
+  List<Long> latestVoters() {
+    return unapplied.reversed().stream()
+        .filter(entry -> entry.kind() == Entry.MEMBERSHIP)
+        .map(Entry::membership)
+        .findFirst()
+        .orElse(appliedMembership)
+        .voters();
+  }
+
+  public RaftStart start() {
+    return RaftStart.restarted(vote, applied, appliedMembership, List.copyOf(unapplied), committed);
+  }
+
+  public void vote(Vote newer) {
+    vote = newer;
+  }
+
+  /** Entries of a replica whose state was lost are of no use. */
+  void append(Entry entry, long committedThen) {
+    if (state == null) {
+      return;
+    }
+    while (!unapplied.isEmpty() && unapplied.getLast().index() >= entry.index()) {
+      unapplied.removeLast();
+    }
+    unapplied.add(entry);
+    commit(committedThen);
+  }
+
+  void commit(long index) {
+    committed = Math.max(committed, index);
+  }
+
+  /** Returns the children that the entry at {@code index} makes. */
+  List<AppliedState.Child> applyThrough(long index) {
+    List<AppliedState.Child> children = List.of();
+    while (state != null && applied.index() < index) {
+      Entry entry = unapplied.remove();
+      if (entry.index() != applied.index() + 1) {
+        throw new IllegalStateException("group " + group + " has a gap after " + applied);
+      }
+      children = state.apply(entry, null);
+      applied = entry.id();
+      if (entry.kind() == Entry.MEMBERSHIP) {
+        appliedMembership = entry.membership();
+      }
+    }
+    return children;
+  }
+}

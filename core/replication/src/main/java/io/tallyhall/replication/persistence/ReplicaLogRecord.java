@@ -1,0 +1,82 @@
+package io.tallyhall.replication.persistence;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.raft.Entry;
+import io.tallyhall.raft.Membership;
+import io.tallyhall.raft.Vote;
+import io.tallyhall.replication.Groups;
+import io.tallyhall.storage.records.StoreVersion;
+import java.util.List;
+
+/** One event in the life of a replica, as the shared log holds it. */
+public sealed interface ReplicaLogRecord {
+  long group();
+
+  /** An entry, and how far the log was known to be committed when it came. */
+  record Appended(long group, Entry entry, long committed) implements ReplicaLogRecord {}
+
+  record Voted(long group, Vote vote) implements ReplicaLogRecord {}
+
+  record Committed(long group, long index) implements ReplicaLogRecord {}
+
+  /** The split at {@code index} was applied, and made these children on this node. */
+  record SplitApplied(long group, long index, List<Long> children) implements ReplicaLogRecord {}
+
+  /** The replica starts over from a snapshot's file, or with {@link #FOUNDED} from nothing. */
+  record Started(SavedReplica replica, long snapshot) implements ReplicaLogRecord {
+    public static final long FOUNDED = 0;
+
+    @Override
+    public long group() {
+      return replica.group();
+    }
+  }
+
+  record Dropped(long group, Membership removedBy) implements ReplicaLogRecord {}
+
+  /** The replica has recovered from its peers since the disk was last found damaged. */
+  record Repaired(long group) implements ReplicaLogRecord {}
+
+  /** What follows relies on the record store having come this far. It is of no one group. */
+  record StoreSaved(StoreVersion version) implements ReplicaLogRecord {
+    @Override
+    public long group() {
+      return Groups.DIRECTORY;
+    }
+  }
+
+  default void write(ByteWriter out) {
+    switch (this) {
+      case Appended r -> r.entry().write(out.u8(0).fixed64(group()).varint(r.committed()));
+      case Voted r -> r.vote().write(out.u8(1).fixed64(group()));
+      case Committed r -> out.u8(2).fixed64(group()).varint(r.index());
+      case SplitApplied r ->
+          out.u8(3).fixed64(group()).varint(r.index()).list(r.children(), (c, o) -> o.fixed64(c));
+      case Started r -> r.replica().write(out.u8(4).fixed64(r.snapshot()));
+      case Dropped r -> r.removedBy().write(out.u8(5).fixed64(group()));
+      case Repaired _ -> out.u8(6).fixed64(group());
+      case StoreSaved r -> r.version().write(out.u8(7));
+    }
+  }
+
+  static ReplicaLogRecord read(ByteReader in) {
+    int tag = in.u8();
+    long id = in.fixed64();
+    return switch (tag) {
+      case 0 -> {
+        long committed = in.varint();
+        yield new Appended(id, Entry.read(in), committed);
+      }
+      case 1 -> new Voted(id, Vote.read(in));
+      case 2 -> new Committed(id, in.varint());
+      case 3 -> new SplitApplied(id, in.varint(), in.list(ByteReader::fixed64));
+      case 4 -> new Started(SavedReplica.read(in), id);
+      case 5 -> new Dropped(id, Membership.read(in));
+      case 6 -> new Repaired(id);
+      case 7 -> new StoreSaved(new StoreVersion(id, in.varint()));
+      default -> throw new MalformedException("no log record has the tag " + tag);
+    };
+  }
+}

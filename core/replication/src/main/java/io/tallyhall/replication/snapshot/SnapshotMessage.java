@@ -1,0 +1,68 @@
+package io.tallyhall.replication.snapshot;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.platform.Peers;
+
+/**
+ * One message of a snapshot's transfer. The sender numbers its chunks from 0, in the order of the
+ * first seven kinds, and repeats them until they are acknowledged.
+ *
+ * @param transfer random, and different for each attempt
+ */
+public record SnapshotMessage(Kind kind, long group, long transfer, long number, byte[] payload) {
+  /** Chunks that may be unacknowledged at one time. */
+  static final int WINDOW = 8;
+
+  /** The most of an image that one chunk carries, however large its pieces are. */
+  static final int IMAGE_CHUNK_BYTES = 224 << 10;
+
+  public static final byte[] NOTHING = {};
+
+  /** The order is part of the wire format. */
+  public enum Kind {
+    /** Asks for a place, before the sender spends anything. */
+    OFFER,
+    HEADER,
+    RECORDS,
+    /** Part of a piece of the image, which the next chunks continue. */
+    IMAGE_PART,
+    /** A piece of the image, or the rest of one. */
+    IMAGE,
+    END,
+    /** In place of the image, when the records took so long that the log since was not kept. */
+    END_OF_RECORDS,
+    /** The receiver has dealt with {@code number} chunks. It says what records it had before. */
+    ACK,
+    /** The receiver has installed the snapshot, or will not. */
+    CLOSED,
+    /** A follower that has lost records asks its leader for a snapshot. */
+    WANTED
+  }
+
+  SnapshotMessage closed() {
+    return new SnapshotMessage(Kind.CLOSED, group, transfer, 0, NOTHING);
+  }
+
+  SnapshotMessage ack(long chunks, long recordsThrough) {
+    byte[] held = new ByteWriter().varint(recordsThrough).toArray();
+    return new SnapshotMessage(Kind.ACK, group, transfer, chunks, held);
+  }
+
+  /** Of an ACK: the entry through which the receiver has every record. */
+  long recordsThrough() {
+    return new ByteReader(payload).varint();
+  }
+
+  public void send(Peers peers, long node) {
+    ByteWriter out = new ByteWriter(payload.length + 48).varint(kind.ordinal());
+    out.fixed64(group).fixed64(transfer).varint(number).bytes(payload);
+    peers.send(node, Peers.Topic.SNAPSHOT, out.toArray());
+  }
+
+  public static SnapshotMessage decode(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new SnapshotMessage(
+        in.oneOf(Kind.values()), in.fixed64(), in.fixed64(), in.varint(), in.bytes());
+  }
+}

@@ -1,0 +1,178 @@
+package io.tallyhall.replication.snapshot;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.replication.Groups;
+import io.tallyhall.replication.StateMemory;
+import io.tallyhall.replication.local.HostContext;
+import io.tallyhall.replication.local.LocalReplica;
+import io.tallyhall.replication.local.ReplicaRegistry;
+import io.tallyhall.replication.persistence.SnapshotFiles;
+import io.tallyhall.replication.snapshot.SnapshotMessage.Kind;
+import io.tallyhall.replication.state.AppliedState;
+import io.tallyhall.replication.state.GroupConfig;
+import io.tallyhall.replication.state.SnapshotHeader;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Admits incoming snapshots: one for a group, a few for the node, and none that is out of date. */
+public final class SnapshotReceiver implements IncomingSnapshot.Destination {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
+
+  private final HostContext host;
+  private final ReplicaRegistry replicas;
+  private final SnapshotFiles files;
+  private final RecordRepair repair;
+  private final StateMemory memory;
+  private final Map<Long, IncomingSnapshot> byGroup = new LinkedHashMap<>();
+
+  /** By group: records have been imported through this entry, though its state has not come. */
+  private final Map<Long, Long> importedThrough = new HashMap<>();
+
+  private long refusedForMemory;
+
+  public SnapshotReceiver(
+      HostContext host,
+      ReplicaRegistry replicas,
+      SnapshotFiles files,
+      RecordRepair repair,
+      StateMemory memory) {
+    this.host = host;
+    this.replicas = replicas;
+    this.files = files;
+    this.repair = repair;
+    this.memory = memory;
+  }
+
+  public void receive(long from, SnapshotMessage chunk) {
+    IncomingSnapshot snapshot = byGroup.get(chunk.group());
+    if (snapshot == null || snapshot.transfer() != chunk.transfer()) {
+      snapshot = chunk.kind() == Kind.OFFER ? admit(from, chunk) : null;
+    } else if (snapshot.isOver()) {
+      snapshot = null;
+    }
+    if (snapshot == null) {
+      chunk.closed().send(host.peers(), from);
+    } else {
+      snapshot.receive(chunk);
+    }
+  }
+
+  /** Gives up on what has ended, and on what comes from a node that no longer leads. */
+  public void sweep() {
+    importedThrough.keySet().removeIf(group -> replicas.get(group) == null);
+    closeIf((group, snapshot) -> snapshot.isOver() || !isLeader(snapshot.sender(), group));
+  }
+
+  /** What was imported so far may be among the records that were lost. */
+  public void recordsDamaged() {
+    closeIf((_, _) -> true);
+    importedThrough.clear();
+  }
+
+  private @Nullable IncomingSnapshot admit(long from, SnapshotMessage offer) {
+    if (!isLeader(from, offer.group())) {
+      return null;
+    }
+    sweep();
+    // A leader makes one attempt at a time, so it has given up the one before.
+    closeIf((group, _) -> group == offer.group());
+    if (byGroup.size() >= host.settings().snapshotsAtOnce() || !host.replicaLog().hasRoom()) {
+      return null;
+    }
+    IncomingSnapshot snapshot = new IncomingSnapshot(host, files, this, from, offer);
+    byGroup.put(offer.group(), snapshot);
+    return snapshot;
+  }
+
+  private boolean isLeader(long node, long group) {
+    LocalReplica replica = replicas.get(group);
+    return replica != null && replica.raft().leader() == node;
+  }
+
+  private void closeIf(BiPredicate<Long, IncomingSnapshot> test) {
+    for (var each = byGroup.entrySet().iterator(); each.hasNext(); ) {
+      var running = each.next();
+      if (test.test(running.getKey(), running.getValue())) {
+        running.getValue().close();
+        each.remove();
+      }
+    }
+  }
+
+  @Override
+  public long recordsThrough(long group) {
+    LocalReplica replica = replicas.get(group);
+    if (replica == null || repair.isNeededBy(replica)) {
+      return 0;
+    }
+    return Math.max(replica.raft().applied().index(), importedThrough.getOrDefault(group, 0L));
+  }
+
+  @Override
+  public void recordsImported(long group, SnapshotHeader header) {
+    importedThrough.merge(group, header.last().index(), Math::max);
+  }
+
+  @Override
+  public boolean wants(long group, SnapshotHeader header) {
+    LocalReplica replica = replicas.get(group);
+    if (replica == null
+        || header.recordsAfter() > recordsThrough(group)
+        || predatesLocalReplica(group, header.config())) {
+      return false;
+    }
+    long index = header.last().index();
+    boolean useful =
+        index > replica.raft().applied().index() || repair.isRepairedBy(replica, index);
+    return useful && fits(replica, header);
+  }
+
+  private boolean fits(LocalReplica replica, SnapshotHeader header) {
+    boolean fits = memory.fitsSnapshot(replica, header.heapBytes());
+    if (!fits && Long.bitCount(++refusedForMemory) == 1) {
+      LOG.warn(
+          "No memory for a snapshot of group {}: it takes {} bytes, and this node has used {} of"
+              + " its {} for state. Give the node a larger heap",
+          replica.group(),
+          header.heapBytes(),
+          memory.use().usedBytes(),
+          memory.use().budgetBytes());
+    }
+    return fits;
+  }
+
+  /** Its import would claim to have made whole the records of positions that it no longer owns. */
+  private boolean predatesLocalReplica(long group, GroupConfig offered) {
+    if (group == Groups.DIRECTORY) {
+      return false;
+    }
+    for (LocalReplica other : replicas.all()) {
+      Bounds positions = other.positions();
+      if (positions != null
+          && positions.overlaps(offered.bounds())
+          && requireNonNull(other.state()).config().generation() > offered.generation()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public boolean install(long group, long snapshot, SnapshotHeader header, AppliedState state) {
+    LocalReplica replica = replicas.get(group);
+    if (replica == null || !replica.install(snapshot, header, state)) {
+      return false;
+    }
+    LOG.info("Installed a snapshot of group {} at entry {}", group, header.last().index());
+    replicas.installed(group);
+    importedThrough.remove(group);
+    return true;
+  }
+}

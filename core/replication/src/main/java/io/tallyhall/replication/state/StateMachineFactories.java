@@ -1,0 +1,20 @@
+package io.tallyhall.replication.state;
+
+import io.tallyhall.replication.Groups;
+import io.tallyhall.replication.StateMachine;
+import java.util.List;
+
+/** Makes the state of either kind of group. Safe on any thread. */
+public record StateMachineFactories(StateMachine.Factory ranges, StateMachine.Factory directory) {
+  public AppliedState empty(long group, GroupConfig config) {
+    return new AppliedState(config, factory(group).empty(config.bounds()));
+  }
+
+  public AppliedState restore(long group, GroupConfig config, List<byte[]> pieces) {
+    return new AppliedState(config, factory(group).restore(config.bounds(), pieces.iterator()));
+  }
+
+  private StateMachine.Factory factory(long group) {
+    return group == Groups.DIRECTORY ? directory : ranges;
+  }
+}
