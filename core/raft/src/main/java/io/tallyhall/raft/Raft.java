@@ -113,9 +113,6 @@ public interface Raft {
    */
   RaftStart childStart(Entry split, long firstLeader);
 
-  /** Ends recovery without hearing from anyone. Safe only on a disk that is known to be current. */
-  void vouch();
-
   /**
    * An operator states that these nodes are lost for good, so recovery stops waiting for them, and
    * an empty replica for other empty ones. It still hears from the rest. So this is safe even on an

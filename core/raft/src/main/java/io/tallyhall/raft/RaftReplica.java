@@ -99,7 +99,7 @@ final class RaftReplica implements Raft {
     }
     if (forcedReconfiguration.tick()) {
       stepDown();
-      recovery.vouch();
+      recovery.skip();
       forcedReconfiguration.dropTheOther();
     }
     election.tick();
@@ -259,12 +259,6 @@ final class RaftReplica implements Raft {
       mode = Mode.FOLLOWING;
     }
     return RaftStart.first(mode, log.membershipAt(split.index()), firstLeader);
-  }
-
-  @Override
-  public void vouch() {
-    recovery.vouch();
-    settle();
   }
 
   @Override

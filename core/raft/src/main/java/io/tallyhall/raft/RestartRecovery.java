@@ -117,7 +117,8 @@ final class RestartRecovery {
     }
   }
 
-  void vouch() {
+  /** Only for a replica that is about to become the sole voter. */
+  void skip() {
     possiblyAppliedThrough = 0;
     finish();
   }

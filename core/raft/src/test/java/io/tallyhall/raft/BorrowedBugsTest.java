@@ -38,7 +38,7 @@ class BorrowedBugsTest {
     group.heal();
     for (long node : List.of(1L, 2L)) {
       group.node(node).restart();
-      group.raft(node).vouch();
+      group.raft(node).giveUpOn(List.of(3L));
     }
 
     TestNode leader = group.awaitLeader();

@@ -387,11 +387,12 @@ class RestartRecoveryTest {
   }
 
   @Test
-  void aFirstLeaderThatHasRestartedDoesNotLeadTheChildEvenIfVouchedFor() {
+  void aFirstLeaderThatHasRestartedDoesNotLeadTheChildEvenOnceRecovered() {
     Entry split = split();
     group.node(1).restartFrom(group.node(1).disk);
-    group.node(1).act(Raft::vouch);
+    group.run(2_000);
 
+    assertThat(group.raft(1).recoveryWait()).isNull();
     assertThat(group.raft(1).childStart(split, 1).mode()).isEqualTo(Mode.RECOVERING);
   }
 

@@ -251,28 +251,11 @@ public final class ReplicaHost {
   }
 
   /**
-   * The same for each replica and all that it waits for. False if a replica is damaged, or if
-   * damage has left none.
-   */
-  public boolean vouch() {
-    List<ReplicaView> all = views();
-    all.forEach(view -> vouch(view.group(), view.unheard()));
-    return all.isEmpty()
-        ? !replicas.damage().wasEverFound()
-        : all.stream().noneMatch(ReplicaView::damaged);
-  }
-
-  /**
    * An operator states that the other of the group's two voters is lost for good; see {@link
    * Raft#goOnAlone}. The outcome comes once it is durable.
    */
   public void goOnAlone(long group, Consumer<VouchOutcome> done) {
     vouches.goOnAlone(group, done);
-  }
-
-  /** The same for each replica. */
-  public void goOnAlone() {
-    replicas.all().forEach(replica -> goOnAlone(replica.group(), _ -> {}));
   }
 
   /**

@@ -34,7 +34,6 @@ class VouchTest {
 
     assertThat(b.view(RANGE).damaged()).isTrue();
     assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.DAMAGED);
-    assertThat(b.host().vouch()).isFalse();
     assertThat(goOnAlone(b, RANGE)).isEqualTo(VouchOutcome.DAMAGED);
     cluster.run(5_000);
     assertThat(cluster.serving(RANGE)).isEmpty();
@@ -106,7 +105,7 @@ class VouchTest {
     cluster.run(3_000);
 
     assertThat(goOnAlone(b, other)).isEqualTo(VouchOutcome.LEARNER_IN_DOUBT);
-    b.host().goOnAlone();
+    b.host().views().forEach(view -> b.host().goOnAlone(view.group(), _ -> {}));
     cluster.run(3_000);
 
     assertThat(b.view(other).serving()).isFalse();

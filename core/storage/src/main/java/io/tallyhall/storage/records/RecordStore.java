@@ -147,12 +147,10 @@ public final class RecordStore implements KeyRecords {
     recent.flush(done);
   }
 
-  /** Begins an export of everything put so far within the bounds. Takes microseconds. */
-  public RecordExport export(Bounds bounds) {
-    return export(bounds, 0);
-  }
-
-  /** As {@link #export(Bounds)}, but it may leave out what arrived before that {@link #mark}. */
+  /**
+   * Begins an export of everything put so far within the bounds, and takes microseconds. It may
+   * leave out what arrived before that {@link #mark}; 0 leaves out nothing.
+   */
   public RecordExport export(Bounds bounds, long sinceMark) {
     RecordExport export =
         new RecordExport(environment.workers(), catalog, bounds, settings.blockBytes());

@@ -36,7 +36,7 @@ class RecordShippingTest {
   @Test
   void anExportOutlivesTheMergingAndExpiryOfItsFiles() throws IOException {
     Map<Position, String> records = source.putMany(500);
-    RecordExport export = source.store.export(Bounds.ALL);
+    RecordExport export = source.store.export(Bounds.ALL, 0);
     source.putMany(2_000);
     source.flush();
     source.machine.advanceMillis(2 * TestStore.RETENTION_MS);

@@ -147,7 +147,7 @@ final class TestStore {
   }
 
   List<byte[]> export(Bounds bounds) throws IOException {
-    return drain(store.export(bounds));
+    return drain(store.export(bounds, 0));
   }
 
   List<byte[]> drain(RecordExport export) throws IOException {
