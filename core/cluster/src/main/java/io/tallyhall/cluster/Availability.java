@@ -1,43 +1,48 @@
 package io.tallyhall.cluster;
 
+import io.tallyhall.cluster.clock.MajorityClock;
 import io.tallyhall.cluster.gossip.NodeReporter;
-import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
 
 /** Whether a running node is in touch with a part of the cluster that can decide. */
 final class Availability {
-  /** Longer than an election, so that a failover takes no node out of a load balancer. */
+  /** Longer than an election, so that a load balancer keeps the node during a failover. */
   private static final long GRACE_MILLIS = 2_000;
 
-  private final Wiring node;
+  private final Timers timers;
+  private final MajorityClock agreedClock;
+  private final LocalReplicas replicas;
   private final NodeReporter reporter;
   private long lastAvailableMillis;
 
-  Availability(Wiring node, NodeReporter reporter) {
-    this.node = node;
+  Availability(
+      Timers timers, MajorityClock agreedClock, LocalReplicas replicas, NodeReporter reporter) {
+    this.timers = timers;
+    this.agreedClock = agreedClock;
+    this.replicas = replicas;
     this.reporter = reporter;
-    this.lastAvailableMillis = node.nowMillis();
+    this.lastAvailableMillis = timers.nowMillis();
   }
 
   void check() {
-    if (node.clock().isKnown() && seesALeader()) {
-      lastAvailableMillis = node.nowMillis();
+    if (agreedClock.isKnown() && seesALeader()) {
+      lastAvailableMillis = timers.nowMillis();
     }
   }
 
   boolean isAvailable() {
     check();
-    return node.nowMillis() - lastAvailableMillis <= GRACE_MILLIS;
+    return timers.nowMillis() - lastAvailableMillis <= GRACE_MILLIS;
   }
 
   private boolean seesALeader() {
     List<ReplicaView> ranges =
-        node.replicas().all().stream()
-            .filter(view -> view.group() != ReplicaHost.DIRECTORY)
-            .toList();
+        replicas.all().stream().filter(view -> view.group() != ReplicaHost.DIRECTORY).toList();
     return ranges.isEmpty()
         ? reporter.wasAnswered()
         : ranges.stream().anyMatch(view -> view.leader() != Peers.NOBODY);

@@ -4,12 +4,16 @@ import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.clock.JumpLimit;
+import io.tallyhall.cluster.clock.MajorityClock;
+import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.membership.JoinService;
 import io.tallyhall.cluster.membership.NodeFile;
-import io.tallyhall.cluster.wiring.Wiring;
-import io.tallyhall.platform.Clock;
+import io.tallyhall.cluster.messaging.RangeMessageRouter;
+import io.tallyhall.cluster.messaging.RouteFinder;
+import io.tallyhall.cluster.net.PeerTransport;
+import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.replication.PastRuns;
 import io.tallyhall.replication.ReplicaHost;
@@ -22,26 +26,60 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part in the cluster. It is opened before the replica host, which needs its {@link
- * #wiring}, and then started with it. Decision thread only.
+ * #transport}, and then started with it. Decision thread only.
  */
 public final class Cluster implements ReplicaListener {
   private final ClusterSettings settings;
   private final NodeFile file;
-  private final Wiring node;
+  private final BaseServices base;
   private final JoinService joinService;
-  private @Nullable MemberServices membership;
+  private @Nullable MemberServices member;
 
   /** Blocks to read or make the node's identity. */
   public Cluster(ClusterSettings settings, Environment environment) throws IOException {
     this.settings = settings;
     this.file = NodeFile.open(environment, settings.profile());
-    this.node = Wiring.connect(environment, file.content().self(), file.content().settings());
+    this.base = new BaseServices(environment, file.content().self(), file.content().settings());
     this.joinService =
-        new JoinService(environment, settings.bootstrap(), node.links(), node.calls(), file);
+        new JoinService(environment, settings.bootstrap(), base.transport, base.rpc, file);
   }
 
-  public Wiring wiring() {
-    return node;
+  public long selfId() {
+    return base.book.selfId();
+  }
+
+  public PeerTransport transport() {
+    return base.transport;
+  }
+
+  public MajorityClock agreedClock() {
+    return base.agreedClock;
+  }
+
+  public RangeMessageRouter messenger() {
+    return base.messenger;
+  }
+
+  public RouteFinder finder() {
+    return base.finder;
+  }
+
+  public LocalReplicas replicas() {
+    return base.replicas;
+  }
+
+  public SharedSettings sharedSettings() {
+    return base.settings.current();
+  }
+
+  /** This node's own setting counts at once, before the directory has spread it. */
+  public long retentionMs() {
+    return Math.max(base.book.self().retentionMs(), sharedSettings().retentionMs());
+  }
+
+  /** For tests. */
+  BaseServices base() {
+    return base;
   }
 
   public PastRuns pastRuns() {
@@ -50,90 +88,89 @@ public final class Cluster implements ReplicaListener {
 
   /** Founds, joins or resumes. The host must report to this listener. */
   public void start(ReplicaHost host, LocalRanges ranges) {
-    node.clock().limitJumps(new JumpLimit(settings.maxClockJumpMs(), ranges::latestStampMs));
+    base.agreedClock.limitJumps(new JumpLimit(settings.maxClockJumpMs(), ranges::latestStampMs));
     joinService.start(
-        admission -> {
-          membership = new MemberServices(node, host, ranges, file, settings, admission);
-          membership.start();
+        joined -> {
+          member = new MemberServices(base, host, ranges, file, settings, joined);
+          member.start();
         },
-        () -> membership == null ? null : membership.welcome());
+        () -> member == null ? null : member.joinResponse());
   }
 
   @Override
   public void changed(ReplicaView replica) {
-    node.replicas().changed(replica);
-    node.routes().observe(replica);
-    if (membership != null) {
-      membership.changed(replica);
+    base.replicas.changed(replica);
+    base.routes.observe(replica);
+    if (member != null) {
+      member.changed(replica);
     }
   }
 
   @Override
   public void dropped(ReplicaView last) {
-    node.replicas().dropped(last.group());
-    node.routes().observe(last);
-    if (membership != null) {
-      membership.dropped(last.group());
+    base.replicas.dropped(last.group());
+    base.routes.observe(last);
+    if (member != null) {
+      member.dropped(last.group());
     }
   }
 
-  /**
-   * Does all that is due, and returns the {@link Clock#nanos} by which it must run again.
-   *
-   * @param flushRanges proposes what the ranges have gathered, this turn's letters included
-   */
-  public long turn(ReplicaHost host, Runnable flushRanges) {
-    Environment environment = node.environment();
-    environment.timers().runDue();
-    node.links().deliverToSelf();
-    node.messenger().flush();
-    flushRanges.run();
-    host.flush();
-    node.messenger().flush();
-    node.links().flush();
-    boolean more = host.hasWork() || node.messenger().hasWork() || node.links().hasMailForSelf();
-    return more ? environment.clock().nanos() : environment.timers().nextDueNanos();
+  /** Delivers the messages that this node has sent to itself. */
+  public void deliverLocally() {
+    base.transport.deliverToSelf();
+    base.messenger.flush();
+  }
+
+  /** Sends one frame to each peer that has messages waiting. */
+  public void flush() {
+    base.messenger.flush();
+    base.transport.flush();
+  }
+
+  /** Whether {@link #deliverLocally} has something to deliver. */
+  public boolean hasWork() {
+    return base.messenger.hasWork() || base.transport.hasMessagesForSelf();
   }
 
   /** The connection to that peer address was reset or refused. */
   public void connectionLost(ReplicaHost host, String peerAddress) {
-    for (long peer : node.book().idsAt(peerAddress)) {
-      node.book().suspect(peer);
+    for (long peer : base.book.idsAt(peerAddress)) {
+      base.book.suspect(peer);
       host.peerLost(peer);
     }
   }
 
   public void admin(AdminRequest request, Consumer<AdminReply> reply) {
-    if (membership == null) {
+    if (member == null) {
       reply.accept(new AdminReply.Failed(Status.BUSY, "this node has not joined a cluster yet"));
     } else {
-      membership.admin(request, reply);
+      member.admin(request, reply);
     }
   }
 
   /** Gives the settings as soon as they are known, and after every change. */
   public void watchSettings(Consumer<SortedMap<String, String>> listener) {
-    if (membership != null && membership.knowsSettings()) {
-      node.settings().watch(changed -> listener.accept(changed.values()));
-      listener.accept(node.settings().current().values());
+    if (member != null && member.knowsSettings()) {
+      base.settings.watch(changed -> listener.accept(changed.values()));
+      listener.accept(base.settings.current().values());
     } else {
-      node.after(20, () -> watchSettings(listener));
+      base.timers.after(20, () -> watchSettings(listener));
     }
   }
 
   public boolean isReady() {
-    return membership != null && membership.isReady();
+    return member != null && member.isReady();
   }
 
   public Load load() {
-    return membership == null ? Load.NONE : membership.load();
+    return member == null ? Load.NONE : member.load();
   }
 
   public void handOver(Runnable done) {
-    if (membership == null) {
+    if (member == null) {
       done.run();
     } else {
-      membership.handOver(done);
+      member.handOver(done);
     }
   }
 }

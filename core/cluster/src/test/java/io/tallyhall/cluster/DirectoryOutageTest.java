@@ -18,7 +18,7 @@ class DirectoryOutageTest {
 
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
-  void splitsFailoversAndLettersGoOnWithoutTheDirectory(int lost) {
+  void splitsFailoversAndMessagesGoOnWithoutTheDirectory(int lost) {
     cluster.run(3_000);
     List<TestNode> directory =
         cluster.nodes.stream()
@@ -47,25 +47,25 @@ class DirectoryOutageTest {
   }
 
   @Test
-  void aLetterForAFormerLeaderIsPassedOnWithoutBeingResent() {
+  void aMessageForAFormerLeaderIsPassedOnWithoutBeingResent() {
     cluster.run(3_000);
     Position home = Position.home("quiet");
     AdminReply.RangeInfo range = cluster.ranges("quiet").getFirst();
     List<TestNode> outside =
         cluster.nodes.stream().filter(node -> !range.replicas().contains(node.name)).toList();
-    TestNode heir = outside.get(0);
+    TestNode successor = outside.get(0);
     TestNode sender = outside.get(1);
     cluster.admin(
-        heir,
-        new AdminRequest.Move(range.id(), range.leader(), heir.name, 0),
+        successor,
+        new AdminRequest.Move(range.id(), range.leader(), successor.name, 0),
         AdminReply.Ranges.class);
 
     assertThat(resend(sender, home)).isTrue();
-    assertThat(sender.cluster.wiring().routes().owner(home).leader()).isEqualTo(heir.id());
+    assertThat(sender.cluster.base().routes.owner(home).leader()).isEqualTo(successor.id());
   }
 
   @Test
-  void aLetterFindsTheNewLeaderWhenTheOldOneFallsSilent() {
+  void aMessageFindsTheNewLeaderWhenTheOldOneFallsSilent() {
     cluster.run(3_000);
     Position home = Position.home("quiet");
     AdminReply.RangeInfo range = cluster.ranges("quiet").getFirst();
@@ -81,14 +81,9 @@ class DirectoryOutageTest {
 
   private boolean resend(TestNode sender, Position to) {
     sender.input(
-        () ->
-            sender
-                .cluster
-                .wiring()
-                .messenger()
-                .send(to, sender.name.getBytes(StandardCharsets.UTF_8)));
+        () -> sender.cluster.messenger().send(to, sender.name.getBytes(StandardCharsets.UTF_8)));
     cluster.run(4);
-    return cluster.running().stream().anyMatch(node -> node.ranges.letters.contains(sender.name));
+    return cluster.running().stream().anyMatch(node -> node.ranges.messages.contains(sender.name));
   }
 
   private String workspaceAwayFrom(List<TestNode> nodes) {

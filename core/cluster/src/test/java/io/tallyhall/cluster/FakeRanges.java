@@ -20,7 +20,7 @@ import java.util.function.LongSupplier;
  * Ranges that hold nothing, and measure a {@link FakeDemand} with the lag and noise of real ones.
  */
 final class FakeRanges implements StateMachine.Factory, LocalRanges {
-  final List<String> letters = new ArrayList<>();
+  final List<String> messages = new ArrayList<>();
   final List<Bounds> stalls = new ArrayList<>();
   boolean full;
   boolean overloaded;
@@ -120,8 +120,8 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
     return led.values().stream().anyMatch(range -> range.bounds.contains(position));
   }
 
-  boolean deliver(Position to, byte[] letter) {
-    return leads(to) && letters.add(new String(letter, StandardCharsets.UTF_8));
+  boolean deliver(Position to, byte[] message) {
+    return leads(to) && messages.add(new String(message, StandardCharsets.UTF_8));
   }
 
   @Override

@@ -22,7 +22,7 @@ class FleetFaultsTest {
   private static final int WORKSPACES = 16 * NODES;
 
   private final TestCluster cluster = new TestCluster().plan(NODES / 3).plan(NODES - NODES / 3);
-  private Traffic traffic;
+  private RangeMessageTraffic traffic;
   private boolean swamped;
 
   @ParameterizedTest
@@ -30,11 +30,12 @@ class FleetFaultsTest {
   void everyWorkspaceIsReachableAfterwards(boolean directoryAnswers) {
     form();
     cluster.demand.setSkewed(WORKSPACES, 80 * NODES);
-    cluster.demand.set(Traffic.HOT, 1_500, 0);
-    traffic = new Traffic(cluster, NODES / 17, WORKSPACES);
+    cluster.demand.set(RangeMessageTraffic.HOT, 1_500, 0);
+    traffic = new RangeMessageTraffic(cluster, NODES / 17, WORKSPACES);
     pass("load", 5);
     swamped = !directoryAnswers;
-    cluster.ask(cluster.nodes.getLast(), new AdminRequest.Split(Traffic.HOT, 16, null, 0));
+    cluster.ask(
+        cluster.nodes.getLast(), new AdminRequest.Split(RangeMessageTraffic.HOT, 16, null, 0));
     pass("split", 10);
 
     TestNode leader = cluster.directoryLeader();
@@ -82,7 +83,7 @@ class FleetFaultsTest {
 
   /** The worst choice: the machines that share ranges with the node that is to be killed. */
   private void cutPower(String zone, TestNode doomed) {
-    Set<Long> peers = doomed.cluster.wiring().replicas().peers();
+    Set<Long> peers = doomed.cluster.replicas().peers();
     Set<String> machines =
         inZone(zone).stream()
             .sorted(Comparator.comparing(node -> !peers.contains(node.id())))

@@ -168,14 +168,14 @@ class PlacementTest {
                 .filter(name -> !name.equals(range.leader()))
                 .findFirst()
                 .orElseThrow());
-    TestNode heir =
+    TestNode successor =
         cluster.nodes.stream()
             .filter(node -> !range.replicas().contains(node.name))
             .findFirst()
             .orElseThrow();
     source.kill();
     List<AdminReply> replies =
-        cluster.ask(heir, new AdminRequest.Move(range.id(), source.name, heir.name, 0));
+        cluster.ask(successor, new AdminRequest.Move(range.id(), source.name, successor.name, 0));
     for (int tenths = 0; tenths < 100; tenths++) {
       cluster.run(100);
       assertThat(cluster.groups()).allMatch(group -> group.voters().size() >= 3);
@@ -224,7 +224,7 @@ class PlacementTest {
 
     cluster.await("it is ready", 90_000, late::isReady);
     cluster.run(30_000);
-    assertThat(late.cluster.wiring().replicas().all())
+    assertThat(late.cluster.replicas().all())
         .containsExactlyInAnyOrderElementsOf(late.host.views());
   }
 

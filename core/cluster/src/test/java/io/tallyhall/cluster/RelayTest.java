@@ -23,7 +23,7 @@ class RelayTest {
 
   @Test
   void clientsFindEveryRangeWithoutALookUpReachingTheDirectory() {
-    Traffic traffic = new Traffic(cluster, 4, 2_000);
+    RangeMessageTraffic traffic = new RangeMessageTraffic(cluster, 4, 2_000);
 
     assertThat(traffic.unreachable()).isEmpty();
     assertThat(cluster.directoryReplicas())
@@ -39,7 +39,7 @@ class RelayTest {
     long slice = owner(cluster.leaderOf(last).orElseThrow(), last).group();
 
     List<TestNode> askers = relays();
-    askers.forEach(node -> node.input(() -> node.cluster.wiring().finder().route(last)));
+    askers.forEach(node -> node.input(() -> node.cluster.finder().route(last)));
     cluster.run(10);
 
     assertThat(askers).hasSize(3).allMatch(node -> owner(node, last).group() == slice);
@@ -84,11 +84,11 @@ class RelayTest {
 
   private List<TestNode> relays() {
     return cluster.running().stream()
-        .filter(node -> node.cluster.wiring().directory().relays().indexOf(node.id()) == 0)
+        .filter(node -> node.cluster.base().directory.relays().indexOf(node.id()) == 0)
         .toList();
   }
 
   private static RangeDescriptor owner(TestNode node, Position position) {
-    return node.cluster.wiring().routes().owner(position);
+    return node.cluster.base().routes.owner(position);
   }
 }

@@ -91,16 +91,14 @@ final class TestCluster {
 
   TestNode directoryLeader() {
     return running().stream()
-        .filter(node -> node.cluster.wiring().replicas().leads(ReplicaHost.DIRECTORY))
+        .filter(node -> node.cluster.replicas().leads(ReplicaHost.DIRECTORY))
         .findFirst()
         .orElseThrow();
   }
 
   /** Every group as its serving leader sees it. */
   List<RangeDescriptor> groups() {
-    return running().stream()
-        .flatMap(node -> node.cluster.wiring().replicas().led().stream())
-        .toList();
+    return running().stream().flatMap(node -> node.cluster.replicas().led().stream()).toList();
   }
 
   /** Whether served ranges tile the keyspace, each with exactly that many voters, all running. */

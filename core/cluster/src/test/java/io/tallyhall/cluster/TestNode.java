@@ -96,11 +96,11 @@ final class TestNode implements Clock {
   }
 
   long id() {
-    return cluster.wiring().self();
+    return cluster.selfId();
   }
 
   AgreedClock agreedClock() {
-    return cluster.wiring().clock();
+    return cluster.agreedClock();
   }
 
   void start() {
@@ -119,11 +119,11 @@ final class TestNode implements Clock {
       ranges = new FakeRanges(world.demand, environment, () -> latestStampMs);
       StorageSettings storage = StorageSettings.TINY;
       RecordStore records =
-          RecordStore.open(environment, storage, agreedClock(), cluster.wiring()::retentionMs);
+          RecordStore.open(environment, storage, agreedClock(), cluster::retentionMs);
       host =
           ReplicaHost.open(
               environment,
-              cluster.wiring().links(),
+              cluster.transport(),
               records,
               storage,
               ranges,
@@ -135,7 +135,7 @@ final class TestNode implements Clock {
       throw new UncheckedIOException(e);
     }
     host.listen(cluster);
-    cluster.wiring().messenger().deliverTo(ranges::deliver);
+    cluster.messenger().deliverTo(ranges::deliver);
     cluster.start(host, ranges);
     world.listen(this);
     wakeNanos = Long.MAX_VALUE;
@@ -174,9 +174,9 @@ final class TestNode implements Clock {
             DirectoryProtocol.CHANGE,
             DirectoryProtocol.FIND_RANGES,
             DirectoryProtocol.FIND_GROUP,
-            DirectoryProtocol.NEWS,
+            DirectoryProtocol.RANGE_CHANGES,
             DirectoryProtocol.FIND_MEMBERS)
-        .forEach(method -> cluster.wiring().calls().serve(method, (_, _, _) -> {}));
+        .forEach(method -> cluster.base().rpc.serve(method, (_, _, _) -> {}));
   }
 
   long directoryCalls() {
@@ -188,12 +188,12 @@ final class TestNode implements Clock {
 
   void receive(byte[] frame) {
     CallNames.in(frame).forEach(call -> served.merge(call, 1L, Long::sum));
-    input(() -> cluster.wiring().links().receive(frame));
+    input(() -> cluster.transport().receive(frame));
   }
 
   /** Routes as a real node does, and allows whatever it leads. */
   void attempt(Request request, Position position, Consumer<Answer> reply) {
-    RouteFinder finder = cluster.wiring().finder();
+    RouteFinder finder = cluster.finder();
     if (request instanceof Request.FindRoutes) {
       finder.findRoutes(position, reply);
     } else if (ranges.leads(position)) {
@@ -229,7 +229,13 @@ final class TestNode implements Clock {
     if (isUp() && !turnsHeld && dueNanos == wakeNanos) {
       wakeNanos = Long.MAX_VALUE;
       long before = world.cpuClock.getAsLong();
-      long next = cluster.turn(host, () -> {}) - bootNanos;
+      Timers timers = cluster.base().timers;
+      timers.runDue();
+      cluster.deliverLocally();
+      host.flush();
+      cluster.flush();
+      long next =
+          (host.hasWork() || cluster.hasWork() ? nanos() : timers.nextDueNanos()) - bootNanos;
       cpuNanos += world.cpuClock.getAsLong() - before;
       wakeAt(Math.max(next, world.nanos() + 10_000));
     }

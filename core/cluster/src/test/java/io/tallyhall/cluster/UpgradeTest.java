@@ -64,7 +64,7 @@ class UpgradeTest {
   }
 
   private void assertRetention(long millis) {
-    assertThat(cluster.running()).allMatch(node -> node.cluster.wiring().retentionMs() == millis);
+    assertThat(cluster.running()).allMatch(node -> node.cluster.retentionMs() == millis);
   }
 
   private void upgrade(String name) {
@@ -79,6 +79,6 @@ class UpgradeTest {
   }
 
   private static int formatOf(TestNode node) {
-    return node.cluster.wiring().links().format().inUse();
+    return node.cluster.transport().format().inUse();
   }
 }

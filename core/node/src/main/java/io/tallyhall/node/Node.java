@@ -8,7 +8,6 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryState;
 import io.tallyhall.cluster.load.Load;
-import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.range.RangeService;
@@ -28,22 +27,28 @@ import java.util.function.Consumer;
  */
 public final class Node {
   private final Cluster cluster;
-  private final Wiring wiring;
+  private final Environment environment;
   private final RecordStore records;
   private final RangeService ranges;
   private final ReplicaHost host;
 
   private Node(NodeSettings settings, Environment environment, Tuning tuning) throws IOException {
     cluster = new Cluster(settings.forCluster(tuning.placement()), environment);
-    wiring = cluster.wiring();
-    records = RecordStore.open(environment, tuning.storage(), wiring.clock(), wiring::retentionMs);
+    this.environment = environment;
+    records =
+        RecordStore.open(
+            environment, tuning.storage(), cluster.agreedClock(), cluster::retentionMs);
     ranges =
         new RangeService(
-            environment, wiring.clock(), records, wiring.messenger(), wiring.finder()::route);
+            environment,
+            cluster.agreedClock(),
+            records,
+            cluster.messenger(),
+            cluster.finder()::route);
     host =
         ReplicaHost.open(
             environment,
-            wiring.links(),
+            cluster.transport(),
             records,
             tuning.storage(),
             tuning.wrapRanges().apply(ranges.machines()),
@@ -65,7 +70,7 @@ public final class Node {
             tuning.observer().dropped(last);
           }
         });
-    wiring.messenger().deliverTo(ranges::deliver);
+    cluster.messenger().deliverTo(ranges::deliver);
     cluster.start(host, new StoredRanges(ranges, records));
   }
 
@@ -86,12 +91,12 @@ public final class Node {
 
   /** The identity that goes with the data folder. */
   public long id() {
-    return wiring.self();
+    return cluster.selfId();
   }
 
   /** Takes a frame from another node's {@link Network#send}. A malformed one is dropped. */
   public void receive(byte[] frame) {
-    wiring.links().receive(frame);
+    cluster.transport().receive(frame);
   }
 
   /** The connection to that peer address was reset or refused, so its process is probably gone. */
@@ -106,7 +111,7 @@ public final class Node {
   public void attempt(
       Request request, Position position, long deadlineNanos, Consumer<Answer> answer) {
     if (request instanceof Request.FindRoutes) {
-      wiring.finder().findRoutes(position, answer);
+      cluster.finder().findRoutes(position, answer);
     } else {
       ranges.attempt(request, position, deadlineNanos, answer);
     }
@@ -129,7 +134,7 @@ public final class Node {
 
   /** How many nodes this one shares a group with. */
   public int peers() {
-    return wiring.replicas().peers().size();
+    return cluster.replicas().peers().size();
   }
 
   /** Whether requests here wait for a census, which takes several log writes in a row. */
@@ -138,7 +143,7 @@ public final class Node {
   }
 
   public NodeStats stats() {
-    List<ReplicaView> views = wiring.replicas().all();
+    List<ReplicaView> views = cluster.replicas().all();
     Load load = cluster.load();
     return new NodeStats(
         load.replicas(),
@@ -146,9 +151,9 @@ public final class Node {
         (int) views.stream().filter(view -> view.leader() == Peers.NOBODY).count(),
         (int) views.stream().filter(Node::isRecovering).count(),
         peers(),
-        wiring.clock().isKnown(),
-        wiring.clock().errorMillis(),
-        StateStats.of(host, ranges, wiring.settings().current().values().size()),
+        cluster.agreedClock().isKnown(),
+        cluster.agreedClock().errorMillis(),
+        StateStats.of(host, ranges, cluster.sharedSettings().values().size()),
         records.stats());
   }
 
@@ -159,7 +164,14 @@ public final class Node {
 
   /** Does all that is due, and returns the {@link Clock#nanos} by which it must run again. */
   public long turn() {
-    return cluster.turn(host, ranges::flush);
+    environment.timers().runDue();
+    cluster.deliverLocally();
+    ranges.flush();
+    host.flush();
+    cluster.flush();
+    return host.hasWork() || cluster.hasWork()
+        ? environment.clock().nanos()
+        : environment.timers().nextDueNanos();
   }
 
   /** Closes the files, once the workers have stopped. */

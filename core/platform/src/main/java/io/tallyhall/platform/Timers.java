@@ -17,6 +17,11 @@ public final class Timers {
     this.clock = clock;
   }
 
+  /** The monotonic time that tasks are scheduled by. */
+  public long nowMillis() {
+    return clock.monotonicMillis();
+  }
+
   /** A task cannot be cancelled; it should check whether it is still wanted. */
   public void after(long delayMillis, Runnable action) {
     add(clock.nanos() + TimeUnit.MILLISECONDS.toNanos(delayMillis), action);

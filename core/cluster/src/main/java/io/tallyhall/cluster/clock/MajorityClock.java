@@ -1,6 +1,5 @@
 package io.tallyhall.cluster.clock;
 
-import io.tallyhall.cluster.net.Millis;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Clock;
 import java.time.Instant;
@@ -59,7 +58,7 @@ public final class MajorityClock implements AgreedClock {
 
   public MajorityClock(Clock clock) {
     this.clock = clock;
-    this.ownOffset = clock.wallMillis() - Millis.now(clock);
+    this.ownOffset = clock.wallMillis() - clock.monotonicMillis();
   }
 
   @Override
@@ -71,7 +70,7 @@ public final class MajorityClock implements AgreedClock {
 
   @Override
   public long millis() {
-    return offset + Millis.now(clock);
+    return offset + clock.monotonicMillis();
   }
 
   /** The listener runs when a known time is put in doubt, and should arrange fresh samples. */
@@ -105,7 +104,7 @@ public final class MajorityClock implements AgreedClock {
 
   /** Notes a node's own time of day, from the reply to a question sent at {@code askedMillis}. */
   public void sample(long node, long wallMillis, boolean trusted, long askedMillis) {
-    long now = Millis.now(clock);
+    long now = clock.monotonicMillis();
     noticeSleep();
     if (now - askedMillis <= MAX_ROUND_TRIP_MILLIS && askedMillis > doubtedAtMillis) {
       Sample sample = new Sample(wallMillis - (askedMillis + now) / 2, now, trusted);
@@ -120,7 +119,7 @@ public final class MajorityClock implements AgreedClock {
    * is nobody to outvote this node, and it believes itself.
    */
   public void tally(Collection<Long> witnesses) {
-    long now = Millis.now(clock);
+    long now = clock.monotonicMillis();
     noticeSleep();
     checkAgainstFirstStamp();
     samples.values().removeIf(sample -> now - sample.takenMillis() > SAMPLE_LIFE_MILLIS);
@@ -195,7 +194,7 @@ public final class MajorityClock implements AgreedClock {
   }
 
   private void noticeSleep() {
-    long now = Millis.now(clock);
+    long now = clock.monotonicMillis();
     long own = clock.wallMillis() - now;
     if (Math.abs(own - ownOffset) > SLIP_MILLIS) {
       ownOffset = own;

@@ -2,7 +2,6 @@ package io.tallyhall.cluster.directory;
 
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.Millis;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
@@ -21,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gets a call to the directory from anywhere. Every node passes such calls on, so a node whose idea
- * of the directory is out of date can ask through any companion, and in a large cluster most nodes
- * ask through a relay, which bounds the directory's connections.
+ * of the directory is out of date can ask through any peer, and in a large cluster most nodes ask
+ * through a relay, which bounds the directory's connections.
  */
 public final class DirectoryClient {
   private static final int MAX_HOPS = 2;
@@ -31,7 +30,7 @@ public final class DirectoryClient {
   private static final long HOP_MILLIS = 200;
 
   /** A node whose relays are all silent waits one to two times this before each try without. */
-  private static final long DETOUR_GAP_MILLIS = 20_000;
+  private static final long BYPASS_GAP_MILLIS = 20_000;
 
   private static final RpcMethod<RangePage, RpcMethod.Nothing> REMIND =
       new RpcMethod<>("directory.remind", RangePage.class, RpcMethod.Nothing.class);
@@ -44,30 +43,30 @@ public final class DirectoryClient {
   }
 
   /** What a node without a replica does with a call that has made some hops. */
-  interface Passer<Q, R> {
+  interface Forwarder<Q, R> {
     void pass(Q question, int hops, Consumer<@Nullable R> reply);
   }
 
-  private final RpcEndpoint calls;
+  private final RpcEndpoint rpc;
   private final AddressBook book;
   private final RouteCache routes;
   private final LocalReplicas replicas;
   private final Environment environment;
   private List<Long> relays = List.of();
-  private long detourMillis;
+  private long bypassMillis;
 
   public DirectoryClient(
-      RpcEndpoint calls,
+      RpcEndpoint rpc,
       AddressBook book,
       RouteCache routes,
       LocalReplicas replicas,
       Environment environment) {
-    this.calls = calls;
+    this.rpc = rpc;
     this.book = book;
     this.routes = routes;
     this.replicas = replicas;
     this.environment = environment;
-    calls.serve(
+    rpc.serve(
         REMIND,
         page -> {
           routes.learn(page);
@@ -77,15 +76,15 @@ public final class DirectoryClient {
 
   /** Tries once; null means that no replica answered. */
   public <Q, R> void call(RpcMethod<Q, R> method, Q question, Consumer<@Nullable R> done) {
-    long first = hasReplica() || isRelay() ? book.self().id() : firstHop();
-    calls.call(
+    long first = hasReplica() || isRelay() ? book.selfId() : firstHop();
+    rpc.call(
         first,
         method,
         question,
         TIMEOUT_MILLIS,
         reply -> {
           if (reply == null && !relays.contains(first)) {
-            postponeDetour(DETOUR_GAP_MILLIS);
+            postponeBypass(BYPASS_GAP_MILLIS);
           }
           done.accept(reply);
         });
@@ -98,26 +97,28 @@ public final class DirectoryClient {
     }
     for (long relay : relays) {
       if (book.isReachable(relay)) {
-        postponeDetour(DETOUR_GAP_MILLIS);
+        postponeBypass(BYPASS_GAP_MILLIS);
         return relay;
       }
     }
-    return mayDetour() ? nextHop() : relays.get(environment.random().nextInt(relays.size()));
+    return mayBypassRelays() ? nextHop() : relays.get(environment.random().nextInt(relays.size()));
   }
 
-  /** Tries again until a replica answers or the patience runs out. */
-  public <Q, R> void insist(
-      RpcMethod<Q, R> method, Q question, long patienceMillis, Consumer<@Nullable R> done) {
-    long deadline = Millis.now(environment.clock()) + patienceMillis;
+  /** Tries again until a replica answers or the time is up. */
+  public <Q, R> void callUntilAnswered(
+      RpcMethod<Q, R> method, Q question, long timeoutMillis, Consumer<@Nullable R> done) {
+    long deadline = environment.clock().monotonicMillis() + timeoutMillis;
     call(
         method,
         question,
         reply -> {
-          long left = deadline - Millis.now(environment.clock()) - RETRY_MILLIS;
+          long left = deadline - environment.clock().monotonicMillis() - RETRY_MILLIS;
           if (reply != null || left <= 0) {
             done.accept(reply);
           } else {
-            environment.timers().after(RETRY_MILLIS, () -> insist(method, question, left, done));
+            environment
+                .timers()
+                .after(RETRY_MILLIS, () -> callUntilAnswered(method, question, left, done));
           }
         });
   }
@@ -130,7 +131,7 @@ public final class DirectoryClient {
     boolean sameSilentOnes = offered.equals(relays) && relays.stream().noneMatch(book::isReachable);
     relays = offered;
     relays.forEach(this::recheck);
-    postponeDetour(sameSilentOnes ? DETOUR_GAP_MILLIS / 5 : DETOUR_GAP_MILLIS);
+    postponeBypass(sameSilentOnes ? BYPASS_GAP_MILLIS / 5 : BYPASS_GAP_MILLIS);
   }
 
   public List<Long> relays() {
@@ -138,20 +139,20 @@ public final class DirectoryClient {
   }
 
   boolean isRelay() {
-    return !relays.isEmpty() && relays.getFirst() == book.self().id();
+    return !relays.isEmpty() && relays.getFirst() == book.selfId();
   }
 
-  /** The directory has lately heard from that node, so it deserves another try if it was silent. */
+  /** The directory has lately heard from that node, so it is probed again if it seemed silent. */
   public void recheck(long node) {
     if (book.member(node) != null && !book.isReachable(node)) {
-      calls.probe(node, HOP_MILLIS);
+      rpc.probe(node, HOP_MILLIS);
     }
   }
 
   /** Tells a member where the directory is, in case that is why it does not report. */
   void remind(Member absent) {
     book.learn(List.of(absent));
-    calls.call(absent.id(), REMIND, routes.pageOf(ReplicaHost.DIRECTORY), TIMEOUT_MILLIS, _ -> {});
+    rpc.call(absent.id(), REMIND, routes.pageOf(ReplicaHost.DIRECTORY), TIMEOUT_MILLIS, _ -> {});
   }
 
   /** Answers with the handler where that is allowed, and passes the call on everywhere else. */
@@ -164,14 +165,14 @@ public final class DirectoryClient {
       RpcMethod<Q, R> method,
       From from,
       BiConsumer<Q, Consumer<@Nullable R>> handler,
-      Passer<Q, R> passer) {
-    calls.serve(
+      Forwarder<Q, R> forwarder) {
+    rpc.serve(
         method,
         (caller, question, reply) -> {
           if (!hasReplica()) {
-            passer.pass(question, caller.hops(), reply);
+            forwarder.pass(question, caller.hops(), reply);
           } else if (from == From.ANY_REPLICA
-              || spokesman() == book.self().id()
+              || actingLeader() == book.selfId()
               || caller.hops() >= MAX_HOPS) {
             handler.accept(question, reply);
           } else {
@@ -184,42 +185,43 @@ public final class DirectoryClient {
     if (hops >= MAX_HOPS) {
       reply.accept(null);
     } else {
-      // Each hop gives up before its caller does, or the caller would blame the hop.
+      // Each hop gives up before its caller does, or the caller would mark the hop as unreachable.
       long timeout = TIMEOUT_MILLIS - HOP_MILLIS * (hops + 1);
       // Not through this node's own relay, which may be the caller.
-      calls.pass(
-          hasReplica() ? spokesman() : nextHop(), hops + 1, method, question, timeout, reply);
+      rpc.pass(
+          hasReplica() ? actingLeader() : nextHop(), hops + 1, method, question, timeout, reply);
     }
   }
 
-  private boolean mayDetour() {
-    return Millis.now(environment.clock()) >= detourMillis;
+  private boolean mayBypassRelays() {
+    return environment.clock().monotonicMillis() >= bypassMillis;
   }
 
-  private void postponeDetour(long gapMillis) {
-    detourMillis =
-        Millis.now(environment.clock()) + environment.random().nextLong(gapMillis, 2 * gapMillis);
+  private void postponeBypass(long gapMillis) {
+    bypassMillis =
+        environment.clock().monotonicMillis()
+            + environment.random().nextLong(gapMillis, 2 * gapMillis);
   }
 
   private boolean hasReplica() {
     ReplicaView view = replicas.view(ReplicaHost.DIRECTORY);
-    return view != null && view.bounds() != null && view.voters().contains(book.self().id());
+    return view != null && view.bounds() != null && view.voters().contains(book.selfId());
   }
 
   /** The leader, or without one the first voter that answers, so that reports meet in one place. */
-  private long spokesman() {
+  private long actingLeader() {
     ReplicaView view = replicas.view(ReplicaHost.DIRECTORY);
     if (view == null || book.isReachable(view.leader())) {
       return view == null ? Peers.NOBODY : view.leader();
     }
-    return view.voters().stream().filter(book::isReachable).findFirst().orElse(book.self().id());
+    return view.voters().stream().filter(book::isReachable).findFirst().orElse(book.selfId());
   }
 
   private long nextHop() {
     RandomGenerator random = environment.random();
     RangeDescriptor directory = routes.get(ReplicaHost.DIRECTORY);
     long node = directory == null ? Peers.NOBODY : directory.contact(book, random);
-    boolean promising = book.isReachable(node) && node != book.self().id();
+    boolean promising = book.isReachable(node) && node != book.selfId();
     List<Long> peers = List.copyOf(replicas.peers());
     return promising || isRelay() || peers.isEmpty() || random.nextBoolean()
         ? node

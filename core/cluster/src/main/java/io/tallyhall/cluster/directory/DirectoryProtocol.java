@@ -21,8 +21,8 @@ public final class DirectoryProtocol {
   /** In a larger cluster, each this many nodes call the directory through one of them. */
   public static final int NODES_PER_RELAY = 64;
 
-  public static final RpcMethod<Report, Bulletin> REPORT =
-      new RpcMethod<>("directory.report", Report.class, Bulletin.class);
+  public static final RpcMethod<Report, ReportReply> REPORT =
+      new RpcMethod<>("directory.report", Report.class, ReportReply.class);
   public static final RpcMethod<Proposal, Outcome> CHANGE =
       new RpcMethod<>("directory.change", Proposal.class, Outcome.class);
   public static final RpcMethod<Bounds, RangePage> FIND_RANGES =
@@ -39,22 +39,22 @@ public final class DirectoryProtocol {
       new RpcMethod<>("directory.health", RpcMethod.Nothing.class, AdminReply.Health.class);
 
   /** Asked of one replica or relay, and never passed on. */
-  public static final RpcMethod<Cursor, News> NEWS =
-      new RpcMethod<>("directory.news", Cursor.class, News.class);
+  public static final RpcMethod<Cursor, RangeChanges> RANGE_CHANGES =
+      new RpcMethod<>("directory.news", Cursor.class, RangeChanges.class);
 
   private DirectoryProtocol() {}
 
   /**
-   * A node's regular word to the directory, which also registers it.
+   * A node's periodic report to the directory, which also registers it.
    *
    * @param stuck its replicas that know no leader or may not vote
-   * @param silent companions that it does not hear
+   * @param silent peers that it does not hear
    */
   public record Report(
       Member member,
       Load load,
       List<RangeLoad> led,
-      List<Stuck> stuck,
+      List<StuckReplica> stuck,
       List<Long> silent,
       boolean knowsTime) {}
 
@@ -63,15 +63,15 @@ public final class DirectoryProtocol {
    *
    * @param descriptor as the replica knows it, since only leaders publish theirs; null if empty
    */
-  public record Stuck(
+  public record StuckReplica(
       long group,
       ReplicaView.Wait waitsFor,
       List<Long> unheard,
       boolean damaged,
       @Nullable RangeDescriptor descriptor) {}
 
-  /** A node's place in the cluster. */
-  public enum Standing {
+  /** What the directory lists a node as. */
+  public enum MemberStatus {
     MEMBER,
     DRAINING,
     /** Not registered yet, because the directory has no leader. */
@@ -90,8 +90,8 @@ public final class DirectoryProtocol {
    *     ranges} before that
    * @param relays the nodes to send calls through, best first; null to keep the present ones
    */
-  public record Bulletin(
-      Standing standing,
+  public record ReportReply(
+      MemberStatus standing,
       int inherited,
       PeerLoads.Overview overview,
       RangePage page,
@@ -107,7 +107,7 @@ public final class DirectoryProtocol {
   }
 
   /** Ranges that have changed since a cursor. */
-  public record News(RangePage page, Cursor next, boolean more) {}
+  public record RangeChanges(RangePage page, Cursor next, boolean more) {}
 
   /** {@code members} are those that it names, for a relay that may not know them. */
   public record Proposal(DirectoryCommand change, List<Member> members) {

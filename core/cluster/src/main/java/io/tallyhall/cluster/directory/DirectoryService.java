@@ -1,17 +1,18 @@
 package io.tallyhall.cluster.directory;
 
 import io.tallyhall.cluster.directory.DirectoryClient.From;
-import io.tallyhall.cluster.directory.DirectoryProtocol.Bulletin;
+import io.tallyhall.cluster.directory.DirectoryProtocol.MemberStatus;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Outcome;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
-import io.tallyhall.cluster.directory.DirectoryProtocol.Standing;
+import io.tallyhall.cluster.directory.DirectoryProtocol.ReportReply;
 import io.tallyhall.cluster.directory.DirectoryState.Listed;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.cluster.routes.RouteCache;
-import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
@@ -28,23 +29,31 @@ public final class DirectoryService {
   private final ReplicaHost host;
   private final AddressBook book;
   private final RouteCache routes;
-  private final SettingsCopy settings;
+  private final SharedSettingsCache settings;
   private final DirectoryClient client;
   private final NodeLiveness liveness;
   private final int replicasWanted;
   private long leader = Peers.NOBODY;
   private boolean wasWhole;
 
-  public DirectoryService(Wiring node, ReplicaHost host, int replicasWanted) {
+  public DirectoryService(
+      Environment environment,
+      RpcEndpoint rpc,
+      AddressBook book,
+      RouteCache routes,
+      SharedSettingsCache settings,
+      DirectoryClient client,
+      ReplicaHost host,
+      int replicasWanted) {
     this.host = host;
-    this.book = node.book();
-    this.routes = node.routes();
-    this.settings = node.settings();
-    this.client = node.directory();
+    this.book = book;
+    this.routes = routes;
+    this.settings = settings;
+    this.client = client;
     this.replicasWanted = replicasWanted;
-    RandomGenerator random = node.environment().random();
-    this.liveness = new NodeLiveness(node.environment().clock(), random);
-    Relay relay = new Relay(node);
+    RandomGenerator random = environment.random();
+    this.liveness = new NodeLiveness(environment.clock(), random);
+    Relay relay = new Relay(environment.timers(), random, book, rpc, routes, client);
     client.serve(DirectoryProtocol.REPORT, From.LEADER, this::receive);
     client.serve(
         DirectoryProtocol.CHANGE,
@@ -61,16 +70,15 @@ public final class DirectoryService {
         From.ANY_REPLICA,
         reading((view, asked) -> view.members(asked.ids())),
         relay::findMembers);
-    node.calls()
-        .serve(
-            DirectoryProtocol.NEWS,
-            (_, cursor, reply) -> {
-              DirectoryState state = state();
-              reply.accept(
-                  state == null
-                      ? relay.news(cursor)
-                      : state.feed().after(cursor, random, listings(state)::page));
-            });
+    rpc.serve(
+        DirectoryProtocol.RANGE_CHANGES,
+        (_, cursor, reply) -> {
+          DirectoryState state = state();
+          reply.accept(
+              state == null
+                  ? relay.changes(cursor)
+                  : state.feed().after(cursor, random, queries(state)::page));
+        });
     read(DirectoryProtocol.FIND_GROUP, (view, asked) -> view.page(List.of(asked.group())));
     read(DirectoryProtocol.LIST_RANGES, DirectoryQueries::ranges);
     read(DirectoryProtocol.LIST_NODES, DirectoryQueries::nodes);
@@ -92,7 +100,7 @@ public final class DirectoryService {
       BiFunction<DirectoryQueries, Q, R> answer) {
     return (question, reply) -> {
       DirectoryState state = state();
-      reply.accept(state == null ? null : answer.apply(listings(state), question));
+      reply.accept(state == null ? null : answer.apply(queries(state), question));
     };
   }
 
@@ -100,11 +108,11 @@ public final class DirectoryService {
     return host.machine(ReplicaHost.DIRECTORY) instanceof DirectoryState state ? state : null;
   }
 
-  private DirectoryQueries listings(DirectoryState state) {
+  private DirectoryQueries queries(DirectoryState state) {
     return new DirectoryQueries(state, liveness, book, routes.get(ReplicaHost.DIRECTORY));
   }
 
-  private void receive(Report report, Consumer<@Nullable Bulletin> reply) {
+  private void receive(Report report, Consumer<@Nullable ReportReply> reply) {
     DirectoryState state = state();
     if (state == null) {
       reply.accept(null);
@@ -116,9 +124,9 @@ public final class DirectoryService {
             && !state.wasRemoved(member.id())
             && !isNameTaken(state, member)
             && state.propose(
-                new DirectoryCommand.Register(member), () -> reply.accept(bulletin(state, report)));
+                new DirectoryCommand.Register(member), () -> reply.accept(replyTo(state, report)));
     if (!registering) {
-      reply.accept(bulletin(state, report));
+      reply.accept(replyTo(state, report));
     }
   }
 
@@ -131,22 +139,22 @@ public final class DirectoryService {
         && liveness.isUp(holder.member().id());
   }
 
-  private Bulletin bulletin(DirectoryState state, Report report) {
+  private ReportReply replyTo(DirectoryState state, Report report) {
     long node = report.member().id();
     Listed listed = state.listed(node);
     if (listed != null) {
       liveness.receive(report, state);
-      liveness.pickAbsentee().ifPresent(client::remind);
+      liveness.pickOverdue().ifPresent(client::remind);
     }
     settings.adopt(state.settings());
     List<Long> groups = new ArrayList<>(List.of(ReplicaHost.DIRECTORY));
     report.stuck().forEach(stuck -> groups.add(stuck.group()));
     wasWhole = wasWhole || state.ranges().isWhole();
-    return new Bulletin(
+    return new ReportReply(
         standing(state, report.member()),
         listed == null ? 0 : state.replicasOn(listed.predecessor()),
         liveness.overview(report.silent().stream().filter(state::isGone).toList()),
-        listings(state).page(groups),
+        queries(state).page(groups),
         state.ranges().size(),
         wasWhole,
         listed == null ? null : liveness.relaysFor(node),
@@ -154,15 +162,15 @@ public final class DirectoryService {
         liveness.reportIntervalMillis());
   }
 
-  private Standing standing(DirectoryState state, Member member) {
+  private MemberStatus standing(DirectoryState state, Member member) {
     Listed listed = state.listed(member.id());
     if (listed != null) {
-      return listed.draining() ? Standing.DRAINING : Standing.MEMBER;
+      return listed.draining() ? MemberStatus.DRAINING : MemberStatus.MEMBER;
     }
     if (state.wasRemoved(member.id())) {
-      return Standing.REMOVED;
+      return MemberStatus.REMOVED;
     }
-    return isNameTaken(state, member) ? Standing.NAME_TAKEN : Standing.UNLISTED;
+    return isNameTaken(state, member) ? MemberStatus.NAME_TAKEN : MemberStatus.UNLISTED;
   }
 
   private void change(DirectoryCommand change, Consumer<@Nullable Outcome> reply) {
@@ -190,14 +198,16 @@ public final class DirectoryService {
       case DirectoryCommand.SetDraining(long node, boolean draining) ->
           draining ? refusalToDrain(state, node) : null;
       case DirectoryCommand.Remove(long node) ->
-          liveness.isUp(node) && state.listed(node) != null && !listings(state).isDrained(node)
+          liveness.isUp(node) && state.listed(node) != null && !queries(state).isDrained(node)
               ? "the node is running and not drained; drain or stop it first"
               : null;
       case DirectoryCommand.SetSetting set ->
           set.value() != null
-                  && state.settings().values().size() >= Settings.MAX_ENTRIES
+                  && state.settings().values().size() >= SharedSettings.MAX_ENTRIES
                   && !state.settings().values().containsKey(set.key())
-              ? "the cluster already has " + Settings.MAX_ENTRIES + " tokens, pins and settings"
+              ? "the cluster already has "
+                  + SharedSettings.MAX_ENTRIES
+                  + " tokens, pins and settings"
               : null;
     };
   }

@@ -33,9 +33,9 @@ public final class DirectoryState implements StateMachine {
       List<Listed> members,
       List<Former> former,
       List<RangeDescriptor> ranges,
-      @Nullable Settings settings) {}
+      @Nullable SharedSettings settings) {}
 
-  private record Proposal(Runnable applied) {}
+  private record OnApplied(Runnable applied) {}
 
   private static final int FORMAT = 1;
   private static final int PIECE_ITEMS = 400;
@@ -46,7 +46,7 @@ public final class DirectoryState implements StateMachine {
   private final RangeIndex ranges = new RangeIndex();
   private final RangeFeed feed = new RangeFeed();
   private final Map<Long, Integer> replicaCounts = new HashMap<>();
-  private Settings settings = Settings.EMPTY;
+  private SharedSettings settings = SharedSettings.EMPTY;
   private @Nullable Replica leading;
 
   public static Factory factory() {
@@ -106,7 +106,7 @@ public final class DirectoryState implements StateMachine {
     return replicaCounts.getOrDefault(node, 0);
   }
 
-  Settings settings() {
+  SharedSettings settings() {
     return settings;
   }
 
@@ -119,7 +119,7 @@ public final class DirectoryState implements StateMachine {
     if (leading == null || !leading.canPropose()) {
       return false;
     }
-    leading.propose(RecordJson.write(change), new Proposal(applied));
+    leading.propose(RecordJson.write(change), new OnApplied(applied));
     return true;
   }
 
@@ -144,7 +144,7 @@ public final class DirectoryState implements StateMachine {
       }
       case DirectoryCommand.SetSetting set -> settings = settings.with(set.key(), set.value());
     }
-    if (proposal instanceof Proposal(Runnable applied)) {
+    if (proposal instanceof OnApplied(Runnable applied)) {
       applied.run();
     }
   }

@@ -2,7 +2,7 @@ package io.tallyhall.cluster.directory;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
-import io.tallyhall.cluster.directory.DirectoryProtocol.Stuck;
+import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
@@ -22,11 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class HealthCheck {
   private static final int MAX_WAITS = 100;
 
-  private record StuckOn(long node, Stuck stuck) {}
+  private record StuckOn(long node, StuckReplica stuck) {}
 
   private final LongFunction<String> names;
   private final Set<Long> up = new HashSet<>();
-  private final Set<Long> timeless = new HashSet<>();
+  private final Set<Long> withoutTime = new HashSet<>();
   private final Map<Long, List<StuckOn>> stuckByGroup = new TreeMap<>();
 
   public HealthCheck(LongFunction<String> names) {
@@ -40,9 +40,9 @@ public final class HealthCheck {
       return;
     }
     if (!report.knowsTime()) {
-      timeless.add(node);
+      withoutTime.add(node);
     }
-    for (Stuck each : report.stuck()) {
+    for (StuckReplica each : report.stuck()) {
       stuckByGroup
           .computeIfAbsent(each.group(), _ -> new ArrayList<>())
           .add(new StuckOn(node, each));
@@ -87,7 +87,7 @@ public final class HealthCheck {
       moving += group.learners().isEmpty() ? 0 : 1;
       boolean isRange = group.group() != ReplicaHost.DIRECTORY;
       boolean noMajority = 2 * (live - stuck.size()) <= group.voters().size();
-      if (noMajority || (isRange && timeless.contains(group.leader()))) {
+      if (noMajority || (isRange && withoutTime.contains(group.leader()))) {
         unavailable += isRange ? 1 : 0;
         if (waits.size() < MAX_WAITS) {
           waits.add(noMajority ? explain(group, stuck) : waitForTime(group));
@@ -129,7 +129,7 @@ public final class HealthCheck {
         .or(() -> waitForSilentNode(group, stuckAmong(group, group.learners())))
         .orElseGet(
             () ->
-                down.isEmpty() || nodesOf(stuck, Stuck::damaged).isEmpty()
+                down.isEmpty() || nodesOf(stuck, StuckReplica::damaged).isEmpty()
                     ? waitOf(
                         group,
                         nodesOf(stuck, _ -> true),
@@ -149,7 +149,7 @@ public final class HealthCheck {
 
   private Optional<AdminReply.Wait> waitOfEmptyReplicas(
       RangeDescriptor group, List<StuckOn> stuck) {
-    Predicate<Stuck> isEmpty = each -> each.waitsFor() == ReplicaView.Wait.SNAPSHOT;
+    Predicate<StuckReplica> isEmpty = each -> each.waitsFor() == ReplicaView.Wait.SNAPSHOT;
     List<Long> empty = nodesOf(stuck, isEmpty);
     String text =
         "a copy of its data on %1$s: if that lasts, and at most one of them has lost data,"
@@ -161,7 +161,7 @@ public final class HealthCheck {
   }
 
   private AdminReply.Wait explainPair(RangeDescriptor group, List<Long> down) {
-    if (!nodesOf(stuckAmong(group, group.nodes()), Stuck::damaged).isEmpty()) {
+    if (!nodesOf(stuckAmong(group, group.nodes()), StuckReplica::damaged).isEmpty()) {
       return waitOf(group, down, "its other replica, since a disk was damaged: start %s");
     }
     if (!downAmong(group.learners()).isEmpty()) {
@@ -183,7 +183,7 @@ public final class HealthCheck {
     return nodes.stream().filter(node -> !up.contains(node)).toList();
   }
 
-  private static List<Long> nodesOf(List<StuckOn> stuck, Predicate<Stuck> test) {
+  private static List<Long> nodesOf(List<StuckOn> stuck, Predicate<StuckReplica> test) {
     return stuck.stream().filter(each -> test.test(each.stuck())).map(StuckOn::node).toList();
   }
 

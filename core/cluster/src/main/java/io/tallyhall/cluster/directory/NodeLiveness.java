@@ -5,9 +5,8 @@ import static io.tallyhall.cluster.directory.DirectoryProtocol.NODES_PER_RELAY;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryState.Listed;
 import io.tallyhall.cluster.load.PeerLoads;
-import io.tallyhall.cluster.load.PeerLoads.Neighbour;
+import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.Millis;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.replication.ReplicaHost;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The latest report from each node. This is not replicated: a new directory leader starts with
- * none, and gives every member the benefit of the doubt until its report is overdue.
+ * none, and counts every member as up until its report is overdue.
  */
 final class NodeLiveness {
   /** Nodes report less often as the cluster grows, so that the directory's work does not. */
@@ -40,7 +39,7 @@ final class NodeLiveness {
   private final RandomGenerator random;
   private final Map<Long, Received> reports = new LinkedHashMap<>();
   private final List<Member> absent = new ArrayList<>();
-  private List<Neighbour> lightestFirst = List.of();
+  private List<MemberLoad> lightestFirst = List.of();
   private Relays relays = new Relays(List.of(), _ -> true);
   private double meanLed;
   private double meanApplied;
@@ -53,7 +52,7 @@ final class NodeLiveness {
   NodeLiveness(Clock clock, RandomGenerator random) {
     this.clock = clock;
     this.random = random;
-    this.sinceMillis = Millis.now(clock);
+    this.sinceMillis = clock.monotonicMillis();
     this.lastReportMillis = sinceMillis;
     this.remindedMillis = sinceMillis;
     this.surveyedMillis = sinceMillis;
@@ -66,12 +65,12 @@ final class NodeLiveness {
   /** Forgets everything, because the reports have been going to another replica. */
   void restart() {
     reports.clear();
-    sinceMillis = Millis.now(clock);
+    sinceMillis = clock.monotonicMillis();
     lastReportMillis = sinceMillis;
   }
 
   void receive(Report report, DirectoryState state) {
-    long now = Millis.now(clock);
+    long now = clock.monotonicMillis();
     if (now - lastReportMillis > overdueMillis()) {
       restart();
     }
@@ -86,13 +85,13 @@ final class NodeLiveness {
   /** Null if it is overdue. */
   @Nullable Report report(long node) {
     Received received = reports.get(node);
-    return received == null || Millis.now(clock) - received.atMillis() > overdueMillis()
+    return received == null || clock.monotonicMillis() - received.atMillis() > overdueMillis()
         ? null
         : received.report();
   }
 
   boolean isUp(long node) {
-    return report(node) != null || Millis.now(clock) - sinceMillis <= overdueMillis();
+    return report(node) != null || clock.monotonicMillis() - sinceMillis <= overdueMillis();
   }
 
   @Nullable List<Member> relaysFor(long node) {
@@ -100,8 +99,8 @@ final class NodeLiveness {
   }
 
   /** Now and then, one member whose report is overdue. */
-  Optional<Member> pickAbsentee() {
-    long now = Millis.now(clock);
+  Optional<Member> pickOverdue() {
+    long now = clock.monotonicMillis();
     if (absent.isEmpty() || now - remindedMillis < REMINDER_MILLIS) {
       return Optional.empty();
     }
@@ -111,7 +110,7 @@ final class NodeLiveness {
 
   /** Half of the sample is drawn from the lightest quarter, and half from all, for their zones. */
   PeerLoads.Overview overview(List<Long> gone) {
-    Set<Neighbour> sample = new LinkedHashSet<>();
+    Set<MemberLoad> sample = new LinkedHashSet<>();
     if (lightestFirst.size() <= SAMPLE) {
       sample.addAll(lightestFirst);
     } else {
@@ -140,7 +139,7 @@ final class NodeLiveness {
             state.members().stream().map(Listed::member).toList(),
             member -> isUp(member.id()) && !replicas.contains(member.id()));
     absent.clear();
-    List<Neighbour> open = new ArrayList<>();
+    List<MemberLoad> open = new ArrayList<>();
     double led = 0;
     double applied = 0;
     int serving = 0;
@@ -154,11 +153,11 @@ final class NodeLiveness {
         applied += report.load().applied();
         serving += listed.draining() ? 0 : 1;
         if (report.load().open() && !listed.draining()) {
-          open.add(new Neighbour(listed.member(), report.load()));
+          open.add(new MemberLoad(listed.member(), report.load()));
         }
       }
     }
-    open.sort(Comparator.comparingDouble(neighbour -> neighbour.load().appliedWeight()));
+    open.sort(Comparator.comparingDouble(peer -> peer.load().appliedWeight()));
     lightestFirst = open;
     meanLed = led / Math.max(1, serving);
     meanApplied = applied / Math.max(1, serving);

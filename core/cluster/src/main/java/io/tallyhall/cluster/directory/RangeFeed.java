@@ -1,7 +1,7 @@
 package io.tallyhall.cluster.directory;
 
 import io.tallyhall.cluster.directory.DirectoryProtocol.Cursor;
-import io.tallyhall.cluster.directory.DirectoryProtocol.News;
+import io.tallyhall.cluster.directory.DirectoryProtocol.RangeChanges;
 import io.tallyhall.cluster.routes.RangePage;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +30,8 @@ final class RangeFeed {
     groupsByChange.put(changes, group);
   }
 
-  News after(Cursor cursor, RandomGenerator random, Function<List<Long>, RangePage> describe) {
+  RangeChanges after(
+      Cursor cursor, RandomGenerator random, Function<List<Long>, RangePage> describe) {
     edition = edition == 0 ? random.nextLong() | 1 : edition;
     long last = cursor.edition() == edition ? cursor.change() : 0;
     Iterator<Map.Entry<Long, Long>> rest =
@@ -41,6 +42,6 @@ final class RangeFeed {
       last = next.getKey();
       groups.add(next.getValue());
     }
-    return new News(describe.apply(groups), new Cursor(edition, last), rest.hasNext());
+    return new RangeChanges(describe.apply(groups), new Cursor(edition, last), rest.hasNext());
   }
 }

@@ -3,14 +3,17 @@ package io.tallyhall.cluster.directory;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Cursor;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Ids;
-import io.tallyhall.cluster.directory.DirectoryProtocol.News;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Outcome;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Proposal;
+import io.tallyhall.cluster.directory.DirectoryProtocol.RangeChanges;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
-import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaHost;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,11 +22,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a node does while it is a relay: it answers look-ups from an {@link RelayRouteCache}, and
- * passes on publications in batches. The atlas follows a replica of the directory, other relays and
+ * What a node does while it is a relay: it answers look-ups from a {@link RelayRouteCache}, and
+ * passes on publications in batches. The cache follows a replica of the directory, other relays and
  * those publications, so it stays current while the directory does not answer.
  */
 final class Relay {
@@ -35,7 +39,12 @@ final class Relay {
 
   private record Batch(List<RangeDescriptor> ranges, List<Consumer<@Nullable Outcome>> replies) {}
 
-  private final Wiring node;
+  private final Timers timers;
+  private final RandomGenerator random;
+  private final AddressBook book;
+  private final RpcEndpoint rpc;
+  private final RouteCache routes;
+  private final DirectoryClient directory;
   private final Map<Long, Cursor> cursors = new HashMap<>();
   private final Set<Long> reading = new HashSet<>();
   private @Nullable RelayRouteCache routeCache;
@@ -43,13 +52,24 @@ final class Relay {
   private long replica = Peers.NOBODY;
   private int misses;
 
-  Relay(Wiring node) {
-    this.node = node;
-    node.environment().timers().every(FOLLOW_MILLIS, this::follow);
+  Relay(
+      Timers timers,
+      RandomGenerator random,
+      AddressBook book,
+      RpcEndpoint rpc,
+      RouteCache routes,
+      DirectoryClient directory) {
+    this.timers = timers;
+    this.random = random;
+    this.book = book;
+    this.rpc = rpc;
+    this.routes = routes;
+    this.directory = directory;
+    timers.every(FOLLOW_MILLIS, this::follow);
   }
 
-  @Nullable News news(Cursor cursor) {
-    return routeCache == null ? null : routeCache.after(cursor, node.environment().random());
+  @Nullable RangeChanges changes(Cursor cursor) {
+    return routeCache == null ? null : routeCache.after(cursor, random);
   }
 
   void findRanges(Bounds bounds, int hops, Consumer<@Nullable RangePage> reply) {
@@ -65,14 +85,14 @@ final class Relay {
   void change(Proposal proposal, int hops, Consumer<@Nullable Outcome> reply) {
     if (routeCache == null
         || !(proposal.change() instanceof DirectoryCommand.Publish(List<RangeDescriptor> ranges))) {
-      node.directory().passOn(DirectoryProtocol.CHANGE, proposal, hops, reply);
+      directory.passOn(DirectoryProtocol.CHANGE, proposal, hops, reply);
       return;
     }
     routeCache.learn(new RangePage(ranges, proposal.members()));
     if (batch == null) {
       Batch next = new Batch(new ArrayList<>(), new ArrayList<>());
       batch = next;
-      node.after(GATHER_MILLIS, () -> publish(next));
+      timers.after(GATHER_MILLIS, () -> publish(next));
     }
     if (batch.ranges().size() >= DirectoryProtocol.PAGE) {
       reply.accept(null);
@@ -84,22 +104,21 @@ final class Relay {
 
   private void publish(Batch gathered) {
     batch = null;
-    node.directory()
-        .passOn(
-            DirectoryProtocol.CHANGE,
-            new Proposal(new DirectoryCommand.Publish(gathered.ranges())),
-            0,
-            outcome -> gathered.replies().forEach(reply -> reply.accept(outcome)));
+    directory.passOn(
+        DirectoryProtocol.CHANGE,
+        new Proposal(new DirectoryCommand.Publish(gathered.ranges())),
+        0,
+        outcome -> gathered.replies().forEach(reply -> reply.accept(outcome)));
   }
 
-  /** Few misses reach the directory, since the atlas is about to have their answers. */
+  /** Few misses reach the directory, since the cache will soon have their answers. */
   private <Q> void lookUp(
       @Nullable RangePage known,
       RpcMethod<Q, RangePage> method,
       Q question,
       int hops,
       Consumer<@Nullable RangePage> reply) {
-    if (known != null || (node.directory().isRelay() && misses >= MISSES_AT_ONCE)) {
+    if (known != null || (directory.isRelay() && misses >= MISSES_AT_ONCE)) {
       reply.accept(known);
       return;
     }
@@ -112,19 +131,19 @@ final class Relay {
           }
           reply.accept(page);
         };
-    node.directory().passOn(method, question, hops, done);
+    directory.passOn(method, question, hops, done);
   }
 
   private void follow() {
-    if (!node.directory().isRelay()) {
+    if (!directory.isRelay()) {
       routeCache = null;
       cursors.clear();
       return;
     }
     routeCache = routeCache == null ? new RelayRouteCache() : routeCache;
-    List<Long> sources = new ArrayList<>(node.directory().relays());
+    List<Long> sources = new ArrayList<>(directory.relays());
     sources.add(chooseReplica());
-    sources.removeAll(List.of(node.self(), Peers.NOBODY));
+    sources.removeAll(List.of(book.selfId(), Peers.NOBODY));
     cursors.keySet().retainAll(sources);
     for (long source : sources) {
       if (reading.add(source)) {
@@ -135,37 +154,38 @@ final class Relay {
 
   /** A follower, to spare the leader; and the same one, since another would start again. */
   private long chooseReplica() {
-    RangeDescriptor directory = node.routes().get(ReplicaHost.DIRECTORY);
-    if (directory == null) {
+    RangeDescriptor directoryGroup = routes.get(ReplicaHost.DIRECTORY);
+    if (directoryGroup == null) {
       return Peers.NOBODY;
     }
-    if (!directory.voters().contains(replica) || !node.book().isReachable(replica)) {
+    if (!directoryGroup.voters().contains(replica) || !book.isReachable(replica)) {
       List<Long> followers =
-          directory.voters().stream().filter(voter -> voter != directory.leader()).toList();
-      List<Long> choices = followers.isEmpty() ? directory.voters() : followers;
-      replica = choices.get(node.environment().random().nextInt(choices.size()));
+          directoryGroup.voters().stream()
+              .filter(voter -> voter != directoryGroup.leader())
+              .toList();
+      List<Long> choices = followers.isEmpty() ? directoryGroup.voters() : followers;
+      replica = choices.get(random.nextInt(choices.size()));
     }
     return replica;
   }
 
   private void read(long source, RelayRouteCache into) {
-    node.calls()
-        .call(
-            source,
-            DirectoryProtocol.NEWS,
-            cursors.getOrDefault(source, Cursor.START),
-            TIMEOUT_MILLIS,
-            news -> {
-              if (news != null && into.equals(routeCache)) {
-                into.learn(news.page());
-                node.routes().learn(into.directory());
-                cursors.put(source, news.next());
-                if (news.more()) {
-                  node.after(NEXT_PAGE_MILLIS, () -> read(source, into));
-                  return;
-                }
-              }
-              reading.remove(source);
-            });
+    rpc.call(
+        source,
+        DirectoryProtocol.RANGE_CHANGES,
+        cursors.getOrDefault(source, Cursor.START),
+        TIMEOUT_MILLIS,
+        changes -> {
+          if (changes != null && into.equals(routeCache)) {
+            into.learn(changes.page());
+            routes.learn(into.directory());
+            cursors.put(source, changes.next());
+            if (changes.more()) {
+              timers.after(NEXT_PAGE_MILLIS, () -> read(source, into));
+              return;
+            }
+          }
+          reading.remove(source);
+        });
   }
 }

@@ -2,7 +2,7 @@ package io.tallyhall.cluster.directory;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Cursor;
-import io.tallyhall.cluster.directory.DirectoryProtocol.News;
+import io.tallyhall.cluster.directory.DirectoryProtocol.RangeChanges;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangeIndex;
@@ -51,7 +51,7 @@ final class RelayRouteCache {
     return page(List.of(ReplicaHost.DIRECTORY));
   }
 
-  News after(Cursor cursor, RandomGenerator random) {
+  RangeChanges after(Cursor cursor, RandomGenerator random) {
     return feed.after(cursor, random, this::page);
   }
 

@@ -31,7 +31,7 @@ final class Relays {
 
   /**
    * Its own relay, then spares; null for a node that has joined since. One spare is far along, so
-   * that news crosses the relays in few steps.
+   * that changes crosses the relays in few steps.
    */
   @Nullable List<Member> of(long node) {
     Integer block = blocks.get(node);

@@ -1,22 +1,28 @@
 package io.tallyhall.cluster.gossip;
 
+import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Ids;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
-import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Looks up the addresses of companions that are unknown or silent. A node that has moved greets its
- * companions itself, so silent ones are mostly looked up just after a start, when both may have.
+ * Looks up the addresses of peers that are unknown or silent. A node that has moved greets its
+ * peers itself, so silent ones are mostly looked up just after a start, when both may have.
  */
 public final class AddressDiscovery {
   private static final RpcMethod<Ids, RangePage> WHO_IS =
@@ -26,24 +32,43 @@ public final class AddressDiscovery {
   private static final long EAGER_GAP_MILLIS = 1_000;
   private static final long LAZY_GAP_MILLIS = 20_000;
 
-  private final Wiring node;
+  private final Timers timers;
+  private final RandomGenerator random;
+  private final AddressBook book;
+  private final RpcEndpoint rpc;
+  private final LocalReplicas replicas;
+  private final RouteCache routes;
+  private final DirectoryClient directory;
   private final List<String> seeds;
   private final boolean mayHaveMoved;
   private final long startedMillis;
   private long nextSearchMillis;
   private boolean asking;
 
-  public AddressDiscovery(Wiring node, List<String> seeds, boolean mayHaveMoved) {
+  public AddressDiscovery(
+      Timers timers,
+      RandomGenerator random,
+      AddressBook book,
+      RpcEndpoint rpc,
+      LocalReplicas replicas,
+      RouteCache routes,
+      DirectoryClient directory,
+      List<String> seeds,
+      boolean mayHaveMoved) {
     this.mayHaveMoved = mayHaveMoved;
-    this.node = node;
+    this.timers = timers;
+    this.random = random;
+    this.book = book;
+    this.rpc = rpc;
+    this.replicas = replicas;
+    this.routes = routes;
+    this.directory = directory;
     this.seeds = seeds;
-    this.startedMillis = node.nowMillis();
+    this.startedMillis = timers.nowMillis();
     this.nextSearchMillis = startedMillis + EAGER_GAP_MILLIS;
-    node.calls()
-        .serveGuests(
-            WHO_IS,
-            (_, asked, reply) ->
-                reply.accept(new RangePage(List.of(), node.book().members(asked.ids()))));
+    rpc.serveGuests(
+        WHO_IS,
+        (_, asked, reply) -> reply.accept(new RangePage(List.of(), book.members(asked.ids()))));
   }
 
   /** Asks a group's leader about the members that this node has no address for. */
@@ -52,64 +77,61 @@ public final class AddressDiscovery {
     if (range == null || asking || view.leader() == Peers.NOBODY) {
       return;
     }
-    List<Long> unknown =
-        range.nodes().stream().filter(id -> node.book().member(id) == null).toList();
+    List<Long> unknown = range.nodes().stream().filter(id -> book.member(id) == null).toList();
     if (!unknown.isEmpty()) {
       asking = true;
-      node.calls()
-          .call(
-              view.leader(),
-              WHO_IS,
-              new Ids(unknown),
-              TIMEOUT_MILLIS,
-              page -> {
-                asking = false;
-                learn(page);
-              });
+      rpc.call(
+          view.leader(),
+          WHO_IS,
+          new Ids(unknown),
+          TIMEOUT_MILLIS,
+          page -> {
+            asking = false;
+            learn(page);
+          });
     }
   }
 
   public void tick() {
-    node.replicas().all().forEach(this::changed);
-    long now = node.nowMillis();
+    replicas.all().forEach(this::changed);
+    long now = timers.nowMillis();
     if (now < nextSearchMillis) {
       return;
     }
     nextSearchMillis =
         now + (now - startedMillis < EAGER_MILLIS ? EAGER_GAP_MILLIS : LAZY_GAP_MILLIS);
-    Set<Long> wanted = new TreeSet<>(node.replicas().peers());
-    RangeDescriptor directory = node.routes().get(ReplicaHost.DIRECTORY);
-    wanted.addAll(directory == null ? List.of() : directory.voters());
-    wanted.removeIf(node.book()::isReachable);
+    Set<Long> wanted = new TreeSet<>(replicas.peers());
+    RangeDescriptor directoryGroup = routes.get(ReplicaHost.DIRECTORY);
+    wanted.addAll(directoryGroup == null ? List.of() : directoryGroup.voters());
+    wanted.removeIf(book::isReachable);
     if (!wanted.isEmpty()) {
       search(new Ids(List.copyOf(wanted)));
     }
   }
 
   private void search(Ids ids) {
-    node.directory()
-        .call(
-            DirectoryProtocol.FIND_MEMBERS,
-            ids,
-            page -> {
-              learn(page);
-              boolean alone = node.replicas().peers().stream().noneMatch(node.book()::isReachable);
-              boolean starting = node.nowMillis() - startedMillis < EAGER_MILLIS;
-              // In a large cluster, one partition would send every node to the seeds.
-              boolean needsSeed =
-                  node.directory().relays().isEmpty()
-                      ? page == null || alone || starting
-                      : page == null && alone && starting && mayHaveMoved;
-              if (needsSeed && !seeds.isEmpty()) {
-                String seed = seeds.get(node.environment().random().nextInt(seeds.size()));
-                node.calls().callAddress(seed, WHO_IS, ids, TIMEOUT_MILLIS, this::learn);
-              }
-            });
+    directory.call(
+        DirectoryProtocol.FIND_MEMBERS,
+        ids,
+        page -> {
+          learn(page);
+          boolean alone = replicas.peers().stream().noneMatch(book::isReachable);
+          boolean starting = timers.nowMillis() - startedMillis < EAGER_MILLIS;
+          // In a large cluster, one partition would send every node to the seeds.
+          boolean needsSeed =
+              directory.relays().isEmpty()
+                  ? page == null || alone || starting
+                  : page == null && alone && starting && mayHaveMoved;
+          if (needsSeed && !seeds.isEmpty()) {
+            String seed = seeds.get(random.nextInt(seeds.size()));
+            rpc.callAddress(seed, WHO_IS, ids, TIMEOUT_MILLIS, this::learn);
+          }
+        });
   }
 
   private void learn(@Nullable RangePage page) {
     if (page != null) {
-      node.routes().learn(page);
+      routes.learn(page);
     }
   }
 }

@@ -1,46 +1,63 @@
 package io.tallyhall.cluster.gossip;
 
+import io.tallyhall.cluster.clock.MajorityClock;
+import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
-import io.tallyhall.cluster.directory.DirectoryProtocol.Bulletin;
+import io.tallyhall.cluster.directory.DirectoryProtocol.MemberStatus;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
-import io.tallyhall.cluster.directory.DirectoryProtocol.Standing;
-import io.tallyhall.cluster.directory.DirectoryProtocol.Stuck;
+import io.tallyhall.cluster.directory.DirectoryProtocol.ReportReply;
+import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
+import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
+import io.tallyhall.cluster.messaging.RouteFinder;
+import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
-import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reports to the directory at the pace that it asks for, and acts on each bulletin. */
+/** Reports to the directory at the interval that it asks for, and acts on each reply. */
 public final class NodeReporter {
   /** Asks a node to report now, and is answered with the report too. */
-  public static final RpcMethod<RpcMethod.Nothing, Report> NUDGE =
+  public static final RpcMethod<RpcMethod.Nothing, Report> REPORT_NOW =
       new RpcMethod<>("nudge", RpcMethod.Nothing.class, Report.class);
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeReporter.class);
   private static final long SILENT_MILLIS = 1_500;
   private static final long FIRST_RETRY_MILLIS = 200;
   private static final long LAST_RETRY_MILLIS = 4_000;
-  private static final long HURRIED_MILLIS = 1_000;
-  private static final int MOST_HURRY = 3;
+  private static final long SOONEST_MILLIS = 1_000;
+  private static final int MAX_SPEED_UP = 3;
 
   /** Up to this many ranges, every node keeps all their routes. */
   private static final int SWEPT_RANGES = 512;
 
   private static final int REPORTS_PER_SWEEP = 10;
 
-  private final Wiring node;
+  private final Timers timers;
+  private final RandomGenerator random;
+  private final AddressBook book;
+  private final MajorityClock agreedClock;
+  private final LocalReplicas replicas;
+  private final RouteCache routes;
+  private final DirectoryClient directory;
+  private final RouteFinder finder;
+  private final SharedSettingsCache sharedSettings;
   private final ReplicaHost host;
   private final NodeLoadMeter meter;
   private final PeerLoads peerLoads;
-  private @Nullable Bulletin latest;
+  private @Nullable ReportReply latest;
   private long sentMillis;
   private long pauseMillis;
   private long retryMillis = FIRST_RETRY_MILLIS;
@@ -48,23 +65,43 @@ public final class NodeReporter {
   private boolean answered;
   private long reports;
 
-  public NodeReporter(Wiring node, ReplicaHost host, NodeLoadMeter meter, PeerLoads peerLoads) {
-    this.node = node;
+  public NodeReporter(
+      Timers timers,
+      RandomGenerator random,
+      AddressBook book,
+      RpcEndpoint rpc,
+      MajorityClock agreedClock,
+      LocalReplicas replicas,
+      RouteCache routes,
+      DirectoryClient directory,
+      RouteFinder finder,
+      SharedSettingsCache sharedSettings,
+      ReplicaHost host,
+      NodeLoadMeter meter,
+      PeerLoads peerLoads) {
+    this.timers = timers;
+    this.random = random;
+    this.book = book;
+    this.agreedClock = agreedClock;
+    this.replicas = replicas;
+    this.routes = routes;
+    this.directory = directory;
+    this.finder = finder;
+    this.sharedSettings = sharedSettings;
     this.host = host;
     this.meter = meter;
     this.peerLoads = peerLoads;
-    this.sentMillis = node.nowMillis();
-    node.calls()
-        .serve(
-            NUDGE,
-            _ -> {
-              pauseMillis = 0;
-              return report();
-            });
+    this.sentMillis = timers.nowMillis();
+    rpc.serve(
+        REPORT_NOW,
+        _ -> {
+          pauseMillis = 0;
+          return report();
+        });
   }
 
   /** Null until the directory has answered. */
-  public @Nullable Bulletin bulletin() {
+  public @Nullable ReportReply lastReply() {
     return latest;
   }
 
@@ -73,20 +110,22 @@ public final class NodeReporter {
     return answered;
   }
 
-  public Standing standing() {
-    return latest == null ? Standing.UNLISTED : latest.standing();
+  public MemberStatus standing() {
+    return latest == null ? MemberStatus.UNLISTED : latest.standing();
   }
 
-  /** A node with replicas to place needs fresh candidates sooner than a large cluster's pace. */
-  public void hurry() {
-    pauseMillis = Math.min(pauseMillis, Math.max(HURRIED_MILLIS, intervalMillis() / MOST_HURRY));
+  /**
+   * A node with replicas to place needs fresh candidates sooner than a large cluster's interval.
+   */
+  public void reportSooner() {
+    pauseMillis = Math.min(pauseMillis, Math.max(SOONEST_MILLIS, intervalMillis() / MAX_SPEED_UP));
   }
 
   public void tick() {
-    if (!reporting && node.nowMillis() - sentMillis >= pauseMillis) {
+    if (!reporting && timers.nowMillis() - sentMillis >= pauseMillis) {
       reporting = true;
-      sentMillis = node.nowMillis();
-      node.directory().call(DirectoryProtocol.REPORT, report(), this::receive);
+      sentMillis = timers.nowMillis();
+      directory.call(DirectoryProtocol.REPORT, report(), this::receive);
     }
   }
 
@@ -95,12 +134,12 @@ public final class NodeReporter {
   }
 
   private Report report() {
-    List<Stuck> stuck =
-        node.replicas().all().stream()
+    List<StuckReplica> stuck =
+        replicas.all().stream()
             .filter(view -> view.waitsFor() != ReplicaView.Wait.NOTHING)
             .map(
                 view ->
-                    new Stuck(
+                    new StuckReplica(
                         view.group(),
                         view.waitsFor(),
                         view.unheard(),
@@ -108,63 +147,54 @@ public final class NodeReporter {
                         RangeDescriptor.of(view)))
             .toList();
     List<Long> silent =
-        node.replicas().peers().stream()
-            .filter(
-                id -> !node.book().isReachable(id) || node.book().silenceMillis(id) > SILENT_MILLIS)
+        replicas.peers().stream()
+            .filter(id -> !book.isReachable(id) || book.silenceMillis(id) > SILENT_MILLIS)
             .toList();
     return new Report(
-        node.book().self(),
-        meter.actual(),
-        meter.ledRanges(),
-        stuck,
-        silent,
-        node.clock().isKnown());
+        book.self(), meter.actual(), meter.ledRanges(), stuck, silent, agreedClock.isKnown());
   }
 
-  private void receive(@Nullable Bulletin bulletin) {
+  private void receive(@Nullable ReportReply reply) {
     reporting = false;
-    answered = bulletin != null;
-    if (bulletin != null) {
-      act(bulletin);
+    answered = reply != null;
+    if (reply != null) {
+      act(reply);
     }
-    if (bulletin == null || bulletin.standing() == Standing.UNLISTED) {
+    if (reply == null || reply.standing() == MemberStatus.UNLISTED) {
       // A large cluster must not ask more of a directory that has stopped answering.
-      pauseMillis = Math.max(retryMillis, intervalMillis() - HURRIED_MILLIS);
+      pauseMillis = Math.max(retryMillis, intervalMillis() - SOONEST_MILLIS);
       retryMillis = Math.min(retryMillis * 3 / 2, LAST_RETRY_MILLIS);
     } else {
       retryMillis = FIRST_RETRY_MILLIS;
-      long interval = bulletin.reportIntervalMillis();
-      pauseMillis = interval - node.environment().random().nextLong(interval / 5);
+      long interval = reply.reportIntervalMillis();
+      pauseMillis = interval - random.nextLong(interval / 5);
     }
   }
 
-  private void act(Bulletin bulletin) {
-    if (bulletin.standing() != standing() && bulletin.standing() == Standing.REMOVED) {
+  private void act(ReportReply reply) {
+    if (reply.standing() != standing() && reply.standing() == MemberStatus.REMOVED) {
       LOG.error("This node was removed from the cluster; empty its data folder to rejoin");
-    } else if (bulletin.standing() != standing() && bulletin.standing() == Standing.NAME_TAKEN) {
+    } else if (reply.standing() != standing() && reply.standing() == MemberStatus.NAME_TAKEN) {
       LOG.warn(
-          "Another running node is named {}; waiting for it to stop", node.nameOf(node.self()));
+          "Another running node is named {}; waiting for it to stop", book.nameOf(book.selfId()));
     }
-    latest = bulletin;
-    node.routes().learn(bulletin.page());
-    List<Member> relays = bulletin.relays();
+    latest = reply;
+    routes.learn(reply.page());
+    List<Member> relays = reply.relays();
     if (relays != null) {
-      node.directory().useRelays(relays);
+      directory.useRelays(relays);
     }
-    node.finder().keepHintsFor(bulletin.reportIntervalMillis());
-    peerLoads.hear(bulletin.overview());
-    bulletin
-        .overview()
-        .sample()
-        .forEach(sampled -> node.directory().recheck(sampled.member().id()));
-    node.settings().hear(bulletin.settingsVersion(), node.directory().firstHop());
-    for (RangeDescriptor range : bulletin.page().ranges()) {
-      if (node.replicas().view(range.group()) != null && !range.nodes().contains(node.self())) {
+    finder.keepHintsFor(reply.reportIntervalMillis());
+    peerLoads.hear(reply.overview());
+    reply.overview().sample().forEach(sampled -> directory.recheck(sampled.member().id()));
+    sharedSettings.hear(reply.settingsVersion(), directory.firstHop());
+    for (RangeDescriptor range : reply.page().ranges()) {
+      if (replicas.view(range.group()) != null && !range.nodes().contains(book.selfId())) {
         host.dropIfOlder(range.group(), range.generation());
       }
     }
-    if (bulletin.ranges() <= SWEPT_RANGES && reports++ % REPORTS_PER_SWEEP == 1) {
-      node.finder().sweep();
+    if (reply.ranges() <= SWEPT_RANGES && reports++ % REPORTS_PER_SWEEP == 1) {
+      finder.sweep();
     }
   }
 }

@@ -1,4 +1,4 @@
-/** The steady background talk with companions and with the directory. */
+/** Periodic messages to peers and to the directory. */
 @NullMarked
 package io.tallyhall.cluster.gossip;
 

@@ -1,7 +1,6 @@
 package io.tallyhall.cluster.load;
 
 import io.tallyhall.api.Bounds;
-import io.tallyhall.cluster.net.Millis;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.replication.LedRange;
@@ -36,13 +35,13 @@ public final class NodeLoadMeter {
   }
 
   /** An agreed change that the views do not show yet. */
-  private record Promise(double rate, boolean leads, boolean hosts, long untilMillis) {}
+  private record PendingChange(double rate, boolean leads, boolean hosts, long untilMillis) {}
 
   private final Clock clock;
   private final LocalReplicas replicas;
   private final LocalRanges ranges;
   private final Map<Long, Gauge> gauges = new LinkedHashMap<>();
-  private final Map<Long, Promise> promises = new LinkedHashMap<>();
+  private final Map<Long, PendingChange> pending = new LinkedHashMap<>();
   private long splitMillis;
   private BooleanSupplier willing = () -> false;
 
@@ -50,7 +49,7 @@ public final class NodeLoadMeter {
     this.clock = clock;
     this.replicas = replicas;
     this.ranges = ranges;
-    this.splitMillis = Millis.now(clock);
+    this.splitMillis = clock.monotonicMillis();
   }
 
   /** Sets what {@link Load#open} depends on, beside the disk. */
@@ -62,12 +61,12 @@ public final class NodeLoadMeter {
     if (view.group() == ReplicaHost.DIRECTORY) {
       return;
     }
-    long now = Millis.now(clock);
+    long now = clock.monotonicMillis();
     Gauge gauge = gauges.get(view.group());
     if (gauge == null) {
-      Promise promise = promises.get(view.group());
+      PendingChange change = pending.get(view.group());
       gauge = new Gauge();
-      gauge.rate = promise == null ? 0 : promise.rate();
+      gauge.rate = change == null ? 0 : change.rate();
       gauge.roleSinceMillis = now;
       gauges.put(view.group(), gauge);
     }
@@ -85,13 +84,13 @@ public final class NodeLoadMeter {
 
   public void dropped(long group) {
     gauges.remove(group);
-    promises.remove(group);
+    pending.remove(group);
   }
 
   /** Call a few times a second. */
   public void measure() {
-    long now = Millis.now(clock);
-    promises.values().removeIf(promise -> promise.untilMillis() < now);
+    long now = clock.monotonicMillis();
+    pending.values().removeIf(change -> change.untilMillis() < now);
     gauges.forEach(
         (group, gauge) -> {
           LedRange led = ranges.led(group);
@@ -112,7 +111,7 @@ public final class NodeLoadMeter {
         Math.min(gauge.rate, gauge.lasting + LASTING_SMOOTHING * (gauge.rate - gauge.lasting));
   }
 
-  /** Takes a leader's figures for replicas here. */
+  /** Takes a leader's rates for replicas here. */
   public void hear(List<RangeLoad> loads) {
     for (RangeLoad load : loads) {
       Gauge gauge = gauges.get(load.group());
@@ -124,11 +123,11 @@ public final class NodeLoadMeter {
 
   /** Counts this node as leading and hosting the range, or not, for that long. */
   public void expect(long group, double rate, boolean leads, boolean hosts, long forMillis) {
-    promises.put(group, new Promise(rate, leads, hosts, Millis.now(clock) + forMillis));
+    pending.put(group, new PendingChange(rate, leads, hosts, clock.monotonicMillis() + forMillis));
   }
 
   public void stopExpecting(long group) {
-    promises.remove(group);
+    pending.remove(group);
   }
 
   public double rate(long group) {
@@ -145,17 +144,17 @@ public final class NodeLoadMeter {
   /** Whether the replica has had its present role and bounds for long enough to be measured. */
   public boolean isSteady(long group) {
     Gauge gauge = gauges.get(group);
-    return gauge != null && Millis.now(clock) - gauge.roleSinceMillis >= WARM_UP_MILLIS;
+    return gauge != null && clock.monotonicMillis() - gauge.roleSinceMillis >= WARM_UP_MILLIS;
   }
 
   /** False soon after a split, while the children's rates are still too low. */
   public boolean isSteady() {
-    return Millis.now(clock) - splitMillis >= WARM_UP_MILLIS;
+    return clock.monotonicMillis() - splitMillis >= WARM_UP_MILLIS;
   }
 
   /** Replicas that were agreed to or begun, and do not vote yet. */
   public long arriving() {
-    return promises.entrySet().stream()
+    return pending.entrySet().stream()
             .filter(entry -> entry.getValue().hosts() && !gauges.containsKey(entry.getKey()))
             .count()
         + gauges.values().stream().filter(gauge -> gauge.bounds == null).count();
@@ -186,14 +185,14 @@ public final class NodeLoadMeter {
   /** As it will be once the agreed changes are made. */
   public Load expected() {
     Load load = actual();
-    for (Map.Entry<Long, Promise> entry : promises.entrySet()) {
-      Promise promise = entry.getValue();
+    for (Map.Entry<Long, PendingChange> entry : pending.entrySet()) {
+      PendingChange change = entry.getValue();
       Gauge gauge = gauges.get(entry.getKey());
       load =
           load.plus(
-              gauge == null ? promise.rate() : gauge.rate,
-              Boolean.compare(promise.leads(), gauge != null && gauge.leading),
-              Boolean.compare(promise.hosts(), gauge != null));
+              gauge == null ? change.rate() : gauge.rate,
+              Boolean.compare(change.leads(), gauge != null && gauge.leading),
+              Boolean.compare(change.hosts(), gauge != null));
     }
     return load;
   }

@@ -2,7 +2,6 @@ package io.tallyhall.cluster.load;
 
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.Millis;
 import io.tallyhall.platform.Clock;
 import java.util.Collection;
 import java.util.List;
@@ -10,20 +9,20 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The few other nodes whose load this node knows: its companions, from their own word, and the
- * latest sample from the directory. Placement chooses only among these.
+ * The few other nodes whose load this node knows: its peers, from their heartbeats, and the latest
+ * sample from the directory. Placement chooses only among these.
  */
 public final class PeerLoads {
   /** A node and its load. */
-  public record Neighbour(Member member, Load load) {}
+  public record MemberLoad(Member member, Load load) {}
 
   /**
    * The directory's view of the whole cluster.
    *
-   * @param gone silent companions that were removed, or replaced by an empty node of their name
+   * @param gone silent peers that were removed, or replaced by an empty node of their name
    */
   public record Overview(
-      int members, double meanLed, double meanApplied, List<Neighbour> sample, List<Long> gone) {
+      int members, double meanLed, double meanApplied, List<MemberLoad> sample, List<Long> gone) {
     static final Overview NONE = new Overview(0, 0, 0, List.of(), List.of());
   }
 
@@ -42,42 +41,42 @@ public final class PeerLoads {
   }
 
   public void hear(long node, Load load) {
-    firstHand.put(node, new Heard(load, Millis.now(clock)));
+    firstHand.put(node, new Heard(load, clock.monotonicMillis()));
   }
 
   public void hear(Overview latest) {
     overview = latest;
-    book.learn(latest.sample().stream().map(Neighbour::member).toList());
+    book.learn(latest.sample().stream().map(MemberLoad::member).toList());
   }
 
   public Overview overview() {
     return overview;
   }
 
-  /** The neighbours that answer, by id. */
-  public Map<Long, Neighbour> all() {
-    long now = Millis.now(clock);
+  /** The known nodes that answer, by id. */
+  public Map<Long, MemberLoad> all() {
+    long now = clock.monotonicMillis();
     firstHand.values().removeIf(heard -> now - heard.atMillis() > FIRST_HAND_MILLIS);
-    Map<Long, Neighbour> neighbours = new TreeMap<>();
-    overview.sample().forEach(neighbour -> neighbours.put(neighbour.member().id(), neighbour));
+    Map<Long, MemberLoad> nearby = new TreeMap<>();
+    overview.sample().forEach(peer -> nearby.put(peer.member().id(), peer));
     firstHand.forEach(
         (id, heard) -> {
           Member member = book.member(id);
           if (member != null) {
-            neighbours.put(id, new Neighbour(member, heard.load()));
+            nearby.put(id, new MemberLoad(member, heard.load()));
           }
         });
-    neighbours.keySet().removeIf(id -> id == book.self().id() || !book.isReachable(id));
-    return neighbours;
+    nearby.keySet().removeIf(id -> id == book.selfId() || !book.isReachable(id));
+    return nearby;
   }
 
   /**
-   * The led rate of a mean node. The directory's figure lags when load sets in, and is missing
-   * while it is down, so the neighbours' mean stands in when it is higher.
+   * The led rate of a mean node. The directory's mean lags when load sets in, and is missing while
+   * it is down, so the known nodes' mean stands in when it is higher.
    */
   public double meanLed(Load own) {
-    Collection<Neighbour> neighbours = all().values();
-    double total = own.led() + neighbours.stream().mapToDouble(each -> each.load().led()).sum();
-    return Math.max(overview.meanLed(), total / (neighbours.size() + 1));
+    Collection<MemberLoad> nearby = all().values();
+    double total = own.led() + nearby.stream().mapToDouble(each -> each.load().led()).sum();
+    return Math.max(overview.meanLed(), total / (nearby.size() + 1));
   }
 }

@@ -1,4 +1,4 @@
-/** How busy this node, its replicas and its neighbours are. */
+/** How busy this node, its replicas and the nodes that it knows are. */
 @NullMarked
 package io.tallyhall.cluster.load;
 

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A new cluster: its founders in a ring, and the ranges that follow from that. Each founder leads a
- * few equal stretches of workspaces, followed by its nearest neighbours on other hosts and zones,
- * so it has a handful of companions however large the ring is.
+ * few equal stretches of workspaces, followed by the nearest founders on other hosts and zones, so
+ * it has a handful of peers however large the ring is.
  *
  * @param firstGroup the ranges are numbered up from here
  */
@@ -51,7 +51,7 @@ record BootstrapPlan(
   }
 
   /** Null unless the node is a founder. */
-  @Nullable JoinResponse admissionOf(long node) {
+  @Nullable JoinResponse responseFor(long node) {
     int at =
         IntStream.range(0, ring.size()).filter(i -> ring.get(i).id() == node).findAny().orElse(-1);
     if (at < 0) {

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * How an empty node finds or founds its cluster.
  *
- * @param seeds peer addresses; the first in sorted order convenes a founding
+ * @param seeds peer addresses; the first in sorted order bootstraps the cluster
  * @param founders how many empty nodes found a cluster; 0 never to
  */
 public record BootstrapSettings(

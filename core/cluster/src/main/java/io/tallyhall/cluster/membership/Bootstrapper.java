@@ -3,7 +3,6 @@ package io.tallyhall.cluster.membership;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.Millis;
 import io.tallyhall.cluster.net.RecordJson;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
@@ -20,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Founds a cluster, on the first seed. It waits until enough empty nodes have applied and every
- * seed has said that it is empty too, and tells nobody before the charter is durable.
+ * seed has said that it is empty too, and tells nobody before the plan is durable.
  */
 final class Bootstrapper {
   private static final Logger LOG = LoggerFactory.getLogger(Bootstrapper.class);
@@ -50,7 +49,7 @@ final class Bootstrapper {
       for (byte[] piece : PieceFile.read(environment.disk(), FILE).orElse(List.of())) {
         BootstrapPlan found = RecordJson.read(piece, BootstrapPlan.class);
         JoinResponse joined = own.admission();
-        if (found.admissionOf(own.self().id()) != null
+        if (found.responseFor(own.self().id()) != null
             && (joined == null || joined.cluster() == found.cluster())) {
           bootstrapPlan = found;
         } else {
@@ -62,8 +61,8 @@ final class Bootstrapper {
     }
   }
 
-  @Nullable JoinResponse admissionOf(long node) {
-    return bootstrapPlan == null ? null : bootstrapPlan.admissionOf(node);
+  @Nullable JoinResponse responseFor(long node) {
+    return bootstrapPlan == null ? null : bootstrapPlan.responseFor(node);
   }
 
   boolean hasFounded() {
@@ -129,6 +128,6 @@ final class Bootstrapper {
   }
 
   private long now() {
-    return Millis.now(environment.clock());
+    return environment.clock().monotonicMillis();
   }
 }

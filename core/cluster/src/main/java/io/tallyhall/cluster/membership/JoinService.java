@@ -1,8 +1,7 @@
 package io.tallyhall.cluster.membership;
 
-import io.tallyhall.cluster.directory.Settings;
+import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.Millis;
 import io.tallyhall.cluster.net.PeerTransport;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
@@ -20,16 +19,17 @@ import org.slf4j.LoggerFactory;
 /**
  * How a node gets into a cluster, and later lets others in. An empty node applies to one seed, and
  * to any cluster member that writes to its address, until one admits it. Seeds apply to every seed,
- * and pass applications on to the convener.
+ * and pass applications on to the first seed, which bootstraps.
  *
  * <p>Members admit nobody until every founding range has elected a leader. Before that, the
- * applicant may be a founder that a range cannot start without, and only the charter says so.
+ * applicant may be a founder that a range cannot start without, and only the bootstrap plan says
+ * so.
  */
 public final class JoinService {
   /** What the applicant takes the receiver for. */
   private enum Role {
     CONVENER,
-    /** It is asked in the convener's place. */
+    /** It is asked in the first seed's place. */
     AGENT,
     OTHER
   }
@@ -37,20 +37,20 @@ public final class JoinService {
   private record Application(Member applicant, Role receiver) {}
 
   /** {@code empty} is true from a node that belongs to no cluster. */
-  private record Reception(boolean empty, @Nullable JoinResponse admission) {}
+  private record ApplicationReply(boolean empty, @Nullable JoinResponse admission) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(JoinService.class);
-  private static final RpcMethod<Application, Reception> APPLY =
-      new RpcMethod<>("apply", Application.class, Reception.class);
+  private static final RpcMethod<Application, ApplicationReply> APPLY =
+      new RpcMethod<>("apply", Application.class, ApplicationReply.class);
   private static final long FIRST_PAUSE_MILLIS = 50;
   private static final long LONGEST_PAUSE_MILLIS = 3_500;
   private static final long TIMEOUT_MILLIS = 20_000;
   private static final long PASS_TIMEOUT_MILLIS = 1_000;
-  private static final long COMPLAINT_MILLIS = 10_000;
+  private static final long WARNING_MILLIS = 10_000;
 
   private final Environment environment;
   private final BootstrapSettings bootstrap;
-  private final RpcEndpoint calls;
+  private final RpcEndpoint rpc;
   private final NodeFile file;
   private final Bootstrapper bootstrapper;
   private final Member self;
@@ -60,31 +60,31 @@ public final class JoinService {
   private final Set<String> asked = new HashSet<>();
   private final Set<String> answered = new HashSet<>();
   private Consumer<JoinResponse> admitted = _ -> {};
-  private Supplier<@Nullable JoinResponse> welcome = () -> null;
+  private Supplier<@Nullable JoinResponse> joinResponse = () -> null;
   private @Nullable String sighted;
   private boolean isSeed;
 
-  /** Blocks to read the charter. */
+  /** Blocks to read the bootstrap plan. */
   public JoinService(
       Environment environment,
       BootstrapSettings bootstrap,
-      PeerTransport links,
-      RpcEndpoint calls,
+      PeerTransport transport,
+      RpcEndpoint rpc,
       NodeFile file)
       throws IOException {
     this.environment = environment;
     this.bootstrap = bootstrap;
-    this.calls = calls;
+    this.rpc = rpc;
     this.file = file;
     this.bootstrapper = new Bootstrapper(environment, bootstrap, file.content());
     this.self = file.content().self();
-    this.startedMillis = Millis.now(environment.clock());
+    this.startedMillis = environment.clock().monotonicMillis();
     this.seeds = bootstrap.seeds().isEmpty() ? List.of(self.peer()) : bootstrap.seeds();
     this.isSeed = seeds.contains(self.peer());
     this.choice =
         new SeedSelector(seeds, bootstrap.founders(), environment.random(), startedMillis);
-    calls.serveGuests(APPLY, (_, application, reply) -> receive(application, reply));
-    links.listenToSightings(
+    rpc.serveGuests(APPLY, (_, application, reply) -> receive(application, reply));
+    transport.listenToSightings(
         member -> {
           sighted = member.peer();
           bootstrapper.clusterSeen();
@@ -92,20 +92,21 @@ public final class JoinService {
   }
 
   /**
-   * Gives the admission once it is durable, which may be at once.
+   * Gives the response once it is durable, which may be at once.
    *
-   * @param welcomeOthers the admission for a later node, or null while the founding is incomplete
+   * @param responseForJoiners the response for a later node, or null while the founding is
+   *     incomplete
    */
   public void start(
-      Consumer<JoinResponse> onAdmitted, Supplier<@Nullable JoinResponse> welcomeOthers) {
+      Consumer<JoinResponse> onAdmitted, Supplier<@Nullable JoinResponse> responseForJoiners) {
     admitted = onAdmitted;
-    welcome = welcomeOthers;
+    joinResponse = responseForJoiners;
     JoinResponse saved = file.content().admission();
     if (saved != null) {
       admitted.accept(saved);
     } else {
       apply();
-      environment.timers().after(COMPLAINT_MILLIS, this::complain);
+      environment.timers().after(WARNING_MILLIS, this::warnUnlessJoined);
     }
   }
 
@@ -117,7 +118,7 @@ public final class JoinService {
     if (isMember()) {
       return;
     }
-    long now = Millis.now(environment.clock());
+    long now = environment.clock().monotonicMillis();
     String chosen = choice.next(now);
     if (isSeed) {
       seeds.forEach(seed -> applyTo(seed, roleOf(seed, Role.OTHER)));
@@ -134,21 +135,22 @@ public final class JoinService {
 
   private void applyTo(String address, Role role) {
     asked.add(address);
-    calls.callAddress(
+    rpc.callAddress(
         address,
         APPLY,
         new Application(self, role),
         TIMEOUT_MILLIS,
-        reception -> {
-          if (reception == null || isMember()) {
+        response -> {
+          if (response == null || isMember()) {
             return;
           }
           answered.add(address);
-          choice.answered(address, Millis.now(environment.clock()));
-          bootstrapper.seedAnswered(address, reception.empty());
-          JoinResponse admission = reception.admission();
+          choice.answered(address, environment.clock().monotonicMillis());
+          bootstrapper.seedAnswered(address, response.empty());
+          JoinResponse admission = response.admission();
           if (admission != null) {
-            file.save(admission, false, false, Settings.EMPTY, () -> admitted.accept(admission));
+            file.save(
+                admission, false, false, SharedSettings.EMPTY, () -> admitted.accept(admission));
           }
         });
   }
@@ -160,37 +162,37 @@ public final class JoinService {
     return seed.equals(seeds.getFirst()) ? Role.CONVENER : unlessFirst;
   }
 
-  private void receive(Application application, Consumer<@Nullable Reception> reply) {
+  private void receive(Application application, Consumer<@Nullable ApplicationReply> reply) {
     // The seeds' list may have another name for this node's address.
     isSeed |= application.receiver() != Role.OTHER;
     if (application.receiver() != Role.AGENT) {
       reply.accept(judge(application));
       return;
     }
-    calls.callAddress(
+    rpc.callAddress(
         seeds.getFirst(),
         APPLY,
         new Application(application.applicant(), Role.CONVENER),
         PASS_TIMEOUT_MILLIS,
-        convened -> {
-          JoinResponse admission = convened == null ? null : convened.admission();
+        forwarded -> {
+          JoinResponse admission = forwarded == null ? null : forwarded.admission();
           boolean isFounder = admission != null && !admission.founded().isEmpty();
-          reply.accept(isFounder ? convened : judge(application));
+          reply.accept(isFounder ? forwarded : judge(application));
         });
   }
 
-  private Reception judge(Application application) {
+  private ApplicationReply judge(Application application) {
     if (!isMember() && !bootstrapper.hasFounded()) {
       if (application.receiver() == Role.CONVENER) {
         bootstrapper.apply(application.applicant(), self);
       }
-      return new Reception(true, null);
+      return new ApplicationReply(true, null);
     }
-    JoinResponse asFounder = bootstrapper.admissionOf(application.applicant().id());
-    return new Reception(false, asFounder != null ? asFounder : welcome.get());
+    JoinResponse asFounder = bootstrapper.responseFor(application.applicant().id());
+    return new ApplicationReply(false, asFounder != null ? asFounder : joinResponse.get());
   }
 
-  private void complain() {
+  private void warnUnlessJoined() {
     if (!isMember()) {
       LOG.warn(
           "Not in a cluster yet. Silent seeds: {}. {} of {} founders have applied here",
@@ -199,7 +201,7 @@ public final class JoinService {
           bootstrap.founders());
       asked.clear();
       answered.clear();
-      environment.timers().after(COMPLAINT_MILLIS, this::complain);
+      environment.timers().after(WARNING_MILLIS, this::warnUnlessJoined);
     }
   }
 }

@@ -1,6 +1,6 @@
 package io.tallyhall.cluster.membership;
 
-import io.tallyhall.cluster.directory.Settings;
+import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RecordJson;
 import io.tallyhall.platform.Disk;
@@ -40,7 +40,7 @@ public final class NodeFile {
       @Nullable JoinResponse admission,
       boolean settled,
       boolean alone,
-      Settings settings) {
+      SharedSettings settings) {
     public PastRuns pastRuns() {
       boolean foundedAlone =
           admission != null && admission.founded().stream().anyMatch(g -> g.voters().size() == 1);
@@ -67,7 +67,7 @@ public final class NodeFile {
     Content found = NodeFileChoice.choose(environment.disk(), copies, profile.name());
     if (found == null) {
       Member self = profile.as(environment.random().nextLong(1, Long.MAX_VALUE), 1);
-      Content fresh = new Content(FORMAT, self, null, false, false, Settings.EMPTY);
+      Content fresh = new Content(FORMAT, self, null, false, false, SharedSettings.EMPTY);
       write(environment.disk(), fresh);
       return new NodeFile(environment, fresh, true);
     }
@@ -103,7 +103,11 @@ public final class NodeFile {
 
   /** Does nothing if the content is unchanged or a write is under way, so call it again. */
   public void save(
-      JoinResponse admission, boolean settled, boolean alone, Settings settings, Runnable done) {
+      JoinResponse admission,
+      boolean settled,
+      boolean alone,
+      SharedSettings settings,
+      Runnable done) {
     Content next = new Content(FORMAT, content.self(), admission, settled, alone, settings);
     if (writing || (next.equals(content) && !vanished)) {
       return;

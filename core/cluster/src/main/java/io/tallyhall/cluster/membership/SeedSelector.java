@@ -5,14 +5,14 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which one seed an applicant asks, and when it keeps quiet. A new caller costs a seed two TLS
- * handshakes, so a crowd must neither arrive at once nor move on quickly from a slow seed.
+ * Which one seed an applicant asks, and when it backs off. A new caller costs a seed two TLS
+ * handshakes, so many applicants must neither arrive at once nor move on quickly from a slow seed.
  */
 final class SeedSelector {
   /** What a seed with one core needs for each new caller. */
   private static final long MILLIS_PER_APPLICANT = 50;
 
-  private static final long PATIENCE_MILLIS = 5_000;
+  private static final long TIMEOUT_MILLIS = 5_000;
   private static final long LEAST_BACKOFF_MILLIS = 2_000;
   private static final long LONGEST_BACKOFF_MILLIS = 60_000;
 
@@ -34,7 +34,7 @@ final class SeedSelector {
 
   /** Null while it should ask nobody. */
   @Nullable String next(long nowMillis) {
-    if (nowMillis - quietUntilMillis > PATIENCE_MILLIS) {
+    if (nowMillis - quietUntilMillis > TIMEOUT_MILLIS) {
       chosen = (chosen + 1) % seeds.size();
       quietUntilMillis = nowMillis + random.nextLong(backoffMillis);
       backoffMillis = Math.min(3 * backoffMillis, LONGEST_BACKOFF_MILLIS);

@@ -19,19 +19,19 @@ import java.util.Queue;
 import java.util.Set;
 
 /**
- * The {@link RangeMessenger}. A letter goes to the leader in this node's best route. A node that
+ * The {@link RangeMessenger}. A message goes to the leader in this node's best route. A node that
  * gets one for a position it does not lead passes it on, and the first sender is told the better
  * route.
  *
  * <pre>
- * origin:8 hops:1 position:24 letter
+ * origin:8 hops:1 position:24 message
  * </pre>
  */
 public final class RangeMessageRouter implements RangeMessenger {
-  /** Where letters end up. */
-  public interface Letterbox {
+  /** Where messages end up. */
+  public interface Receiver {
     /** False if this node does not serve the position. */
-    boolean deliver(Position to, byte[] letter);
+    boolean deliver(Position to, byte[] payload);
   }
 
   private static final RpcMethod<RangePage, RpcMethod.Nothing> CORRECT =
@@ -45,37 +45,37 @@ public final class RangeMessageRouter implements RangeMessenger {
 
   private static final int MAX_HELD = 4_096;
 
-  private record Letter(long origin, int hops, Position to, byte[] text) {}
+  private record Envelope(long origin, int hops, Position to, byte[] payload) {}
 
   private final Environment environment;
   private final Peers peers;
-  private final RpcEndpoint calls;
+  private final RpcEndpoint rpc;
   private final AddressBook book;
   private final RouteCache routes;
   private final RouteFinder finder;
-  private final Queue<Letter> local = new ArrayDeque<>();
+  private final Queue<Envelope> local = new ArrayDeque<>();
 
   /** Node and group. Not a record, whose first use as a key takes milliseconds, in mid-split. */
-  private final Set<List<Long>> lately = new HashSet<>();
+  private final Set<List<Long>> recentCorrections = new HashSet<>();
 
-  private Letterbox letterbox = (_, _) -> false;
+  private Receiver receiver = (_, _) -> false;
   private int held;
 
   public RangeMessageRouter(
       Environment environment,
       Peers peers,
-      RpcEndpoint calls,
+      RpcEndpoint rpc,
       AddressBook book,
       RouteCache routes,
       RouteFinder finder) {
     this.environment = environment;
     this.peers = peers;
-    this.calls = calls;
+    this.rpc = rpc;
     this.book = book;
     this.routes = routes;
     this.finder = finder;
     peers.listen(Peers.Topic.COURIER, (_, message) -> receive(message));
-    calls.serve(
+    rpc.serve(
         CORRECT,
         page -> {
           routes.learn(page);
@@ -83,19 +83,19 @@ public final class RangeMessageRouter implements RangeMessenger {
         });
   }
 
-  public void deliverTo(Letterbox ranges) {
-    letterbox = ranges;
+  public void deliverTo(Receiver ranges) {
+    receiver = ranges;
   }
 
   @Override
-  public void send(Position to, byte[] letter) {
-    local.add(new Letter(peers.self(), 0, to, letter));
+  public void send(Position to, byte[] payload) {
+    local.add(new Envelope(peers.self(), 0, to, payload));
   }
 
-  /** Delivers or dispatches the letters that were sent before this call. */
+  /** Delivers or dispatches the messages that were sent before this call. */
   public void flush() {
     for (int waiting = local.size(); waiting > 0; waiting--) {
-      carry(local.remove(), 0);
+      deliverOrDispatch(local.remove(), 0);
     }
   }
 
@@ -105,63 +105,65 @@ public final class RangeMessageRouter implements RangeMessenger {
 
   private void receive(byte[] message) {
     ByteReader in = new ByteReader(message);
-    Letter letter = new Letter(in.fixed64(), in.u8(), Position.read(in), in.bytes());
-    if (letterbox.deliver(letter.to(), letter.text())) {
-      if (letter.hops() > 1) {
-        correct(letter);
+    Envelope envelope = new Envelope(in.fixed64(), in.u8(), Position.read(in), in.bytes());
+    if (receiver.deliver(envelope.to(), envelope.payload())) {
+      if (envelope.hops() > 1) {
+        correct(envelope);
       }
     } else {
-      correct(letter);
-      finder.freshen(letter.to());
-      dispatch(letter, 0);
+      correct(envelope);
+      finder.freshen(envelope.to());
+      dispatch(envelope, 0);
     }
   }
 
-  private void carry(Letter letter, int tries) {
-    if (!letterbox.deliver(letter.to(), letter.text())) {
-      dispatch(letter, tries);
+  private void deliverOrDispatch(Envelope envelope, int tries) {
+    if (!receiver.deliver(envelope.to(), envelope.payload())) {
+      dispatch(envelope, tries);
     }
   }
 
-  private void dispatch(Letter letter, int tries) {
-    RangeDescriptor owner = routes.owner(letter.to());
+  private void dispatch(Envelope envelope, int tries) {
+    RangeDescriptor owner = routes.owner(envelope.to());
     long node = owner == null ? Peers.NOBODY : owner.contact(book, environment.random());
     if (owner != null && !book.isReachable(owner.leader())) {
-      finder.freshen(letter.to());
-      calls.probe(owner.leader(), QUIET_MILLIS);
+      finder.freshen(envelope.to());
+      rpc.probe(owner.leader(), QUIET_MILLIS);
     }
     if (book.member(node) == null || node == peers.self()) {
-      hold(letter, tries);
-    } else if (letter.hops() < MAX_HOPS) {
-      calls.probe(node, QUIET_MILLIS);
-      ByteWriter out = new ByteWriter(letter.text().length + 48);
-      letter.to().write(out.fixed64(letter.origin()).u8(letter.hops() + 1));
-      peers.send(node, Peers.Topic.COURIER, out.bytes(letter.text()).toArray());
+      hold(envelope, tries);
+    } else if (envelope.hops() < MAX_HOPS) {
+      rpc.probe(node, QUIET_MILLIS);
+      ByteWriter out = new ByteWriter(envelope.payload().length + 48);
+      envelope.to().write(out.fixed64(envelope.origin()).u8(envelope.hops() + 1));
+      peers.send(node, Peers.Topic.COURIER, out.bytes(envelope.payload()).toArray());
     }
   }
 
-  private void hold(Letter letter, int tries) {
+  private void hold(Envelope envelope, int tries) {
     if (tries < HOLD_MILLIS.length && held < MAX_HELD) {
       held++;
       Runnable retry =
           () -> {
             held--;
-            carry(letter, tries + 1);
+            deliverOrDispatch(envelope, tries + 1);
           };
       finder.refresh(
-          letter.to(), QUIET_MILLIS, () -> environment.timers().after(HOLD_MILLIS[tries], retry));
+          envelope.to(), QUIET_MILLIS, () -> environment.timers().after(HOLD_MILLIS[tries], retry));
     }
   }
 
-  private void correct(Letter letter) {
-    RangeDescriptor owner = routes.owner(letter.to());
-    if (owner == null || letter.origin() == peers.self() || book.member(letter.origin()) == null) {
+  private void correct(Envelope envelope) {
+    RangeDescriptor owner = routes.owner(envelope.to());
+    if (owner == null
+        || envelope.origin() == peers.self()
+        || book.member(envelope.origin()) == null) {
       return;
     }
-    List<Long> correction = List.of(letter.origin(), owner.group());
-    if (lately.add(correction)) {
-      environment.timers().after(CORRECTION_GAP_MILLIS, () -> lately.remove(correction));
-      calls.call(letter.origin(), CORRECT, routes.pageOf(owner.group()), 1_000, _ -> {});
+    List<Long> correction = List.of(envelope.origin(), owner.group());
+    if (recentCorrections.add(correction)) {
+      environment.timers().after(CORRECTION_GAP_MILLIS, () -> recentCorrections.remove(correction));
+      rpc.call(envelope.origin(), CORRECT, routes.pageOf(owner.group()), 1_000, _ -> {});
     }
   }
 }

@@ -7,7 +7,6 @@ import io.tallyhall.api.Route;
 import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.net.AddressBook;
-import io.tallyhall.cluster.net.Millis;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
@@ -36,19 +35,19 @@ public final class RouteFinder {
   private static final long ASK_TIMEOUT_MILLIS = 300;
 
   /** A client that gets no route asks another node, so a fetch that ends later is wasted. */
-  private static final long CLIENT_PATIENCE_MILLIS = 250;
+  private static final long CLIENT_TIMEOUT_MILLIS = 250;
 
   private static final long BACKGROUND_GAP_MILLIS = 20;
 
-  private record Want(Position position, long sinceMillis, Runnable done) {}
+  private record Lookup(Position position, long sinceMillis, Runnable done) {}
 
   private final Environment environment;
-  private final RpcEndpoint calls;
+  private final RpcEndpoint rpc;
   private final AddressBook book;
   private final RouteCache routes;
   private final LocalReplicas replicas;
   private final DirectoryClient directory;
-  private final Queue<Want> waiting = new ArrayDeque<>();
+  private final Queue<Lookup> waiting = new ArrayDeque<>();
   private long freshMillis = FRESH_MILLIS;
   private int fetching;
   private boolean directoryAnswers = true;
@@ -57,18 +56,18 @@ public final class RouteFinder {
 
   public RouteFinder(
       Environment environment,
-      RpcEndpoint calls,
+      RpcEndpoint rpc,
       AddressBook book,
       RouteCache routes,
       LocalReplicas replicas,
       DirectoryClient directory) {
     this.environment = environment;
-    this.calls = calls;
+    this.rpc = rpc;
     this.book = book;
     this.routes = routes;
     this.replicas = replicas;
     this.directory = directory;
-    calls.serve(ASK_NODE, bounds -> routes.page(routes.within(bounds, DirectoryProtocol.PAGE)));
+    rpc.serve(ASK_NODE, bounds -> routes.page(routes.within(bounds, DirectoryProtocol.PAGE)));
   }
 
   /** The best route known now. If it is old or missing, a better one is fetched for next time. */
@@ -100,7 +99,7 @@ public final class RouteFinder {
     }
     refresh(position, freshMillis, answerOnce);
     if (!unanswered.isEmpty()) {
-      environment.timers().after(CLIENT_PATIENCE_MILLIS, answerOnce);
+      environment.timers().after(CLIENT_TIMEOUT_MILLIS, answerOnce);
     }
   }
 
@@ -110,7 +109,7 @@ public final class RouteFinder {
     if (routes.isConfirmedSince(position, now - maxAgeMillis) || waiting.size() >= MAX_WAITING) {
       done.run();
     } else {
-      waiting.add(new Want(position, now, done));
+      waiting.add(new Lookup(position, now, done));
       fetchNext();
     }
   }
@@ -144,21 +143,21 @@ public final class RouteFinder {
 
   private void fetchNext() {
     while (fetching < FETCHES_AT_ONCE && !waiting.isEmpty()) {
-      Want want = waiting.remove();
-      if (now() - want.sinceMillis() > FRESH_MILLIS
-          || routes.isConfirmedSince(want.position(), want.sinceMillis())) {
-        want.done().run();
+      Lookup lookup = waiting.remove();
+      if (now() - lookup.sinceMillis() > FRESH_MILLIS
+          || routes.isConfirmedSince(lookup.position(), lookup.sinceMillis())) {
+        lookup.done().run();
       } else {
         fetching++;
-        fetch(want);
+        fetch(lookup);
       }
     }
   }
 
-  private void fetch(Want want) {
+  private void fetch(Lookup lookup) {
     // A whole page for every stale hint swamped the directory of a large cluster.
-    RangeDescriptor known = routes.owner(want.position());
-    Bounds wanted = known == null ? new Bounds(want.position(), Position.MAX) : known.bounds();
+    RangeDescriptor known = routes.owner(lookup.position());
+    Bounds wanted = known == null ? new Bounds(lookup.position(), Position.MAX) : known.bounds();
     boolean waitForDirectory = directoryAnswers;
     directory.call(
         DirectoryProtocol.FIND_RANGES,
@@ -168,24 +167,24 @@ public final class RouteFinder {
           if (page != null) {
             routes.learn(page);
           }
-          if (waitForDirectory && page != null && routes.owner(want.position()) != null) {
-            finish(want);
+          if (waitForDirectory && page != null && routes.owner(lookup.position()) != null) {
+            finish(lookup);
           } else if (waitForDirectory) {
-            askNode(want, wanted);
+            askNode(lookup, wanted);
           }
         });
     if (!waitForDirectory) {
-      askNode(want, wanted);
+      askNode(lookup, wanted);
     }
   }
 
-  private void askNode(Want want, Bounds wanted) {
+  private void askNode(Lookup lookup, Bounds wanted) {
     RandomGenerator random = environment.random();
-    RangeDescriptor relative = routes.nearest(want.position());
+    RangeDescriptor relative = routes.nearest(lookup.position());
     List<Long> peers = replicas.peers().stream().filter(book::isReachable).toList();
     long node = relative == null ? Peers.NOBODY : relative.contact(book, random);
-    boolean promising = node != book.self().id() && book.isReachable(node) && random.nextBoolean();
-    calls.call(
+    boolean promising = node != book.selfId() && book.isReachable(node) && random.nextBoolean();
+    rpc.call(
         promising || peers.isEmpty() ? node : peers.get(random.nextInt(peers.size())),
         ASK_NODE,
         wanted,
@@ -194,17 +193,17 @@ public final class RouteFinder {
           if (page != null) {
             routes.learn(page);
           }
-          finish(want);
+          finish(lookup);
         });
   }
 
-  private void finish(Want want) {
+  private void finish(Lookup lookup) {
     fetching--;
-    want.done().run();
+    lookup.done().run();
     fetchNext();
   }
 
   private long now() {
-    return Millis.now(environment.clock());
+    return environment.clock().monotonicMillis();
   }
 }

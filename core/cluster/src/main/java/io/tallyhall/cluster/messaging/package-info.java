@@ -1,4 +1,4 @@
-/** Finding the leader of a position, and carrying letters to it. */
+/** Finding the leader of a position, and carrying messages to it. */
 @NullMarked
 package io.tallyhall.cluster.messaging;
 

@@ -40,6 +40,14 @@ public final class AddressBook {
     return self;
   }
 
+  public long selfId() {
+    return self.id();
+  }
+
+  public String nameOf(long id) {
+    return Member.nameOf(member(id), id);
+  }
+
   public @Nullable Member member(long id) {
     if (id == self.id()) {
       return self;
@@ -66,7 +74,7 @@ public final class AddressBook {
     return changes;
   }
 
-  /** Takes another node's word, unless something as recent is known. */
+  /** Takes what another node says of members, unless something as recent is known. */
   public void learn(Collection<Member> members) {
     for (Member member : members) {
       Member known = member(member.id());
@@ -82,7 +90,7 @@ public final class AddressBook {
       return 0;
     }
     Contact contact = contacts.get(id);
-    return Millis.now(clock) - (contact == null ? NEVER : contact.heardMillis);
+    return clock.monotonicMillis() - (contact == null ? NEVER : contact.heardMillis);
   }
 
   /** Its address is known, and no call or connection to it has failed since it was last heard. */
@@ -102,7 +110,7 @@ public final class AddressBook {
   void heard(long id) {
     Contact contact = contacts.get(id);
     if (contact != null) {
-      contact.heardMillis = Millis.now(clock);
+      contact.heardMillis = clock.monotonicMillis();
       contact.suspect = false;
     }
   }
@@ -110,7 +118,7 @@ public final class AddressBook {
   /** True at most once in the interval, for each node. */
   boolean takeGreetingTurn(long id, long intervalMillis) {
     Contact contact = contacts.get(id);
-    long now = Millis.now(clock);
+    long now = clock.monotonicMillis();
     if (contact == null || now - contact.greetedMillis < intervalMillis) {
       return false;
     }
@@ -118,7 +126,7 @@ public final class AddressBook {
     return true;
   }
 
-  /** A node's own word needs no higher revision, since it may have come back on an old disk. */
+  /** A node's own greeting needs no higher revision, since it may have come back on an old disk. */
   void put(Member member) {
     if (member.id() == self.id()) {
       return;

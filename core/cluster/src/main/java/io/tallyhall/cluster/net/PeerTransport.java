@@ -75,7 +75,7 @@ public final class PeerTransport implements Peers {
 
   @Override
   public long self() {
-    return book.self().id();
+    return book.selfId();
   }
 
   public void enter(long admittedTo) {
@@ -133,7 +133,7 @@ public final class PeerTransport implements Peers {
     }
   }
 
-  public boolean hasMailForSelf() {
+  public boolean hasMessagesForSelf() {
     return !toSelf.isEmpty();
   }
 

@@ -31,7 +31,7 @@ public final class RpcEndpoint {
   private static final byte[] NO_REPLY = {};
   private static final String REPLY = "";
 
-  private final PeerTransport links;
+  private final PeerTransport transport;
   private final AddressBook book;
   private final Timers timers;
   private final Map<String, Handler<byte[], byte[]>> handlers = new HashMap<>();
@@ -40,19 +40,21 @@ public final class RpcEndpoint {
   private final Set<Long> probed = new HashSet<>();
   private long nextId;
 
-  public RpcEndpoint(Environment environment, PeerTransport links, AddressBook book) {
-    this.links = links;
+  public RpcEndpoint(Environment environment, PeerTransport transport, AddressBook book) {
+    this.transport = transport;
     this.book = book;
     this.timers = environment.timers();
     // Random, so that a reply to an earlier run of this node answers nothing.
     this.nextId = environment.random().nextLong();
-    links.listen(
+    transport.listen(
         Peers.Topic.CLUSTER,
         (from, message) ->
-            receive(from, message, false, reply -> links.send(from, Peers.Topic.CLUSTER, reply)));
-    links.listenToGuests(
+            receive(
+                from, message, false, reply -> transport.send(from, Peers.Topic.CLUSTER, reply)));
+    transport.listenToGuests(
         (sender, message) ->
-            receive(sender.id(), message, true, reply -> links.sendAsGuest(sender.peer(), reply)));
+            receive(
+                sender.id(), message, true, reply -> transport.sendAsGuest(sender.peer(), reply)));
     serve(PING, Function.identity());
   }
 
@@ -95,7 +97,7 @@ public final class RpcEndpoint {
       long timeoutMillis,
       Consumer<@Nullable R> done) {
     long id = await(node, method, timeoutMillis, done);
-    links.send(
+    transport.send(
         node, Peers.Topic.CLUSTER, encode(id, method.name(), hops, RecordJson.write(question)));
   }
 
@@ -106,7 +108,7 @@ public final class RpcEndpoint {
       long timeoutMillis,
       Consumer<@Nullable R> done) {
     long id = await(Peers.NOBODY, method, timeoutMillis, done);
-    links.sendAsGuest(address, encode(id, method.name(), 0, RecordJson.write(question)));
+    transport.sendAsGuest(address, encode(id, method.name(), 0, RecordJson.write(question)));
   }
 
   /** Lets {@link AddressBook#isReachable} catch up with a node that has been quiet that long. */

@@ -2,21 +2,27 @@ package io.tallyhall.cluster.operations;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
 import io.tallyhall.cluster.directory.DirectoryProtocol.NodeListing;
 import io.tallyhall.cluster.directory.DirectoryProtocol.NodesFrom;
 import io.tallyhall.cluster.directory.HealthCheck;
+import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.RangeLoad;
+import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
-import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
@@ -34,19 +40,37 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lists ranges, nodes and troubles. The directory's word is joined with this node's own knowledge,
+ * Lists ranges, nodes and health. The directory's answer is joined with this node's own knowledge,
  * which is all there is when the directory does not answer.
  */
-final class ClusterListings {
-  private static final long PATIENCE_MILLIS = 1_000;
+public final class ClusterListings {
+  private static final long TIMEOUT_MILLIS = 1_000;
   private static final long ASK_TIMEOUT_MILLIS = 500;
 
-  private final Wiring node;
+  private final AddressBook book;
+  private final RpcEndpoint rpc;
+  private final LocalReplicas replicas;
+  private final RouteCache routes;
+  private final DirectoryClient directory;
+  private final SharedSettingsCache sharedSettings;
   private final NodeLoadMeter meter;
   private final PeerLoads peerLoads;
 
-  ClusterListings(Wiring node, NodeLoadMeter meter, PeerLoads peerLoads) {
-    this.node = node;
+  public ClusterListings(
+      AddressBook book,
+      RpcEndpoint rpc,
+      LocalReplicas replicas,
+      RouteCache routes,
+      DirectoryClient directory,
+      SharedSettingsCache sharedSettings,
+      NodeLoadMeter meter,
+      PeerLoads peerLoads) {
+    this.book = book;
+    this.rpc = rpc;
+    this.replicas = replicas;
+    this.routes = routes;
+    this.directory = directory;
+    this.sharedSettings = sharedSettings;
     this.meter = meter;
     this.peerLoads = peerLoads;
   }
@@ -59,40 +83,50 @@ final class ClusterListings {
     nodesFrom("", new TreeMap<>(), done);
   }
 
+  /** Gives the member of that name, or replies that there is none. */
+  void named(String name, Consumer<AdminReply> reply, Consumer<Member> then) {
+    member(
+        name,
+        member -> {
+          if (member == null) {
+            reply.accept(new AdminReply.Failed(Status.NOT_FOUND, "no node is named " + name));
+          } else {
+            then.accept(member);
+          }
+        });
+  }
+
   /** Gives null if no such node is known. */
-  void member(String name, Consumer<@Nullable Member> done) {
-    node.directory()
-        .insist(
-            DirectoryProtocol.LIST_NODES,
-            new NodesFrom(name, 1),
-            PATIENCE_MILLIS,
-            listing -> {
-              List<Member> known = new ArrayList<>();
-              if (listing != null) {
-                listing.nodes().forEach(listed -> known.add(listed.member()));
-                node.book().learn(known);
-              }
-              if (listing == null || listing.leader() == null) {
-                known.addAll(nearby());
-              }
-              done.accept(
-                  known.stream().filter(m -> m.name().equals(name)).findFirst().orElse(null));
-            });
+  private void member(String name, Consumer<@Nullable Member> done) {
+    directory.callUntilAnswered(
+        DirectoryProtocol.LIST_NODES,
+        new NodesFrom(name, 1),
+        TIMEOUT_MILLIS,
+        listing -> {
+          List<Member> known = new ArrayList<>();
+          if (listing != null) {
+            listing.nodes().forEach(listed -> known.add(listed.member()));
+            book.learn(known);
+          }
+          if (listing == null || listing.leader() == null) {
+            known.addAll(nearby());
+          }
+          done.accept(known.stream().filter(m -> m.name().equals(name)).findFirst().orElse(null));
+        });
   }
 
   void health(Consumer<AdminReply.Health> done) {
-    node.directory()
-        .insist(
-            DirectoryProtocol.HEALTH,
-            RpcMethod.NOTHING,
-            PATIENCE_MILLIS,
-            health -> {
-              if (health != null && health.directoryLeader() != null) {
-                done.accept(health);
-              } else {
-                healthNearby(health, done);
-              }
-            });
+    directory.callUntilAnswered(
+        DirectoryProtocol.HEALTH,
+        RpcMethod.NOTHING,
+        TIMEOUT_MILLIS,
+        health -> {
+          if (health != null && health.directoryLeader() != null) {
+            done.accept(health);
+          } else {
+            healthNearby(health, done);
+          }
+        });
   }
 
   AdminReply.RangeInfo describe(RangeDescriptor range, @Nullable RangeLoad load) {
@@ -101,7 +135,7 @@ final class ClusterListings {
 
   /** A descriptor keeps its last leader until there is a new one. A replica here knows better. */
   private boolean hasLeader(RangeDescriptor range, List<Long> listedLeaderless) {
-    ReplicaView local = node.replicas().view(range.group());
+    ReplicaView local = replicas.view(range.group());
     return range.leader() != Peers.NOBODY
         && ((local != null && local.term() >= range.term())
             ? local.leader() != Peers.NOBODY
@@ -111,20 +145,20 @@ final class ClusterListings {
   private AdminReply.RangeInfo describe(
       RangeDescriptor range, @Nullable RangeLoad load, boolean led) {
     double rate =
-        load == null || node.replicas().leads(range.group())
+        load == null || replicas.leads(range.group())
             ? Math.rint(meter.rate(range.group()))
             : load.rate();
     return new AdminReply.RangeInfo(
         range.group(),
-        led ? node.nameOf(range.leader()) : null,
-        range.voters().stream().map(node::nameOf).toList(),
-        range.learners().stream().map(node::nameOf).toList(),
+        led ? book.nameOf(range.leader()) : null,
+        range.voters().stream().map(book::nameOf).toList(),
+        range.learners().stream().map(book::nameOf).toList(),
         range.bounds().first().toString(),
         range.bounds().last().toString(),
         range.generation(),
         led ? rate : 0,
         load == null ? 0 : load.bytes(),
-        node.settings().isPinned(range.bounds()));
+        sharedSettings.isPinned(range.bounds()));
   }
 
   private void rangesFrom(
@@ -132,100 +166,96 @@ final class ClusterListings {
       List<AdminReply.RangeInfo> found,
       boolean staleSoFar,
       Consumer<AdminReply.Ranges> done) {
-    node.directory()
-        .insist(
-            DirectoryProtocol.LIST_RANGES,
-            rest,
-            PATIENCE_MILLIS,
-            listing -> {
-              Map<Long, RangeLoad> loads = new HashMap<>();
-              Position next = null;
-              boolean stale = staleSoFar || listing == null || listing.stale();
-              List<Long> leaderless = listing == null ? List.of() : listing.leaderless();
-              if (listing != null) {
-                List<RangeDescriptor> page = listing.page().ranges();
-                node.routes().learn(listing.page());
-                listing.loads().forEach(load -> loads.put(load.group(), load));
-                next =
-                    page.size() < DirectoryProtocol.PAGE ? null : page.getLast().bounds().first();
-              }
-              Bounds covered = next == null ? rest : new Bounds(rest.first(), next.previous());
-              for (RangeDescriptor range : node.routes().within(covered, Integer.MAX_VALUE)) {
-                found.add(describe(range, loads.get(range.group()), hasLeader(range, leaderless)));
-              }
-              if (next == null) {
-                done.accept(new AdminReply.Ranges(found, stale));
-              } else {
-                rangesFrom(new Bounds(next, rest.last()), found, stale, done);
-              }
-            });
+    directory.callUntilAnswered(
+        DirectoryProtocol.LIST_RANGES,
+        rest,
+        TIMEOUT_MILLIS,
+        listing -> {
+          Map<Long, RangeLoad> loads = new HashMap<>();
+          Position next = null;
+          boolean stale = staleSoFar || listing == null || listing.stale();
+          List<Long> leaderless = listing == null ? List.of() : listing.leaderless();
+          if (listing != null) {
+            List<RangeDescriptor> page = listing.page().ranges();
+            routes.learn(listing.page());
+            listing.loads().forEach(load -> loads.put(load.group(), load));
+            next = page.size() < DirectoryProtocol.PAGE ? null : page.getLast().bounds().first();
+          }
+          Bounds covered = next == null ? rest : new Bounds(rest.first(), next.previous());
+          for (RangeDescriptor range : routes.within(covered, Integer.MAX_VALUE)) {
+            found.add(describe(range, loads.get(range.group()), hasLeader(range, leaderless)));
+          }
+          if (next == null) {
+            done.accept(new AdminReply.Ranges(found, stale));
+          } else {
+            rangesFrom(new Bounds(next, rest.last()), found, stale, done);
+          }
+        });
   }
 
   private void nodesFrom(String name, Map<String, ListedNode> found, Consumer<NodeListing> done) {
-    node.directory()
-        .insist(
-            DirectoryProtocol.LIST_NODES,
-            new NodesFrom(name, DirectoryProtocol.PAGE),
-            PATIENCE_MILLIS,
-            listing -> {
-              List<ListedNode> page = listing == null ? List.of() : listing.nodes();
-              page.forEach(listed -> found.put(listed.member().name(), listed));
-              if (page.size() == DirectoryProtocol.PAGE) {
-                nodesFrom(page.getLast().member().name(), found, done);
-                return;
-              }
-              String leader = listing == null ? null : listing.leader();
-              if (leader == null) {
-                nearby().forEach(member -> found.put(member.name(), describe(member)));
-              }
-              done.accept(new NodeListing(List.copyOf(found.values()), leader));
-            });
+    directory.callUntilAnswered(
+        DirectoryProtocol.LIST_NODES,
+        new NodesFrom(name, DirectoryProtocol.PAGE),
+        TIMEOUT_MILLIS,
+        listing -> {
+          List<ListedNode> page = listing == null ? List.of() : listing.nodes();
+          page.forEach(listed -> found.put(listed.member().name(), listed));
+          if (page.size() == DirectoryProtocol.PAGE) {
+            nodesFrom(page.getLast().member().name(), found, done);
+            return;
+          }
+          String leader = listing == null ? null : listing.leader();
+          if (leader == null) {
+            nearby().forEach(member -> found.put(member.name(), describe(member)));
+          }
+          done.accept(new NodeListing(List.copyOf(found.values()), leader));
+        });
   }
 
   private ListedNode describe(Member member) {
-    PeerLoads.Neighbour neighbour = peerLoads.all().get(member.id());
-    boolean up = node.book().isReachable(member.id());
-    Load load = neighbour == null || !up ? Load.NONE : neighbour.load();
+    PeerLoads.MemberLoad peer = peerLoads.all().get(member.id());
+    boolean up = book.isReachable(member.id());
+    Load load = peer == null || !up ? Load.NONE : peer.load();
     return ListedNode.of(
-        member, up ? "up" : "down", member.id() == node.self() ? meter.actual() : load);
+        member, up ? "up" : "down", member.id() == book.selfId() ? meter.actual() : load);
   }
 
   private List<Member> nearby() {
-    List<Member> members = new ArrayList<>(node.book().members(node.replicas().peers()));
-    members.add(node.book().self());
+    List<Member> members = new ArrayList<>(book.members(replicas.peers()));
+    members.add(book.self());
     return members;
   }
 
-  /** Without a directory leader reports may be missing, so this node asks its companions itself. */
+  /** Without a directory leader reports may be missing, so this node asks its peers itself. */
   private void healthNearby(AdminReply.@Nullable Health listed, Consumer<AdminReply.Health> done) {
-    HealthCheck healthCheck = new HealthCheck(node::nameOf);
-    RangeDescriptor directory = node.routes().get(ReplicaHost.DIRECTORY);
+    HealthCheck healthCheck = new HealthCheck(book::nameOf);
+    RangeDescriptor directoryGroup = routes.get(ReplicaHost.DIRECTORY);
     Map<Long, RangeDescriptor> groups = new TreeMap<>();
     Stream.concat(
-            Stream.ofNullable(directory), node.replicas().all().stream().map(RangeDescriptor::of))
+            Stream.ofNullable(directoryGroup), replicas.all().stream().map(RangeDescriptor::of))
         .filter(Objects::nonNull)
         .forEach(group -> groups.put(group.group(), group));
-    Set<Long> asked = new TreeSet<>(List.of(node.self()));
+    Set<Long> asked = new TreeSet<>(List.of(book.selfId()));
     groups.values().forEach(group -> asked.addAll(group.nodes()));
     Set<Long> waiting = new HashSet<>(asked);
     for (long id : asked) {
-      node.calls()
-          .call(
-              id,
-              NodeReporter.NUDGE,
-              RpcMethod.NOTHING,
-              ASK_TIMEOUT_MILLIS,
-              report -> {
-                if (report != null) {
-                  healthCheck.up(id, report);
-                }
-                if (waiting.remove(id) && waiting.isEmpty()) {
-                  done.accept(
-                      join(
-                          healthCheck.health(asked.size(), List.copyOf(groups.values()), 1, null),
-                          listed));
-                }
-              });
+      rpc.call(
+          id,
+          NodeReporter.REPORT_NOW,
+          RpcMethod.NOTHING,
+          ASK_TIMEOUT_MILLIS,
+          report -> {
+            if (report != null) {
+              healthCheck.up(id, report);
+            }
+            if (waiting.remove(id) && waiting.isEmpty()) {
+              done.accept(
+                  join(
+                      healthCheck.health(asked.size(), List.copyOf(groups.values()), 1, null),
+                      listed));
+            }
+          });
     }
   }
 

@@ -28,12 +28,12 @@ final class VouchReport {
         .add(new ReplicaNote(node, result.range(), result.detail()));
   }
 
-  /** The word was not sent to that node. */
+  /** The vouch was not sent to that node. */
   void silent(String node) {
     silent.add(node);
   }
 
-  /** The word was sent, and no answer came. */
+  /** The vouch was sent, and no answer came. */
   void inDoubt(String node) {
     inDoubt.add(node);
   }

@@ -2,10 +2,12 @@ package io.tallyhall.cluster.operations;
 
 import static java.util.stream.Collectors.joining;
 
+import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.RangeDescriptor;
-import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.VouchOutcome;
 import io.tallyhall.replication.ReplicaHost;
@@ -13,27 +15,28 @@ import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Applies an operator's word to this node's replicas. The word is tied to one run of the node, so a
- * copy that lingers in the network cannot vouch for whatever disk the node starts with next.
+ * Applies an operator's vouch to this node's replicas. The vouch is tied to one run of the node, so
+ * a copy that lingers in the network cannot vouch for whatever disk the node starts with next.
  */
-final class VouchService {
+public final class VouchService {
   /** A null {@code range} means all of the node's. */
   record Scope(@Nullable Long range, boolean alone) {}
 
   /** The other members of the replicas in scope, and where to reach those that are known. */
-  record Companions(long run, List<Long> ids, List<Member> members) {}
+  record Prepared(long run, List<Long> ids, List<Member> members) {}
 
   /**
-   * @param silent the companions that did not answer the node that the operator called
+   * @param silent the peers that did not answer the node that the operator called
    * @param damagedElsewhere ranges of which one that did answer has a damaged replica
    */
-  record Word(long run, Scope scope, List<Long> silent, List<Long> damagedElsewhere) {}
+  record Statement(long run, Scope scope, List<Long> silent, List<Long> damagedElsewhere) {}
 
   /** {@code detail} says what changed, or else why the replica refused. */
   record Result(long range, boolean changed, String detail) {}
@@ -41,41 +44,51 @@ final class VouchService {
   /** Leaves out the replicas that waited for nothing. */
   record Results(List<Result> results) {}
 
-  static final RpcMethod<Scope, Companions> PREPARE =
-      new RpcMethod<>("vouch.prepare", Scope.class, Companions.class);
-  static final RpcMethod<Word, Results> VOUCH = new RpcMethod<>("vouch", Word.class, Results.class);
+  static final RpcMethod<Scope, Prepared> PREPARE =
+      new RpcMethod<>("vouch.prepare", Scope.class, Prepared.class);
+  static final RpcMethod<Statement, Results> VOUCH =
+      new RpcMethod<>("vouch", Statement.class, Results.class);
 
   private static final Logger LOG = LoggerFactory.getLogger(VouchService.class);
 
-  private final Wiring node;
+  private final AddressBook book;
+  private final RpcEndpoint rpc;
+  private final RouteCache routes;
   private final ReplicaHost host;
   private final long run;
 
-  VouchService(Wiring node, ReplicaHost host) {
-    this.node = node;
+  public VouchService(
+      RandomGenerator random,
+      AddressBook book,
+      RpcEndpoint rpc,
+      RouteCache routes,
+      ReplicaHost host) {
+    this.book = book;
+    this.rpc = rpc;
+    this.routes = routes;
     this.host = host;
-    this.run = node.environment().random().nextLong();
+    this.run = random.nextLong();
   }
 
-  void serve() {
-    node.calls().serve(PREPARE, this::peers);
-    node.calls().serve(VOUCH, (_, word, reply) -> apply(word, reply));
+  public void serve() {
+    rpc.serve(PREPARE, this::peers);
+    rpc.serve(VOUCH, (_, statement, reply) -> apply(statement, reply));
   }
 
-  private Companions peers(Scope scope) {
+  private Prepared peers(Scope scope) {
     List<Long> ids = within(scope).stream().flatMap(this::others).distinct().toList();
-    return new Companions(run, ids, node.book().members(ids));
+    return new Prepared(run, ids, book.members(ids));
   }
 
-  private void apply(Word word, Consumer<@Nullable Results> reply) {
-    Long range = word.scope().range();
-    List<ReplicaView> replicas = within(word.scope());
-    if (word.run() != run) {
+  private void apply(Statement statement, Consumer<@Nullable Results> reply) {
+    Long range = statement.scope().range();
+    List<ReplicaView> replicas = within(statement.scope());
+    if (statement.run() != run) {
       reply.accept(null);
     } else if (range != null && replicas.isEmpty()) {
       reply.accept(new Results(List.of(new Result(range, false, "has no such replica"))));
-    } else if (!word.scope().alone()) {
-      reply.accept(new Results(replicas.stream().flatMap(view -> vouch(view, word)).toList()));
+    } else if (!statement.scope().alone()) {
+      reply.accept(new Results(replicas.stream().flatMap(view -> vouch(view, statement)).toList()));
     } else if (range == null
         && replicas.stream().flatMap(this::otherVoters).distinct().count() > 1) {
       String detail = "lacks different voters in different ranges, so name the range";
@@ -84,28 +97,29 @@ final class VouchService {
               replicas.stream().map(view -> new Result(view.group(), false, detail)).toList()));
     } else {
       List<Result> results = new ArrayList<>();
-      Steps.forAll(
+      AsyncSteps.forAll(
           replicas,
-          (view, next) -> goOnAlone(view, word, results, next),
+          (view, next) -> goOnAlone(view, statement, results, next),
           () -> reply.accept(new Results(results)));
     }
   }
 
-  private Stream<Result> vouch(ReplicaView view, Word word) {
-    List<Long> gone = others(view).filter(word.silent()::contains).toList();
+  private Stream<Result> vouch(ReplicaView view, Statement statement) {
+    List<Long> gone = others(view).filter(statement.silent()::contains).toList();
     String change =
         gone.isEmpty() ? "now votes though it is empty" : "no longer waits for " + names(gone);
     return describe(view, host.vouch(view.group(), gone), change);
   }
 
-  private void goOnAlone(ReplicaView view, Word word, List<Result> results, Runnable done) {
+  private void goOnAlone(
+      ReplicaView view, Statement statement, List<Result> results, Runnable done) {
     String change = "goes on without " + names(otherVoters(view).toList());
     Consumer<VouchOutcome> end =
         outcome -> {
           describe(view, outcome, change).forEach(results::add);
           done.run();
         };
-    VouchOutcome objection = objectionToGoingAlone(view, word);
+    VouchOutcome objection = objectionToGoingAlone(view, statement);
     if (objection == null) {
       host.goOnAlone(view.group(), end);
     } else {
@@ -114,15 +128,15 @@ final class VouchService {
   }
 
   /** From what the replica cannot see for itself. */
-  private @Nullable VouchOutcome objectionToGoingAlone(ReplicaView view, Word word) {
-    RangeDescriptor listed = node.routes().get(view.group());
+  private @Nullable VouchOutcome objectionToGoingAlone(ReplicaView view, Statement statement) {
+    RangeDescriptor listed = routes.get(view.group());
     if (view.leader() != Peers.NOBODY) {
       return VouchOutcome.NOT_WAITING;
     } else if (view.voters().size() != 2) {
       return VouchOutcome.NOT_A_PAIR;
-    } else if (!otherVoters(view).allMatch(word.silent()::contains)) {
+    } else if (!otherVoters(view).allMatch(statement.silent()::contains)) {
       return VouchOutcome.PEER_ANSWERS;
-    } else if (word.damagedElsewhere().contains(view.group())) {
+    } else if (statement.damagedElsewhere().contains(view.group())) {
       return VouchOutcome.LEARNER_IN_DOUBT;
     } else if (listed != null
         && listed.generation() > view.generation()
@@ -172,15 +186,15 @@ final class VouchService {
   private Stream<Long> others(ReplicaView view) {
     return Stream.of(view.voters(), view.learners(), view.unheard())
         .flatMap(List::stream)
-        .filter(id -> id != node.self())
+        .filter(id -> id != book.selfId())
         .distinct();
   }
 
   private Stream<Long> otherVoters(ReplicaView view) {
-    return view.voters().stream().filter(id -> id != node.self());
+    return view.voters().stream().filter(id -> id != book.selfId());
   }
 
   private String names(List<Long> ids) {
-    return ids.stream().map(node::nameOf).sorted().collect(joining(", "));
+    return ids.stream().map(book::nameOf).sorted().collect(joining(", "));
   }
 }

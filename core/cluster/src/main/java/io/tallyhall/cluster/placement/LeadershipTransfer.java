@@ -1,7 +1,9 @@
 package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.PeerLoads;
-import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayDeque;
@@ -9,106 +11,118 @@ import java.util.List;
 import java.util.Queue;
 
 /** Gives leadership away: of one group, of a split's children, or of everything before a stop. */
-final class LeadershipTransfer {
+public final class LeadershipTransfer {
   /** One child at a time, so that callers are never redirected for many ranges at once. */
   private static final long SPREAD_GAP_MILLIS = 10;
 
-  private static final long SPREAD_PATIENCE_MILLIS = 2_000;
-  private static final long STOP_PATIENCE_MILLIS = 4_000;
+  private static final long SPREAD_TIMEOUT_MILLIS = 2_000;
+  private static final long STOP_TIMEOUT_MILLIS = 4_000;
   private static final long STOP_RETRY_MILLIS = 20;
-  private static final long UNFIT_PATIENCE_MILLIS = 3_000;
+  private static final long UNFIT_DELAY_MILLIS = 3_000;
 
   /** After the last handover, callers need a moment to be sent on to the new leaders. */
   private static final long REDIRECT_MILLIS = 300;
 
-  private record Child(long group, long heir, long untilMillis) {}
+  private record Child(long group, long successor, long untilMillis) {}
 
-  private final Wiring node;
+  private final Timers timers;
+  private final AddressBook book;
+  private final LocalReplicas replicas;
   private final ReplicaHost host;
   private final PeerLoads peerLoads;
   private final Queue<Child> children = new ArrayDeque<>();
   private int turn;
   private long fitMillis;
 
-  LeadershipTransfer(Wiring node, ReplicaHost host, PeerLoads peerLoads) {
-    this.node = node;
-    this.fitMillis = node.nowMillis();
+  public LeadershipTransfer(
+      Timers timers,
+      AddressBook book,
+      LocalReplicas replicas,
+      ReplicaHost host,
+      PeerLoads peerLoads) {
+    this.timers = timers;
+    this.book = book;
+    this.replicas = replicas;
+    this.fitMillis = timers.nowMillis();
     this.host = host;
     this.peerLoads = peerLoads;
   }
 
-  /** Prefers a follower that takes load, but any is better than none. */
+  /** Prefers a follower that takes load, but uses any that has caught up. */
   void toAnyFollower(ReplicaView view) {
     List<Long> followers =
         view.voters().stream()
-            .filter(id -> id != node.self() && host.hasCaughtUp(view.group(), id))
+            .filter(id -> id != book.selfId() && host.hasCaughtUp(view.group(), id))
             .toList();
     List<Long> open = followers.stream().filter(this::isOpen).toList();
-    List<Long> heirs = open.isEmpty() ? followers : open;
-    if (!heirs.isEmpty()) {
-      host.transferLeadership(view.group(), heirs.get(Math.floorMod(turn++, heirs.size())));
+    List<Long> successors = open.isEmpty() ? followers : open;
+    if (!successors.isEmpty()) {
+      host.transferLeadership(
+          view.group(), successors.get(Math.floorMod(turn++, successors.size())));
     }
   }
 
-  /** Deals a new child to the next of its voters in turn, this node included. */
-  void deal(ReplicaView child) {
-    List<Long> heirs =
-        child.voters().stream().filter(id -> id == node.self() || isOpen(id)).sorted().toList();
-    long heir = heirs.get(Math.floorMod(turn++, heirs.size()));
-    if (heir != node.self()) {
-      children.add(new Child(child.group(), heir, node.nowMillis() + SPREAD_PATIENCE_MILLIS));
+  /** Assigns a new child to the next of its voters in turn, this node included. */
+  void assignChild(ReplicaView child) {
+    List<Long> successors =
+        child.voters().stream().filter(id -> id == book.selfId() || isOpen(id)).sorted().toList();
+    long successor = successors.get(Math.floorMod(turn++, successors.size()));
+    if (successor != book.selfId()) {
+      children.add(new Child(child.group(), successor, timers.nowMillis() + SPREAD_TIMEOUT_MILLIS));
       if (children.size() == 1) {
-        node.after(SPREAD_GAP_MILLIS, this::dealNext);
+        timers.after(SPREAD_GAP_MILLIS, this::transferNextChild);
       }
     }
   }
 
   /**
-   * A node that lacks the time or disk room refuses everything, so a fit follower had better lead.
+   * A node that lacks the time or disk room refuses everything, so it hands its groups to
+   * followers.
    */
-  void stepAsideUnless(boolean fit) {
+  public void stepAsideUnless(boolean fit) {
     if (fit) {
-      fitMillis = node.nowMillis();
-    } else if (node.nowMillis() - fitMillis > UNFIT_PATIENCE_MILLIS) {
-      ledWithAnHeir().forEach(this::toAnyFollower);
+      fitMillis = timers.nowMillis();
+    } else if (timers.nowMillis() - fitMillis > UNFIT_DELAY_MILLIS) {
+      ledWithASuccessor().forEach(this::toAnyFollower);
     }
   }
 
-  void beforeStop(Runnable done) {
-    giveAll(node.nowMillis() + STOP_PATIENCE_MILLIS, done);
+  /** Gives away all leadership that another node can take, then runs {@code done}. */
+  public void beforeStop(Runnable done) {
+    giveAll(timers.nowMillis() + STOP_TIMEOUT_MILLIS, done);
   }
 
-  private void dealNext() {
+  private void transferNextChild() {
     Child child = children.remove();
-    if (node.replicas().leads(child.group())
-        && !host.transferLeadership(child.group(), child.heir())
-        && node.nowMillis() < child.untilMillis()) {
+    if (replicas.leads(child.group())
+        && !host.transferLeadership(child.group(), child.successor())
+        && timers.nowMillis() < child.untilMillis()) {
       children.add(child);
     }
     if (!children.isEmpty()) {
-      node.after(SPREAD_GAP_MILLIS, this::dealNext);
+      timers.after(SPREAD_GAP_MILLIS, this::transferNextChild);
     }
   }
 
   private void giveAll(long untilMillis, Runnable done) {
-    List<ReplicaView> led = ledWithAnHeir();
-    if (led.isEmpty() || node.nowMillis() >= untilMillis) {
-      node.after(REDIRECT_MILLIS, done);
+    List<ReplicaView> led = ledWithASuccessor();
+    if (led.isEmpty() || timers.nowMillis() >= untilMillis) {
+      timers.after(REDIRECT_MILLIS, done);
     } else {
       led.forEach(this::toAnyFollower);
-      node.after(STOP_RETRY_MILLIS, () -> giveAll(untilMillis, done));
+      timers.after(STOP_RETRY_MILLIS, () -> giveAll(untilMillis, done));
     }
   }
 
-  private List<ReplicaView> ledWithAnHeir() {
-    return node.replicas().all().stream()
-        .filter(view -> view.leader() == node.self())
+  private List<ReplicaView> ledWithASuccessor() {
+    return replicas.all().stream()
+        .filter(view -> view.leader() == book.selfId())
         .filter(view -> view.voters().stream().anyMatch(this::isOpen))
         .toList();
   }
 
   private boolean isOpen(long id) {
-    PeerLoads.Neighbour neighbour = peerLoads.all().get(id);
-    return neighbour != null && neighbour.load().open();
+    PeerLoads.MemberLoad peer = peerLoads.all().get(id);
+    return peer != null && peer.load().open();
   }
 }

@@ -29,7 +29,7 @@ public record Move(long id, long group, long from, long to, boolean lead, long s
   /**
    * A move, with its destination's address and the size that it must not shrink the group below.
    */
-  record Order(Move move, List<Member> destination, int votersToKeep) {}
+  record StepRequest(Move move, List<Member> destination, int votersToKeep) {}
 
   /** A node's answer to a move, with what it knows of the group. */
   record Progress(State state, RangePage page) {}

@@ -3,18 +3,20 @@ package io.tallyhall.cluster.placement;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
+import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
-import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.StateMemory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Asks a node before giving it anything. Many nodes may pick the same light neighbour from stale
- * figures; only that neighbour knows what it has already agreed to.
+ * Asks a node before giving it anything. Many nodes may pick the same light node from stale loads;
+ * only that node knows what it has already agreed to.
  */
-final class Offers {
+public final class Offers {
   /**
    * A range's leadership, replica or both.
    *
@@ -44,42 +46,51 @@ final class Offers {
     }
   }
 
-  private record Verdict(boolean accepted, Load load) {}
+  private record OfferReply(boolean accepted, Load load) {}
 
   /** A range as heavy as the gap would only swap the two nodes' places, for ever. */
   private static final double MOST_OF_GAP = 0.8;
 
   private static final double LEAST_OF_THRESHOLD = 0.1;
-  private static final RpcMethod<Offer, Verdict> OFFER =
-      new RpcMethod<>("offer", Offer.class, Verdict.class);
+  private static final RpcMethod<Offer, OfferReply> OFFER =
+      new RpcMethod<>("offer", Offer.class, OfferReply.class);
   private static final int ARRIVALS_AT_ONCE = 3;
-  private static final int MOST_COMPANIONS = 48;
-  private static final long LEADERSHIP_PROMISE_MILLIS = 1_000;
-  private static final long REPLICA_PROMISE_MILLIS = 3_000;
+  private static final int MAX_PEERS = 48;
+  private static final long LEADERSHIP_EXPECTED_MILLIS = 1_000;
+  private static final long REPLICA_EXPECTED_MILLIS = 3_000;
   private static final long TIMEOUT_MILLIS = 300;
-  private static final long SNUB_MILLIS = 200;
+  private static final long REFUSAL_BACKOFF_MILLIS = 200;
 
-  private final Wiring node;
+  private final Timers timers;
+  private final RpcEndpoint rpc;
+  private final LocalReplicas replicas;
   private final NodeLoadMeter meter;
   private final StateMemory memory;
   private final PeerLoads peerLoads;
   private final Set<Long> refusers = new HashSet<>();
   private final Set<Long> offered = new HashSet<>();
 
-  Offers(Wiring node, NodeLoadMeter meter, StateMemory memory, PeerLoads peerLoads) {
-    this.node = node;
+  public Offers(
+      Timers timers,
+      RpcEndpoint rpc,
+      LocalReplicas replicas,
+      NodeLoadMeter meter,
+      StateMemory memory,
+      PeerLoads peerLoads) {
+    this.timers = timers;
+    this.rpc = rpc;
+    this.replicas = replicas;
     this.meter = meter;
     this.memory = memory;
     this.peerLoads = peerLoads;
-    node.calls()
-        .serve(
-            OFFER,
-            (caller, offer, reply) ->
-                reply.accept(new Verdict(accept(caller.id(), offer), meter.expected())));
+    rpc.serve(
+        OFFER,
+        (caller, offer, reply) ->
+            reply.accept(new OfferReply(accept(caller.id(), offer), meter.expected())));
   }
 
-  /** The neighbours that take load and have not just refused some. */
-  List<PeerLoads.Neighbour> takers() {
+  /** The nodes that take load and have not just refused some. */
+  List<PeerLoads.MemberLoad> takers() {
     return peerLoads.all().values().stream()
         .filter(taker -> taker.load().open() && !refusers.contains(taker.member().id()))
         .toList();
@@ -95,23 +106,22 @@ final class Offers {
 
   void make(long taker, Offer offer, Runnable accepted) {
     offered.add(offer.group());
-    node.calls()
-        .call(
-            taker,
-            OFFER,
-            offer,
-            TIMEOUT_MILLIS,
-            verdict -> {
-              offered.remove(offer.group());
-              if (verdict != null) {
-                peerLoads.hear(taker, verdict.load());
-              }
-              if (verdict != null && verdict.accepted()) {
-                accepted.run();
-              } else if (refusers.add(taker)) {
-                node.after(SNUB_MILLIS, () -> refusers.remove(taker));
-              }
-            });
+    rpc.call(
+        taker,
+        OFFER,
+        offer,
+        TIMEOUT_MILLIS,
+        answer -> {
+          offered.remove(offer.group());
+          if (answer != null) {
+            peerLoads.hear(taker, answer.load());
+          }
+          if (answer != null && answer.accepted()) {
+            accepted.run();
+          } else if (refusers.add(taker)) {
+            timers.after(REFUSAL_BACKOFF_MILLIS, () -> refusers.remove(taker));
+          }
+        });
   }
 
   private boolean accept(long giver, Offer offer) {
@@ -124,13 +134,13 @@ final class Offers {
     if (offer.replica() && growth > 0 && !memory.fitsReplica(growth, offer.needed())) {
       return false;
     }
-    Set<Long> peers = node.replicas().peers();
-    boolean crowded = peers.size() >= MOST_COMPANIONS && !peers.contains(giver);
-    if (!offer.needed() && (crowded || offer.gain(load) <= 0)) {
+    Set<Long> peers = replicas.peers();
+    boolean tooManyPeers = peers.size() >= MAX_PEERS && !peers.contains(giver);
+    if (!offer.needed() && (tooManyPeers || offer.gain(load) <= 0)) {
       return false;
     }
-    long promise = offer.replica() ? REPLICA_PROMISE_MILLIS : LEADERSHIP_PROMISE_MILLIS;
-    meter.expect(offer.group(), offer.rate(), offer.lead(), true, promise);
+    long expectedMillis = offer.replica() ? REPLICA_EXPECTED_MILLIS : LEADERSHIP_EXPECTED_MILLIS;
+    meter.expect(offer.group(), offer.rate(), offer.lead(), true, expectedMillis);
     return true;
   }
 }

@@ -1,93 +1,73 @@
 package io.tallyhall.cluster.placement;
 
-import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
-import io.tallyhall.cluster.wiring.Wiring;
-import io.tallyhall.replication.ReplicaHost;
-import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.platform.Timers;
 
-/** One node's part in placement, assembled. */
+/** Runs repair, splitting and balancing in turn, and less often on an idle node. */
 public final class Placement {
   /** After this long without load or change, a node looks for work less often. */
-  private static final long DROWSY_MILLIS = 5_000;
+  private static final long IDLE_AFTER_MILLIS = 5_000;
 
   private static final long IDLE_GAP_MILLIS = 2_000;
 
-  private final Wiring node;
+  private final Timers timers;
   private final PlacementSettings settings;
-  private final LocalRanges ranges;
-  private final PlacementContext context;
-  private final LeadershipTransfer handover;
+
+  private final NodeLoadMeter meter;
+  private final PeerLoads peerLoads;
+  private final Relocations relocations;
+
   private final Repairer repairer;
   private final Balancer balancer;
   private final SplitPolicy splitPolicy;
-  private long stirredMillis;
+  private long activeMillis;
   private long lookedMillis;
 
   public Placement(
-      Wiring node,
-      ReplicaHost host,
-      LocalRanges ranges,
+      Timers timers,
       NodeLoadMeter meter,
       PeerLoads peerLoads,
+      Relocations relocations,
       PlacementSettings settings,
-      int replicas) {
-    this.node = node;
-    this.stirredMillis = node.nowMillis();
+      Repairer repairer,
+      Balancer balancer,
+      SplitPolicy splitPolicy) {
+    this.timers = timers;
+    this.meter = meter;
+    this.peerLoads = peerLoads;
+    this.relocations = relocations;
+
     this.settings = settings;
-    this.ranges = ranges;
-    this.handover = new LeadershipTransfer(node, host, peerLoads);
-    FailureDetector liveness = new FailureDetector(node, peerLoads, settings.deadAfterMillis());
-    this.context =
-        new PlacementContext(
-            node,
-            host,
-            meter,
-            peerLoads,
-            liveness,
-            new Offers(node, meter, host.memory(), peerLoads),
-            new Mover(node, replicas),
-            new MoveSteps(node, host, ranges, liveness, handover, replicas),
-            new Splitter(node, host, ranges, handover));
-    this.repairer = new Repairer(node, context, replicas);
-    this.balancer = new Balancer(node, context, ranges);
-    this.splitPolicy = new SplitPolicy(node, context, ranges, settings);
+
+    this.repairer = repairer;
+    this.balancer = balancer;
+    this.splitPolicy = splitPolicy;
+    this.activeMillis = timers.nowMillis();
   }
 
-  public Mover mover() {
-    return context.mover();
-  }
-
-  public void changed(ReplicaView view) {
-    stirredMillis = node.nowMillis();
-    context.splitter().changed(view);
+  public void changed() {
+    activeMillis = timers.nowMillis();
   }
 
   /** Call a few times a second. Returns whether this node needs more places for its replicas. */
   public boolean tick(boolean draining, boolean stopping) {
-    context.liveness().tick();
-    handover.stepAsideUnless(node.clock().isKnown() && ranges.hasRoom());
-    long now = node.nowMillis();
+
+    long now = timers.nowMillis();
     if (draining
-        || context.meter().actual().applied() >= 1
-        || context.underWay() > 0
-        || !context.peerLoads().overview().gone().isEmpty()) {
-      stirredMillis = now;
+        || meter.actual().applied() >= 1
+        || relocations.underWay() > 0
+        || !peerLoads.overview().gone().isEmpty()) {
+      activeMillis = now;
     }
-    if (now - stirredMillis > DROWSY_MILLIS && now - lookedMillis < IDLE_GAP_MILLIS) {
+    if (now - activeMillis > IDLE_AFTER_MILLIS && now - lookedMillis < IDLE_GAP_MILLIS) {
       return false;
     }
     lookedMillis = now;
     boolean wanting = !stopping && repairer.tick(draining);
-    if (!stopping && node.settings().isUpToDate()) {
+    if (!stopping) {
       splitPolicy.tick();
     }
     return balancer.tick(settings.balance() && !draining && !stopping) || wanting;
-  }
-
-  /** Gives away all leadership that another node can take, then runs {@code done}. */
-  public void handOver(Runnable done) {
-    handover.beforeStop(done);
   }
 }

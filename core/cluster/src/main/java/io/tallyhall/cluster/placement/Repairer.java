@@ -1,10 +1,15 @@
 package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.Load;
-import io.tallyhall.cluster.load.PeerLoads.Neighbour;
+import io.tallyhall.cluster.load.NodeLoadMeter;
+import io.tallyhall.cluster.load.PeerLoads;
+import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
-import io.tallyhall.cluster.wiring.Wiring;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.Timers;
+import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,45 +24,72 @@ import org.slf4j.LoggerFactory;
  * clears up after abandoned moves. Any node moves its own replicas away when it drains, or when
  * they share a host or zone with another that they need not.
  */
-final class Repairer {
+public final class Repairer {
   private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);
   private static final int MOVES_AT_ONCE = 4;
 
   /** In a cluster of one zone every replica overlaps for good, so the search is not made often. */
   private static final long OVERLAP_CHECK_MILLIS = 5_000;
 
-  private final Wiring node;
-  private final PlacementContext context;
+  private final Timers timers;
+  private final AddressBook book;
+  private final LocalReplicas replicas;
+  private final ReplicaHost host;
+  private final NodeLoadMeter meter;
+  private final PeerLoads peerLoads;
+  private final FailureDetector failureDetector;
+  private final Offers offers;
+  private final MoveRequester moveRequester;
+  private final Relocations relocations;
   private final int configuredReplicas;
 
-  /** When each led group was first seen untidy with no move claiming it. */
-  private final Map<Long, Long> untidySinceMillis = new HashMap<>();
+  /** When each led group was first seen with an unfinished move that nobody claims. */
+  private final Map<Long, Long> unfinishedSinceMillis = new HashMap<>();
 
   private long nextOverlapCheckMillis = Long.MIN_VALUE;
 
-  Repairer(Wiring node, PlacementContext context, int configuredReplicas) {
-    this.node = node;
-    this.context = context;
+  public Repairer(
+      Timers timers,
+      AddressBook book,
+      LocalReplicas replicas,
+      ReplicaHost host,
+      NodeLoadMeter meter,
+      PeerLoads peerLoads,
+      FailureDetector failureDetector,
+      Offers offers,
+      MoveRequester moveRequester,
+      Relocations relocations,
+      int configuredReplicas) {
+    this.timers = timers;
+    this.book = book;
+    this.replicas = replicas;
+    this.host = host;
+    this.meter = meter;
+    this.peerLoads = peerLoads;
+    this.failureDetector = failureDetector;
+    this.offers = offers;
+    this.moveRequester = moveRequester;
+    this.relocations = relocations;
     this.configuredReplicas = configuredReplicas;
   }
 
   /** Returns whether a replica still lacks a place. */
   boolean tick(boolean draining) {
-    untidySinceMillis.keySet().removeIf(group -> !node.replicas().leads(group));
-    boolean mayLeave = draining || node.nowMillis() >= nextOverlapCheckMillis;
+    unfinishedSinceMillis.keySet().removeIf(group -> !replicas.leads(group));
+    boolean mayLeave = draining || timers.nowMillis() >= nextOverlapCheckMillis;
     if (mayLeave) {
-      nextOverlapCheckMillis = node.nowMillis() + OVERLAP_CHECK_MILLIS;
+      nextOverlapCheckMillis = timers.nowMillis() + OVERLAP_CHECK_MILLIS;
     }
     boolean wanting = false;
-    for (ReplicaView view : node.replicas().all()) {
+    for (ReplicaView view : replicas.all()) {
       if (!view.serving() && !mayLeave) {
         continue;
       }
-      if (context.isBusy(view.group()) || view.leader() == Peers.NOBODY) {
-        untidySinceMillis.remove(view.group());
-      } else if (context.underWay() < MOVES_AT_ONCE) {
-        wanting |= view.serving() && mend(view);
-        if (mayLeave && !context.isBusy(view.group()) && context.isSound(view)) {
+      if (relocations.isBusy(view.group()) || view.leader() == Peers.NOBODY) {
+        unfinishedSinceMillis.remove(view.group());
+      } else if (relocations.underWay() < MOVES_AT_ONCE) {
+        wanting |= view.serving() && repair(view);
+        if (mayLeave && !relocations.isBusy(view.group()) && relocations.isHealthy(view)) {
           wanting |= leave(view, draining);
         }
       }
@@ -65,40 +97,38 @@ final class Repairer {
     return wanting;
   }
 
-  private boolean mend(ReplicaView view) {
+  private boolean repair(ReplicaView view) {
     int voters = view.voters().size();
-    int wanted =
-        ReplicationPolicy.wanted(context.peerLoads().overview().members(), configuredReplicas);
-    Optional<Long> dead = view.voters().stream().filter(context.liveness()::isDead).findFirst();
-    boolean untidy = voters % 2 == 0 || !view.learners().isEmpty();
-    if (!untidy) {
-      untidySinceMillis.remove(view.group());
+    int wanted = ReplicationPolicy.wanted(peerLoads.overview().members(), configuredReplicas);
+    Optional<Long> dead = view.voters().stream().filter(failureDetector::isDead).findFirst();
+    boolean unfinished = voters % 2 == 0 || !view.learners().isEmpty();
+    if (!unfinished) {
+      unfinishedSinceMillis.remove(view.group());
     } else if (!isAbandoned(view.group())) {
       return false;
     }
     // The count of members may be stale or unknown, so it can add voters but never remove one.
     if (voters > configuredReplicas) {
-      context
-          .mover()
-          .start(
-              view.group(), dead.orElseGet(() -> leastUseful(view)), Peers.NOBODY, false, _ -> {});
+      moveRequester.start(
+          view.group(), dead.orElseGet(() -> leastUseful(view)), Peers.NOBODY, false, _ -> {});
     } else if (dead.isPresent() || voters < wanted || voters % 2 == 0) {
       return replace(view, dead.orElse(Peers.NOBODY));
-    } else if (untidy) {
-      context.host().remove(view.group(), view.learners().getFirst());
+    } else if (unfinished) {
+      host.remove(view.group(), view.learners().getFirst());
     }
     return false;
   }
 
   private boolean isAbandoned(long group) {
-    long now = node.nowMillis();
-    return now - untidySinceMillis.computeIfAbsent(group, _ -> now) >= MoveSteps.CLAIM_MILLIS;
+    long now = timers.nowMillis();
+    return now - unfinishedSinceMillis.computeIfAbsent(group, _ -> now)
+        >= MoveExecutor.LEASE_MILLIS;
   }
 
   private boolean replace(ReplicaView view, long dead) {
-    Optional<Neighbour> best = bestPlace(view, dead);
+    Optional<MemberLoad> best = bestPlace(view, dead);
     if (best.isEmpty() && !view.learners().isEmpty()) {
-      context.host().remove(view.group(), view.learners().getFirst());
+      host.remove(view.group(), view.learners().getFirst());
     }
     best.ifPresent(
         taker -> {
@@ -108,63 +138,64 @@ final class Repairer {
                     "Copying range {} to {}, which lacks a replica",
                     view.group(),
                     taker.member().name());
-                context.mover().start(view.group(), dead, taker.member().id(), false, _ -> {});
+                moveRequester.start(view.group(), dead, taker.member().id(), false, _ -> {});
               };
-          context.offers().make(taker.member().id(), needed(view, false), start);
+          offers.make(taker.member().id(), needed(view, false), start);
         });
     return best.isEmpty();
   }
 
   private boolean leave(ReplicaView view, boolean draining) {
-    int overlap = context.overlap(node.book().self(), view, node.self());
+    int overlap = relocations.overlap(book.self(), view, book.selfId());
     if (!draining && overlap == 0) {
       return false;
     }
-    Optional<Neighbour> best =
-        bestPlace(view, node.self())
+    Optional<MemberLoad> best =
+        bestPlace(view, book.selfId())
             .filter(
-                taker -> draining || context.overlap(taker.member(), view, node.self()) < overlap);
+                taker ->
+                    draining || relocations.overlap(taker.member(), view, book.selfId()) < overlap);
     best.ifPresent(
         taker ->
-            context.moveAway(
+            relocations.moveAway(
                 taker.member().id(),
                 needed(view, view.serving()),
-                () -> nextOverlapCheckMillis = node.nowMillis()));
+                () -> nextOverlapCheckMillis = timers.nowMillis()));
     return draining && best.isEmpty();
   }
 
   private Offers.Offer needed(ReplicaView view, boolean lead) {
-    double rate = context.meter().rate(view.group());
-    long bytes = context.host().memory().bytesOf(view.group());
+    double rate = meter.rate(view.group());
+    long bytes = host.memory().bytesOf(view.group());
     return new Offers.Offer(view.group(), rate, bytes, lead, true, true, Load.NONE, 0);
   }
 
   /** The least overlap with the voters that stay; then a copy already begun; then the lightest. */
-  private Optional<Neighbour> bestPlace(ReplicaView view, long leaving) {
-    return context.offers().takers().stream()
+  private Optional<MemberLoad> bestPlace(ReplicaView view, long leaving) {
+    return offers.takers().stream()
         .filter(taker -> !view.voters().contains(taker.member().id()))
         .min(
-            Comparator.<Neighbour>comparingInt(
-                    taker -> context.overlap(taker.member(), view, leaving))
+            Comparator.<MemberLoad>comparingInt(
+                    taker -> relocations.overlap(taker.member(), view, leaving))
                 .thenComparing(taker -> !view.learners().contains(taker.member().id()))
                 .thenComparingDouble(taker -> taker.load().appliedWeight()));
   }
 
   /** One that takes no load, or else overlaps most; never this leader, if there is a choice. */
   private long leastUseful(ReplicaView view) {
-    Map<Long, Neighbour> neighbours = context.peerLoads().all();
+    Map<Long, MemberLoad> nearby = peerLoads.all();
     ToLongFunction<Long> uselessness =
         id -> {
-          Neighbour voter = neighbours.get(id);
+          MemberLoad voter = nearby.get(id);
           if (voter == null) {
             return Long.MAX_VALUE;
           }
           return voter.load().open()
-              ? context.overlap(voter.member(), view, id)
+              ? relocations.overlap(voter.member(), view, id)
               : Integer.MAX_VALUE;
         };
     return view.voters().stream()
-        .filter(id -> id != node.self())
+        .filter(id -> id != book.selfId())
         .max(Comparator.comparingLong(uselessness))
         .orElseThrow();
   }

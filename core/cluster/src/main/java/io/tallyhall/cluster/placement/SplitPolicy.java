@@ -2,11 +2,16 @@ package io.tallyhall.cluster.placement;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
+import io.tallyhall.cluster.load.NodeLoadMeter;
+import io.tallyhall.cluster.load.PeerLoads;
+import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
-import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.LedRange;
+import io.tallyhall.replication.ReplicaHost;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,40 +20,49 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a led range is split unasked. A range may carry about a third of a mean node's load,
- * which is fine enough to balance with and no finer, since ranges never merge. A hot workspace gets
- * ranges of its own.
+ * Decides when a led range is split automatically. A range may carry about a third of a mean node's
+ * load, which is fine enough to balance with and no finer, since ranges never merge. A hot
+ * workspace gets ranges of its own.
  */
-final class SplitPolicy {
+public final class SplitPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(SplitPolicy.class);
   private static final double SHARE_OF_MEAN = 0.35;
 
   /** Pieces are cut to this part of the limit, so that noise does not split them again. */
   private static final double HEADROOM = 0.8;
 
-  /** Growth of the mean by this factor means that load is setting in, and the figures lag. */
+  /**
+   * Growth of the mean by this factor means that load is setting in, and the measured rates lag.
+   */
   private static final double RISE = 1.2;
 
   private static final long RISE_MILLIS = 2_000;
 
   /** Meanwhile only a range this many times over the limit is split, and coarsely. */
-  private static final double UNMISTAKABLE = 3;
+  private static final double CLEAR_EXCESS = 3;
 
   private static final double OVERLOAD = 1.1;
-  private static final long PATIENCE_MILLIS = 750;
+  private static final long TRIGGER_DELAY_MILLIS = 750;
   private static final long SIZE_CHECK_MILLIS = 2_000;
 
   /** Keeps a range's accounts small enough to move to another node, and to copy in memory. */
   private static final int RANGES_PER_STATE_BUDGET = 8;
 
-  /** Every usage read asks every slice, so only a rate that threatens a node justifies more. */
+  /**
+   * Every usage read asks every slice, so only a rate that could saturate a node justifies more.
+   */
   private static final int USUAL_MOST_WAYS = 64;
 
   private static final int USUAL_MOST_LED = 64;
-  private static final double THREATENING_RATE = 20_000;
+  private static final double SATURATING_RATE = 20_000;
 
-  private final Wiring node;
-  private final PlacementContext context;
+  private final Timers timers;
+  private final LocalReplicas replicas;
+  private final SharedSettingsCache sharedSettings;
+  private final ReplicaHost host;
+  private final NodeLoadMeter meter;
+  private final PeerLoads peerLoads;
+  private final Splitter splitter;
   private final LocalRanges ranges;
   private final PlacementSettings settings;
   private final Map<Long, Long> hotSinceMillis = new HashMap<>();
@@ -56,36 +70,52 @@ final class SplitPolicy {
   private double calmMean;
   private long risingUntilMillis = Long.MIN_VALUE;
 
-  SplitPolicy(
-      Wiring node, PlacementContext context, LocalRanges ranges, PlacementSettings settings) {
-    this.node = node;
-    this.context = context;
+  public SplitPolicy(
+      Timers timers,
+      LocalReplicas replicas,
+      SharedSettingsCache sharedSettings,
+      ReplicaHost host,
+      NodeLoadMeter meter,
+      PeerLoads peerLoads,
+      Splitter splitter,
+      LocalRanges ranges,
+      PlacementSettings settings) {
+    this.timers = timers;
+    this.replicas = replicas;
+    this.sharedSettings = sharedSettings;
+    this.host = host;
+    this.meter = meter;
+    this.peerLoads = peerLoads;
+    this.splitter = splitter;
     this.ranges = ranges;
     this.settings = settings;
-    this.nextSizeCheckMillis = node.nowMillis();
+    this.nextSizeCheckMillis = timers.nowMillis();
   }
 
   void tick() {
-    long now = node.nowMillis();
+    if (!sharedSettings.isUpToDate()) {
+      return;
+    }
+    long now = timers.nowMillis();
     boolean checkSize = now >= nextSizeCheckMillis;
     nextSizeCheckMillis = checkSize ? now + SIZE_CHECK_MILLIS : nextSizeCheckMillis;
-    Load own = context.meter().actual();
-    double mean = context.peerLoads().meanLed(own);
+    Load own = meter.actual();
+    double mean = peerLoads.meanLed(own);
     if (mean > RISE * calmMean) {
       risingUntilMillis = now + RISE_MILLIS;
     }
     calmMean = mean > RISE * calmMean ? mean : Math.min(calmMean, mean);
-    hotSinceMillis.keySet().removeIf(group -> !node.replicas().leads(group));
-    for (RangeDescriptor range : node.replicas().led()) {
+    hotSinceMillis.keySet().removeIf(group -> !replicas.leads(group));
+    for (RangeDescriptor range : replicas.led()) {
       LedRange led = ranges.led(range.group());
       if (led != null
-          && !context.splitter().isSplitting(range.group())
-          && !node.settings().isPinned(range.bounds())) {
+          && !splitter.isSplitting(range.group())
+          && !sharedSettings.isPinned(range.bounds())) {
         checkLoad(range, led, own, mean);
         if (checkSize && ranges.bytesWithin(range.bounds()) > settings.maxRangeBytes()) {
           split(range, bySize(range.bounds()), "size");
         } else if (checkSize) {
-          long most = context.host().memory().use().budgetBytes() / RANGES_PER_STATE_BUDGET;
+          long most = host.memory().use().budgetBytes() / RANGES_PER_STATE_BUDGET;
           led.accountsMidpoint(most).ifPresent(home -> split(range, List.of(home), "accounts"));
         }
       }
@@ -93,27 +123,27 @@ final class SplitPolicy {
   }
 
   private void checkLoad(RangeDescriptor range, LedRange led, Load own, double mean) {
-    long now = node.nowMillis();
-    double rate = Math.min(led.requestsPerSecond(), context.meter().rate(range.group()));
+    long now = timers.nowMillis();
+    double rate = Math.min(led.requestsPerSecond(), meter.rate(range.group()));
     boolean rising = now < risingUntilMillis;
     // While load sets in, the mean lags behind; this node's other ranges are a fresher measure.
     double share = rising ? Math.max(mean, own.led() - rate) : mean;
     double limit = Math.max(settings.minSplitRate(), SHARE_OF_MEAN * share);
-    limit = own.leaders() < USUAL_MOST_LED ? limit : Math.max(limit, THREATENING_RATE);
-    // Callers that resend inflate a rate for a second or two, and a split is for ever.
+    limit = own.leaders() < USUAL_MOST_LED ? limit : Math.max(limit, SATURATING_RATE);
+    // Callers that resend inflate a rate for a second or two, and a split cannot be undone.
     boolean over =
-        rate > UNMISTAKABLE * limit
-            || (!rising && rate > limit && !context.meter().isSurging(range.group()));
-    if (!over || context.peerLoads().overview().members() == 1) {
+        rate > CLEAR_EXCESS * limit || (!rising && rate > limit && !meter.isSurging(range.group()));
+    if (!over || peerLoads.overview().members() == 1) {
       hotSinceMillis.remove(range.group());
-    } else if (now - hotSinceMillis.computeIfAbsent(range.group(), _ -> now) >= PATIENCE_MILLIS) {
+    } else if (now - hotSinceMillis.computeIfAbsent(range.group(), _ -> now)
+        >= TRIGGER_DELAY_MILLIS) {
       boolean inTheWay = own.led() > OVERLOAD * mean || rate > 2 * limit;
       split(range, byLoad(range.bounds(), led, rising ? 2 * limit : limit, inTheWay), "load");
     }
   }
 
   private void split(RangeDescriptor range, List<Position> points, String cause) {
-    if (context.splitter().split(range, points)) {
+    if (splitter.split(range, points)) {
       hotSinceMillis.remove(range.group());
       LOG.debug("Splitting range {} for its {}, at {} points", range.group(), cause, points.size());
     }
@@ -140,7 +170,7 @@ final class SplitPolicy {
     int ways = 1;
     while (rate / ways > HEADROOM * limit
         && ways < USUAL_MOST_WAYS
-        && (2 * ways <= width * USUAL_MOST_WAYS || rate / ways > THREATENING_RATE)) {
+        && (2 * ways <= width * USUAL_MOST_WAYS || rate / ways > SATURATING_RATE)) {
       ways *= 2;
     }
     return ways;

@@ -3,10 +3,12 @@ package io.tallyhall.cluster.placement;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.load.LocalRanges;
+import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
-import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
@@ -16,27 +18,27 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** Splits the ranges that this node leads, and deals out the slices' leadership afterwards. */
+/** Splits the ranges that this node leads, and spreads the slices' leadership afterwards. */
 public final class Splitter {
   /**
    * Asks a range's leader to split it. The reply says what that node knows of the range's bounds.
    *
    * @param stalled the workspace whose new ranges answer {@code moving} for {@code stallMillis}
    */
-  public record Order(
+  public record SplitRequest(
       long group, Bounds bounds, List<Position> points, Position stalled, long stallMillis) {}
 
   /** The answer to an order; {@code noMemory} if the range's nodes cannot take more replicas. */
-  public record Receipt(RangePage page, boolean noMemory) {}
+  public record SplitReply(RangePage page, boolean noMemory) {}
 
-  public static final RpcMethod<Order, Receipt> SPLIT =
-      new RpcMethod<>("split", Order.class, Receipt.class);
+  public static final RpcMethod<SplitRequest, SplitReply> SPLIT =
+      new RpcMethod<>("split", SplitRequest.class, SplitReply.class);
 
-  private static final long PATIENCE_MILLIS = 5_000;
+  private static final long TIMEOUT_MILLIS = 5_000;
 
-  private record Proposed(Order order, long untilMillis) {}
+  private record Proposed(SplitRequest order, long untilMillis) {}
 
-  private final Wiring node;
+  private final Timers timers;
   private final ReplicaHost host;
   private final LocalRanges ranges;
   private final LeadershipTransfer handover;
@@ -46,35 +48,38 @@ public final class Splitter {
 
   private final Set<Long> stalled = new HashSet<>();
 
-  Splitter(Wiring node, ReplicaHost host, LocalRanges ranges, LeadershipTransfer handover) {
-    this.node = node;
+  public Splitter(
+      Timers timers,
+      RpcEndpoint rpc,
+      RouteCache routes,
+      ReplicaHost host,
+      LocalRanges ranges,
+      LeadershipTransfer handover) {
+    this.timers = timers;
     this.host = host;
     this.ranges = ranges;
     this.handover = handover;
-    node.calls()
-        .serve(
-            SPLIT,
-            order -> {
-              boolean noMemory = !propose(order) && lacksMemory(order);
-              return new Receipt(
-                  node.routes()
-                      .page(
-                          node.routes().within(order.bounds(), 2 * ReplicaHost.MAX_SPLIT_CHILDREN)),
-                  noMemory);
-            });
+    rpc.serve(
+        SPLIT,
+        order -> {
+          boolean noMemory = !propose(order) && lacksMemory(order);
+          return new SplitReply(
+              routes.page(routes.within(order.bounds(), 2 * ReplicaHost.MAX_SPLIT_CHILDREN)),
+              noMemory);
+        });
   }
 
   boolean split(RangeDescriptor range, List<Position> points) {
-    return propose(new Order(range.group(), range.bounds(), points, Position.MIN, 0));
+    return propose(new SplitRequest(range.group(), range.bounds(), points, Position.MIN, 0));
   }
 
   boolean isSplitting(long group) {
-    proposed.values().removeIf(split -> split.untilMillis() < node.nowMillis());
+    proposed.values().removeIf(split -> split.untilMillis() < timers.nowMillis());
     return stalled.contains(group)
         || proposed.values().stream().anyMatch(split -> split.order().group() == group);
   }
 
-  void changed(ReplicaView view) {
+  public void changed(ReplicaView view) {
     Bounds bounds = view.bounds();
     Proposed split = bounds == null ? null : proposed.get(bounds.first());
     if (split == null
@@ -84,35 +89,35 @@ public final class Splitter {
       return;
     }
     proposed.remove(bounds.first());
-    Order order = split.order();
+    SplitRequest order = split.order();
     LedRange led = ranges.led(view.group());
     if (!SplitPoints.isSlice(bounds) || led == null) {
       return;
     }
     boolean whole = bounds.equals(Bounds.ofWorkspace(bounds.first()));
-    Runnable deal = whole ? () -> {} : () -> handover.deal(view);
+    Runnable spread = whole ? () -> {} : () -> handover.assignChild(view);
     if (order.stallMillis() > 0 && bounds.first().workspace() == order.stalled().workspace()) {
       led.stall(order.stallMillis());
       stalled.add(view.group());
-      node.after(
+      timers.after(
           order.stallMillis(),
           () -> {
             stalled.remove(view.group());
-            deal.run();
+            spread.run();
           });
     } else {
-      deal.run();
+      spread.run();
     }
   }
 
-  private boolean lacksMemory(Order order) {
+  private boolean lacksMemory(SplitRequest order) {
     ReplicaView view = host.view(order.group());
     Bounds bounds = view == null || !view.serving() ? null : view.bounds();
     int children = bounds == null ? 0 : SplitPoints.inside(bounds, order.points()).size();
     return children > 0 && !host.memory().fitsSplit(order.group(), children);
   }
 
-  private boolean propose(Order order) {
+  private boolean propose(SplitRequest order) {
     ReplicaView view = host.view(order.group());
     Bounds bounds = view == null ? null : view.bounds();
     List<Position> points = bounds == null ? List.of() : SplitPoints.inside(bounds, order.points());
@@ -121,8 +126,8 @@ public final class Splitter {
     }
     Proposed split =
         new Proposed(
-            new Order(order.group(), bounds, points, order.stalled(), order.stallMillis()),
-            node.nowMillis() + PATIENCE_MILLIS);
+            new SplitRequest(order.group(), bounds, points, order.stalled(), order.stallMillis()),
+            timers.nowMillis() + TIMEOUT_MILLIS);
     proposed.put(bounds.first(), split);
     points.forEach(point -> proposed.put(point, split));
     return true;

@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** This node's replicas as last reported, and its companions: the nodes it shares a group with. */
+/** This node's replicas as last reported, and its peers: the nodes it shares a group with. */
 public final class LocalReplicas {
   private final long self;
   private final Map<Long, ReplicaView> views = new LinkedHashMap<>();

@@ -7,7 +7,6 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Route;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.Millis;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaHost;
@@ -44,7 +43,7 @@ public final class RouteCache {
     this.replicas = replicas;
   }
 
-  /** A replica here has the last word on its own term's leader, even if that is nobody. */
+  /** Within its term, a local replica's view of the leader wins, even if it knows of none. */
   public void observe(ReplicaView view) {
     RangeDescriptor range = RangeDescriptor.of(view);
     if (range != null) {
@@ -122,7 +121,7 @@ public final class RouteCache {
   private void confirm(RangeDescriptor range, boolean replace) {
     Hint hint = Objects.requireNonNullElseGet(hints.remove(range.group()), Hint::new);
     hints.put(range.group(), hint);
-    hint.confirmedMillis = Millis.now(clock);
+    hint.confirmedMillis = clock.monotonicMillis();
     if (replace) {
       index.put(range);
       hint.route = null;

@@ -7,7 +7,7 @@ import io.tallyhall.cluster.admin.AdminReply.Advice;
 import io.tallyhall.cluster.admin.AdminReply.Health;
 import io.tallyhall.cluster.admin.AdminReply.Wait;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
-import io.tallyhall.cluster.directory.DirectoryProtocol.Stuck;
+import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.RangeDescriptor;
@@ -18,8 +18,8 @@ import org.junit.jupiter.api.Test;
 /** Node 1 is down in every case. */
 class DiagnosisTest {
   private static final long RANGE = 7;
-  private static final Stuck LEADERLESS = stuck(ReplicaView.Wait.LEADER, false);
-  private static final Stuck WAITS_FOR_1 = stuck(ReplicaView.Wait.PEERS, false, 1L);
+  private static final StuckReplica LEADERLESS = stuck(ReplicaView.Wait.LEADER, false);
+  private static final StuckReplica WAITS_FOR_1 = stuck(ReplicaView.Wait.PEERS, false, 1L);
 
   private final HealthCheck healthCheck = new HealthCheck(node -> "n" + node);
 
@@ -66,11 +66,11 @@ class DiagnosisTest {
     assertThat(health.unavailable()).singleElement().matches(wait -> wait.vouch() == null);
   }
 
-  private static Stuck stuck(ReplicaView.Wait wait, boolean damaged, Long... unheard) {
-    return new Stuck(RANGE, wait, List.of(unheard), damaged, null);
+  private static StuckReplica stuck(ReplicaView.Wait wait, boolean damaged, Long... unheard) {
+    return new StuckReplica(RANGE, wait, List.of(unheard), damaged, null);
   }
 
-  private void up(long node, Stuck stuck) {
+  private void up(long node, StuckReplica stuck) {
     var member = new Member(node, 1, "n" + node, "", "", "", "", "", 0, 0);
     healthCheck.up(node, new Report(member, Load.NONE, List.of(), List.of(stuck), List.of(), true));
   }

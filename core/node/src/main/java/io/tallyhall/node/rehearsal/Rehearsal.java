@@ -47,7 +47,7 @@ public final class Rehearsal {
   /** What was reached: how often each status was answered, and each admin call's reply. */
   public record Outcome(Map<Status, Integer> answers, List<AdminReply> replies) {}
 
-  private final RehearsalCluster stage;
+  private final RehearsalCluster cluster;
   private final RandomGenerator random;
   private final BooleanSupplier hasTime;
   private final Outcome outcome = new Outcome(new TreeMap<>(), new ArrayList<>());
@@ -55,8 +55,8 @@ public final class Rehearsal {
   private int keys;
   private long timeoutMs = TIMEOUT_MS;
 
-  private Rehearsal(RehearsalCluster stage, RandomGenerator random, BooleanSupplier hasTime) {
-    this.stage = stage;
+  private Rehearsal(RehearsalCluster cluster, RandomGenerator random, BooleanSupplier hasTime) {
+    this.cluster = cluster;
     this.random = random;
     this.hasTime = hasTime;
   }
@@ -64,15 +64,15 @@ public final class Rehearsal {
   /** Always the same run, which ends early once {@code hasTime} is false. */
   public static Outcome run(BooleanSupplier hasTime) throws IOException {
     RandomGenerator random = new SplittableRandom(1);
-    try (RehearsalCluster stage = new RehearsalCluster(random)) {
-      return new Rehearsal(stage, random, hasTime).play();
+    try (RehearsalCluster cluster = new RehearsalCluster(random)) {
+      return new Rehearsal(cluster, random, hasTime).play();
     }
   }
 
   /** Ordinary load comes first: the JVM notes which way a branch goes only once a method is hot. */
   private Outcome play() {
-    while (!stage.isReady() && goesOn()) {
-      stage.step(STEP_MILLIS);
+    while (!cluster.isReady() && goesOn()) {
+      cluster.step(STEP_MILLIS);
     }
     for (String workspace : new LinkedHashSet<>(WORKSPACES)) {
       long size = workspace.equals(SCARCE) ? 400_000 : 1L << 50;
@@ -109,7 +109,7 @@ public final class Rehearsal {
 
   private @Nullable AdminReply admin(AdminRequest request) {
     List<AdminReply> replies = new ArrayList<>();
-    stage.node(RehearsalCluster.NAMES.getFirst()).admin(request, replies::add);
+    cluster.node(RehearsalCluster.NAMES.getFirst()).admin(request, replies::add);
     while (replies.isEmpty() && goesOn()) {
       stepUnderLoad();
     }
@@ -140,7 +140,7 @@ public final class Rehearsal {
     for (int i = 0; i < CALLS_PER_STEP; i++) {
       call(WORKSPACES.get(random.nextInt(WORKSPACES.size())), "key-" + keys++);
     }
-    stage.step(STEP_MILLIS);
+    cluster.step(STEP_MILLIS);
   }
 
   private void call(String workspace, String key) {
@@ -176,12 +176,12 @@ public final class Rehearsal {
 
   /** Sometimes while the first call is in flight, and sometimes after its hold has expired. */
   private void later(Request request) {
-    stage.after(
+    cluster.after(
         TimeUnit.MILLISECONDS.toNanos(random.nextLong(SHORT_TTL_MS * 5 / 4)), () -> send(request));
   }
 
   private void send(Request request) {
-    stage
+    cluster
         .client()
         .send(
             request,

@@ -123,14 +123,14 @@ final class RehearsalCluster implements Scheduler, AutoCloseable {
   }
 
   /** Goes through the wire format both ways, since its rare answers need warming too. */
-  private void carry(String address, long id, long budgetMs, Request request, Position position) {
+  private void carry(String address, long id, long timeoutMs, Request request, Position position) {
     FrameWriter frames = new FrameWriter();
-    frames.request(id, budgetMs, request);
+    frames.request(id, timeoutMs, request);
     Frames.RequestHandler server =
         new Frames.RequestHandler() {
           @Override
-          public void request(long id, long budgetMs, Request decoded) {
-            long deadline = nanos() + TimeUnit.MILLISECONDS.toNanos(budgetMs);
+          public void request(long id, long timeoutMs, Request decoded) {
+            long deadline = nanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
             inTransit.add(
                 () ->
                     node(address)

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class FoundingTest {
+class BootstrapTest {
   @ParameterizedTest
   @CsvSource({"1,3,1", "2,3,1", "3,3,3", "4,5,3", "7,5,5"})
   void foundersShareTheKeyspaceAndItsLeadership(int size, int configured, int voters) {
@@ -27,7 +27,7 @@ class FoundingTest {
   }
 
   @Test
-  void replicasLieInDifferentZonesAndEachNodeHasFewCompanions() {
+  void replicasLieInDifferentZonesAndEachNodeHasFewPeers() {
     TestCluster cluster = new TestCluster().plan(36);
     for (int i = 0; i < 36; i++) {
       cluster.nodes.get(i).zone = "zone" + i / 12;
@@ -39,8 +39,7 @@ class FoundingTest {
         .allMatch(
             range ->
                 range.replicas().stream().map(n -> cluster.node(n).zone).distinct().count() == 3);
-    assertThat(cluster.nodes)
-        .allMatch(node -> node.cluster.wiring().replicas().peers().size() <= 4);
+    assertThat(cluster.nodes).allMatch(node -> node.cluster.replicas().peers().size() <= 4);
   }
 
   @Test

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.function.BiConsumer;
 
 /** Joins steps that end later. */
-final class Steps {
-  private Steps() {}
+final class AsyncSteps {
+  private AsyncSteps() {}
 
   /** Starts a step for every item at once. Each runs what it is given when it has ended. */
   static <T> void forAll(List<T> items, BiConsumer<T, Runnable> step, Runnable done) {

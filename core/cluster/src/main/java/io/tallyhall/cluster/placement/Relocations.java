@@ -1,51 +1,62 @@
 package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.NodeLoadMeter;
-import io.tallyhall.cluster.load.PeerLoads;
+import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
-import io.tallyhall.cluster.wiring.Wiring;
-import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
 
-/** What repair and balancing both work with, and the questions that both ask. */
-record PlacementContext(
-    Wiring node,
-    ReplicaHost host,
-    NodeLoadMeter meter,
-    PeerLoads peerLoads,
-    FailureDetector liveness,
-    Offers offers,
-    Mover mover,
-    MoveSteps steps,
-    Splitter splitter) {
-  private static final long LONGEST_PROMISE_MILLIS = 15 * 60_000;
+/** The offers, moves and splits under way on this node, as repair and balancing both see them. */
+public final class Relocations {
+  private static final long LONGEST_MOVE_MILLIS = 15 * 60_000;
+
+  private final AddressBook book;
+  private final NodeLoadMeter meter;
+  private final Offers offers;
+  private final MoveRequester moveRequester;
+  private final MoveExecutor moveExecutor;
+  private final Splitter splitter;
+
+  public Relocations(
+      AddressBook book,
+      NodeLoadMeter meter,
+      Offers offers,
+      MoveRequester moveRequester,
+      MoveExecutor moveExecutor,
+      Splitter splitter) {
+    this.book = book;
+    this.meter = meter;
+    this.offers = offers;
+    this.moveRequester = moveRequester;
+    this.moveExecutor = moveExecutor;
+    this.splitter = splitter;
+  }
 
   /** Offers and moves that this node has started. */
   int underWay() {
-    return offers.count() + mover.count();
+    return offers.count() + moveRequester.count();
   }
 
   boolean isBusy(long group) {
     return offers.isOffered(group)
-        || mover.isMoving(group)
-        || steps.isClaimed(group)
+        || moveRequester.isMoving(group)
+        || moveExecutor.isLeased(group)
         || splitter.isSplitting(group);
   }
 
   /** This node votes, and the group has a leader, no move half done and no voter silent. */
-  boolean isSound(ReplicaView view) {
+  boolean isHealthy(ReplicaView view) {
     return view.waitsFor() == ReplicaView.Wait.NOTHING
-        && view.voters().contains(node.self())
+        && view.voters().contains(book.selfId())
         && view.learners().isEmpty()
         && view.voters().size() % 2 == 1
-        && view.voters().stream().allMatch(node.book()::isReachable);
+        && view.voters().stream().allMatch(book::isReachable);
   }
 
   /** The member's overlap with the group's voters, leaving one of them out. */
   int overlap(Member member, ReplicaView view, long leaving) {
     return ReplicationPolicy.overlap(
-        member, node.book().members(view.voters().stream().filter(id -> id != leaving).toList()));
+        member, book.members(view.voters().stream().filter(id -> id != leaving).toList()));
   }
 
   /** Offers this node's replica, and moves it if the offer is accepted. */
@@ -54,10 +65,10 @@ record PlacementContext(
         taker,
         offer,
         () -> {
-          meter.expect(offer.group(), offer.rate(), false, false, LONGEST_PROMISE_MILLIS);
-          mover.start(
+          meter.expect(offer.group(), offer.rate(), false, false, LONGEST_MOVE_MILLIS);
+          moveRequester.start(
               offer.group(),
-              node.self(),
+              book.selfId(),
               taker,
               offer.lead(),
               state -> {

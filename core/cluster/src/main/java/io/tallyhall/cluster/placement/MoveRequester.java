@@ -1,27 +1,32 @@
 package io.tallyhall.cluster.placement;
 
+import io.tallyhall.cluster.messaging.RouteFinder;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.routes.RangeDescriptor;
-import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaHost;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The wanting side of a {@link Move}: repeats it to whoever leads the group, until it ends. */
-public final class Mover {
-  private static final Logger LOG = LoggerFactory.getLogger(Mover.class);
+/** The requesting side of a {@link Move}: repeats it to whoever leads the group, until it ends. */
+public final class MoveRequester {
+  private static final Logger LOG = LoggerFactory.getLogger(MoveRequester.class);
   private static final long QUICK_PAUSE_MILLIS = 15;
   private static final long SLOW_PAUSE_MILLIS = 200;
   private static final long CALL_TIMEOUT_MILLIS = 500;
-  private static final long DESTINATION_PATIENCE_MILLIS = 5_000;
+  private static final long DESTINATION_TIMEOUT_MILLIS = 5_000;
   private static final long LONGEST_MOVE_MILLIS = 15 * 60_000;
 
   /** Two moves could otherwise pass the leadership to and fro for ever. */
-  private static final long HANDOVER_PATIENCE_MILLIS = 2_000;
+  private static final long HANDOVER_TIMEOUT_MILLIS = 2_000;
 
   private static final class Job {
     final Move move;
@@ -47,13 +52,30 @@ public final class Mover {
     }
   }
 
-  private final Wiring node;
+  private final Timers timers;
+  private final RandomGenerator random;
+  private final AddressBook book;
+  private final RpcEndpoint rpc;
+  private final RouteCache routes;
+  private final RouteFinder finder;
   private final Map<Long, Job> jobs = new LinkedHashMap<>();
   private final int configuredReplicas;
 
-  Mover(Wiring node, int configuredReplicas) {
+  public MoveRequester(
+      Timers timers,
+      RandomGenerator random,
+      AddressBook book,
+      RpcEndpoint rpc,
+      RouteCache routes,
+      RouteFinder finder,
+      int configuredReplicas) {
     this.configuredReplicas = configuredReplicas;
-    this.node = node;
+    this.timers = timers;
+    this.random = random;
+    this.book = book;
+    this.rpc = rpc;
+    this.routes = routes;
+    this.finder = finder;
   }
 
   /** An operator's move, which waits for any other move of the group. */
@@ -63,7 +85,7 @@ public final class Mover {
 
   /** Placement's own move, which gives way to any other. */
   void start(long group, long from, long to, boolean lead, Consumer<Move.State> done) {
-    run(new Move(node.environment().random().nextLong(), group, from, to, lead, 0), false, done);
+    run(new Move(random.nextLong(), group, from, to, lead, 0), false, done);
   }
 
   /** A move that waits its turn does not count: it may be waiting for a repair. */
@@ -76,62 +98,60 @@ public final class Mover {
   }
 
   private void run(Move move, boolean waitsItsTurn, Consumer<Move.State> done) {
-    RangeDescriptor range = node.routes().get(move.group());
+    RangeDescriptor range = routes.get(move.group());
     int voters = range == null ? configuredReplicas : range.voters().size();
     int votersToKeep = Math.min(configuredReplicas, voters % 2 == 0 ? voters + 1 : voters);
-    Job job = new Job(move, waitsItsTurn, votersToKeep, node.nowMillis(), done);
+    Job job = new Job(move, waitsItsTurn, votersToKeep, timers.nowMillis(), done);
     jobs.put(move.id(), job);
     repeat(job);
   }
 
   private void repeat(Job job) {
     Move move = job.move;
-    RangeDescriptor range = node.routes().get(move.group());
-    long age = node.nowMillis() - job.startedMillis;
-    boolean deserted = false;
+    RangeDescriptor range = routes.get(move.group());
+    long age = timers.nowMillis() - job.startedMillis;
+    boolean destinationSilent = false;
     if (move.to() != Peers.NOBODY) {
-      node.calls().probe(move.to(), CALL_TIMEOUT_MILLIS);
-      deserted = Math.min(age, node.book().silenceMillis(move.to())) > DESTINATION_PATIENCE_MILLIS;
+      rpc.probe(move.to(), CALL_TIMEOUT_MILLIS);
+      destinationSilent = Math.min(age, book.silenceMillis(move.to())) > DESTINATION_TIMEOUT_MILLIS;
     }
-    if (range == null || deserted || age > LONGEST_MOVE_MILLIS) {
+    if (range == null || destinationSilent || age > LONGEST_MOVE_MILLIS) {
       end(job, Move.State.ABANDONED);
       return;
     }
     if (job.blocked
         || range.voters().contains(move.from())
         || !range.voters().contains(move.to())) {
-      job.unfinishedMillis = node.nowMillis();
-    } else if (node.nowMillis() - job.unfinishedMillis
-        > HANDOVER_PATIENCE_MILLIS + move.stallMillis()) {
+      job.unfinishedMillis = timers.nowMillis();
+    } else if (timers.nowMillis() - job.unfinishedMillis
+        > HANDOVER_TIMEOUT_MILLIS + move.stallMillis()) {
       end(job, move.from() == Peers.NOBODY ? Move.State.ABANDONED : Move.State.DONE);
       return;
     }
-    node.calls()
-        .call(
-            range.contact(node.book(), node.environment().random()),
-            MoveSteps.STEP,
-            new Move.Order(move, node.book().members(List.of(move.to())), job.votersToKeep),
-            CALL_TIMEOUT_MILLIS,
-            progress -> {
-              Move.State state = progress == null ? Move.State.UNDER_WAY : progress.state();
-              if (progress != null) {
-                node.routes().learn(progress.page());
-                job.blocked = state == Move.State.BLOCKED;
-              }
-              if (state == Move.State.UNDER_WAY
-                  || (state == Move.State.BLOCKED && job.waitsItsTurn)) {
-                refreshIfStale(range, age);
-                node.after(
-                    Math.clamp(age / 20, QUICK_PAUSE_MILLIS, SLOW_PAUSE_MILLIS), () -> repeat(job));
-              } else {
-                end(job, state);
-              }
-            });
+    rpc.call(
+        range.contact(book, random),
+        MoveExecutor.STEP,
+        new Move.StepRequest(move, book.members(List.of(move.to())), job.votersToKeep),
+        CALL_TIMEOUT_MILLIS,
+        progress -> {
+          Move.State state = progress == null ? Move.State.UNDER_WAY : progress.state();
+          if (progress != null) {
+            routes.learn(progress.page());
+            job.blocked = state == Move.State.BLOCKED;
+          }
+          if (state == Move.State.UNDER_WAY || (state == Move.State.BLOCKED && job.waitsItsTurn)) {
+            refreshIfStale(range, age);
+            timers.after(
+                Math.clamp(age / 20, QUICK_PAUSE_MILLIS, SLOW_PAUSE_MILLIS), () -> repeat(job));
+          } else {
+            end(job, state);
+          }
+        });
   }
 
   private void refreshIfStale(RangeDescriptor range, long ageMillis) {
     if (ageMillis > CALL_TIMEOUT_MILLIS && range.group() != ReplicaHost.DIRECTORY) {
-      node.finder().route(range.bounds().first());
+      finder.route(range.bounds().first());
     }
   }
 
@@ -142,10 +162,10 @@ public final class Mover {
     LOG.debug(
         "Move of range {} from {} to {}: {} after {} ms",
         move.group(),
-        node.nameOf(move.from()),
-        node.nameOf(move.to()),
+        book.nameOf(move.from()),
+        book.nameOf(move.to()),
         state,
-        node.nowMillis() - job.startedMillis);
+        timers.nowMillis() - job.startedMillis);
     job.done.accept(state);
   }
 }

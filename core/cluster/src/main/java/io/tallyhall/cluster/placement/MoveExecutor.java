@@ -3,9 +3,12 @@ package io.tallyhall.cluster.placement;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.load.LocalRanges;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
-import io.tallyhall.cluster.wiring.Wiring;
+import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
@@ -16,64 +19,69 @@ import java.util.Map;
  * The leader's side of a {@link Move}: add a learner, wait for its copy, promote it, hand over
  * leadership, remove the old voter. Each repetition of the move takes at most one step.
  */
-final class MoveSteps {
-  static final RpcMethod<Move.Order, Move.Progress> STEP =
-      new RpcMethod<>("move", Move.Order.class, Move.Progress.class);
+public final class MoveExecutor {
+  static final RpcMethod<Move.StepRequest, Move.Progress> STEP =
+      new RpcMethod<>("move", Move.StepRequest.class, Move.Progress.class);
 
   /** A move that is not repeated for this long has lost the node that wanted it. */
-  static final long CLAIM_MILLIS = 1_500;
+  static final long LEASE_MILLIS = 1_500;
 
   private record Copy(boolean complete) {}
 
   private static final RpcMethod<Move, Copy> HAS_COPY =
       new RpcMethod<>("has-copy", Move.class, Copy.class);
 
-  private static final class Claim {
+  private static final class Lease {
     final long move;
     long renewedMillis;
     long stalledUntilMillis = Long.MIN_VALUE;
 
-    Claim(long move) {
+    Lease(long move) {
       this.move = move;
     }
   }
 
-  private final Wiring node;
+  private final Timers timers;
+  private final AddressBook book;
+  private final RpcEndpoint rpc;
   private final ReplicaHost host;
   private final LocalRanges ranges;
-  private final FailureDetector liveness;
+  private final FailureDetector failureDetector;
   private final LeadershipTransfer handover;
   private final int configuredReplicas;
-  private final Map<Long, Claim> claims = new HashMap<>();
+  private final Map<Long, Lease> leases = new HashMap<>();
 
-  MoveSteps(
-      Wiring node,
+  public MoveExecutor(
+      Timers timers,
+      AddressBook book,
+      RpcEndpoint rpc,
+      RouteCache routes,
       ReplicaHost host,
       LocalRanges ranges,
-      FailureDetector liveness,
+      FailureDetector failureDetector,
       LeadershipTransfer handover,
       int configuredReplicas) {
-    this.node = node;
+    this.timers = timers;
+    this.book = book;
+    this.rpc = rpc;
     this.host = host;
     this.ranges = ranges;
-    this.liveness = liveness;
+    this.failureDetector = failureDetector;
     this.handover = handover;
     this.configuredReplicas = configuredReplicas;
-    node.calls().serve(HAS_COPY, move -> new Copy(host.machine(move.group()) != null));
-    node.calls()
-        .serve(
-            STEP,
-            order -> {
-              node.book().learn(order.destination());
-              return new Move.Progress(
-                  advance(order.move(), order.votersToKeep()),
-                  node.routes().pageOf(order.move().group()));
-            });
+    rpc.serve(HAS_COPY, move -> new Copy(host.machine(move.group()) != null));
+    rpc.serve(
+        STEP,
+        order -> {
+          book.learn(order.destination());
+          return new Move.Progress(
+              advance(order.move(), order.votersToKeep()), routes.pageOf(order.move().group()));
+        });
   }
 
-  boolean isClaimed(long group) {
-    claims.values().removeIf(claim -> node.nowMillis() - claim.renewedMillis > CLAIM_MILLIS);
-    return claims.containsKey(group);
+  boolean isLeased(long group) {
+    leases.values().removeIf(lease -> timers.nowMillis() - lease.renewedMillis > LEASE_MILLIS);
+    return leases.containsKey(group);
   }
 
   private Move.State advance(Move move, int votersToKeep) {
@@ -81,26 +89,26 @@ final class MoveSteps {
     if (view == null || !view.serving()) {
       return Move.State.UNDER_WAY;
     }
-    if (!isClaimed(move.group())) {
-      claims.put(move.group(), new Claim(move.id()));
+    if (!isLeased(move.group())) {
+      leases.put(move.group(), new Lease(move.id()));
     }
-    Claim claim = requireNonNull(claims.get(move.group()));
-    if (claim.move != move.id()) {
+    Lease lease = requireNonNull(leases.get(move.group()));
+    if (lease.move != move.id()) {
       return Move.State.BLOCKED;
     }
-    claim.renewedMillis = node.nowMillis();
+    lease.renewedMillis = timers.nowMillis();
     boolean spareVoter = view.voters().size() % 2 == 0 && view.voters().size() > votersToKeep;
     Move.State state =
         move.to() == Peers.NOBODY || view.voters().contains(move.to())
-            ? finish(move, view, claim, spareVoter)
-            : bringIn(move, view, claim, spareVoter);
+            ? finish(move, view, lease, spareVoter)
+            : bringIn(move, view, lease, spareVoter);
     if (state != Move.State.UNDER_WAY) {
-      claims.remove(move.group());
+      leases.remove(move.group());
     }
     return state;
   }
 
-  private Move.State bringIn(Move move, ReplicaView view, Claim claim, boolean spareVoter) {
+  private Move.State bringIn(Move move, ReplicaView view, Lease lease, boolean spareVoter) {
     long group = move.group();
     if (!view.learners().contains(move.to())) {
       if (move.from() != Peers.NOBODY && !view.voters().contains(move.from())) {
@@ -115,10 +123,10 @@ final class MoveSteps {
         host.remove(group, view.learners().getFirst());
       }
     } else if (!host.hasCaughtUp(group, move.to())
-        || view.voters().stream().anyMatch(liveness::isDead)) {
+        || view.voters().stream().anyMatch(failureDetector::isDead)) {
       // A learner that was vouched for could be promoted first, but then no voter could be spared.
       removeDeadVoter(move, view);
-    } else if (hasStalled(move, claim)) {
+    } else if (hasStalled(move, lease)) {
       host.promote(group, move.to());
     }
     return Move.State.UNDER_WAY;
@@ -126,38 +134,38 @@ final class MoveSteps {
 
   /**
    * A learner counts as caught up only after hearing from every voter, so a dead one must go first;
-   * but not before the copy is complete, since until then it is the best hope if another fails.
+   * but not before the copy is complete, since it would be needed if another voter failed
+   * meanwhile.
    */
   private void removeDeadVoter(Move move, ReplicaView view) {
     view.voters().stream()
-        .filter(liveness::isDead)
+        .filter(failureDetector::isDead)
         .findFirst()
         .ifPresent(
             dead ->
-                node.calls()
-                    .call(
-                        move.to(),
-                        HAS_COPY,
-                        move,
-                        CLAIM_MILLIS,
-                        copy -> {
-                          if (copy != null && copy.complete()) {
-                            host.remove(move.group(), dead);
-                          }
-                        }));
+                rpc.call(
+                    move.to(),
+                    HAS_COPY,
+                    move,
+                    LEASE_MILLIS,
+                    copy -> {
+                      if (copy != null && copy.complete()) {
+                        host.remove(move.group(), dead);
+                      }
+                    }));
   }
 
-  private Move.State finish(Move move, ReplicaView view, Claim claim, boolean spareVoter) {
+  private Move.State finish(Move move, ReplicaView view, Lease lease, boolean spareVoter) {
     boolean leaving = view.voters().contains(move.from());
     if (leaving && !spareVoter) {
       return Move.State.ALREADY_A_REPLICA;
     }
-    if (leaving && move.from() != node.self()) {
+    if (leaving && move.from() != book.selfId()) {
       host.remove(move.group(), move.from());
     } else if (move.lead()
-        && move.to() != node.self()
+        && move.to() != book.selfId()
         && (!leaving || host.hasCaughtUp(move.group(), move.to()))) {
-      if (move.from() != Peers.NOBODY || hasStalled(move, claim)) {
+      if (move.from() != Peers.NOBODY || hasStalled(move, lease)) {
         host.transferLeadership(move.group(), move.to());
       }
     } else if (leaving) {
@@ -168,12 +176,12 @@ final class MoveSteps {
     return Move.State.UNDER_WAY;
   }
 
-  private boolean hasStalled(Move move, Claim claim) {
+  private boolean hasStalled(Move move, Lease lease) {
     LedRange led = ranges.led(move.group());
-    if (move.stallMillis() > 0 && claim.stalledUntilMillis == Long.MIN_VALUE && led != null) {
+    if (move.stallMillis() > 0 && lease.stalledUntilMillis == Long.MIN_VALUE && led != null) {
       led.stall(move.stallMillis());
-      claim.stalledUntilMillis = node.nowMillis() + move.stallMillis();
+      lease.stalledUntilMillis = timers.nowMillis() + move.stallMillis();
     }
-    return node.nowMillis() >= claim.stalledUntilMillis;
+    return timers.nowMillis() >= lease.stalledUntilMillis;
   }
 }

@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /** Clients that each charge their own share of the workspaces, and all of them the hot one. */
-final class Traffic {
+final class RangeMessageTraffic {
   static final String HOT = "hot";
   private static final long GAP_NANOS = 100_000_000;
 
@@ -34,7 +34,7 @@ final class Traffic {
   private final List<TestClient> clients = new ArrayList<>();
   private boolean stopped;
 
-  Traffic(TestCluster world, int clientCount, int workspaces) {
+  RangeMessageTraffic(TestCluster world, int clientCount, int workspaces) {
     this.world = world;
     this.workspaces = workspaces;
     for (int i = 0; i < clientCount; i++) {

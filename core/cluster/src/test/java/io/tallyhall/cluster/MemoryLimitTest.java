@@ -8,7 +8,7 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import org.junit.jupiter.api.Test;
 
-class MemoryTest {
+class MemoryLimitTest {
   @Test
   void aSplitThatAFollowerHasNoMemoryForIsRefusedWithTheReason() {
     TestCluster cluster = TestCluster.ready(3);

@@ -12,24 +12,24 @@ import java.util.function.Consumer;
 
 /**
  * This node's copy of the cluster's settings. Every node says which version it has, and one that
- * hears of a newer fetches it from the speaker, so changes spread without loading the directory.
+ * hears of a newer fetches it from that node, so changes spread without loading the directory.
  */
-public final class SettingsCopy {
-  private static final RpcMethod<RpcMethod.Nothing, Settings> FETCH =
-      new RpcMethod<>("settings", RpcMethod.Nothing.class, Settings.class);
+public final class SharedSettingsCache {
+  private static final RpcMethod<RpcMethod.Nothing, SharedSettings> FETCH =
+      new RpcMethod<>("settings", RpcMethod.Nothing.class, SharedSettings.class);
   private static final String PIN = "pin/";
   private static final long TIMEOUT_MILLIS = 1_000;
 
-  private final RpcEndpoint calls;
-  private final List<Consumer<Settings>> listeners = new ArrayList<>();
-  private Settings current;
+  private final RpcEndpoint rpc;
+  private final List<Consumer<SharedSettings>> listeners = new ArrayList<>();
+  private SharedSettings current;
   private long newestHeard;
   private boolean fetching;
 
-  public SettingsCopy(RpcEndpoint calls, Settings saved) {
-    this.calls = calls;
+  public SharedSettingsCache(RpcEndpoint rpc, SharedSettings saved) {
+    this.rpc = rpc;
     this.current = saved;
-    calls.serve(FETCH, _ -> current);
+    rpc.serve(FETCH, _ -> current);
   }
 
   /** The key whose presence stops automatic splits of the position's workspace. */
@@ -37,7 +37,7 @@ public final class SettingsCopy {
     return PIN + HexFormat.of().toHexDigits(position.workspace());
   }
 
-  public Settings current() {
+  public SharedSettings current() {
     return current;
   }
 
@@ -51,7 +51,7 @@ public final class SettingsCopy {
   }
 
   /** The listener runs after every change. */
-  public void watch(Consumer<Settings> listener) {
+  public void watch(Consumer<SharedSettings> listener) {
     listeners.add(listener);
   }
 
@@ -60,7 +60,7 @@ public final class SettingsCopy {
     newestHeard = Math.max(newestHeard, version);
     if (version > current.version() && !fetching) {
       fetching = true;
-      calls.call(
+      rpc.call(
           node,
           FETCH,
           RpcMethod.NOTHING,
@@ -72,7 +72,7 @@ public final class SettingsCopy {
     }
   }
 
-  void adopt(Settings offered) {
+  void adopt(SharedSettings offered) {
     if (offered.version() > current.version()) {
       current = offered;
       listeners.forEach(listener -> listener.accept(offered));

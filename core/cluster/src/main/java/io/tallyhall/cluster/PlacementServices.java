@@ -1,0 +1,98 @@
+package io.tallyhall.cluster;
+
+import io.tallyhall.cluster.load.LocalRanges;
+import io.tallyhall.cluster.load.NodeLoadMeter;
+import io.tallyhall.cluster.load.PeerLoads;
+import io.tallyhall.cluster.placement.Balancer;
+import io.tallyhall.cluster.placement.FailureDetector;
+import io.tallyhall.cluster.placement.LeadershipTransfer;
+import io.tallyhall.cluster.placement.MoveExecutor;
+import io.tallyhall.cluster.placement.MoveRequester;
+import io.tallyhall.cluster.placement.Offers;
+import io.tallyhall.cluster.placement.Placement;
+import io.tallyhall.cluster.placement.PlacementSettings;
+import io.tallyhall.cluster.placement.Relocations;
+import io.tallyhall.cluster.placement.Repairer;
+import io.tallyhall.cluster.placement.SplitPolicy;
+import io.tallyhall.cluster.placement.Splitter;
+import io.tallyhall.replication.ReplicaHost;
+
+/** Assembles this node's part in placement. */
+final class PlacementServices {
+  final LeadershipTransfer handover;
+  final FailureDetector failureDetector;
+  final MoveRequester moveRequester;
+  final Splitter splitter;
+  final Placement placement;
+
+  PlacementServices(
+      BaseServices base,
+      ReplicaHost host,
+      LocalRanges ranges,
+      NodeLoadMeter meter,
+      PeerLoads peerLoads,
+      PlacementSettings settings,
+      int replicas) {
+    handover = new LeadershipTransfer(base.timers, base.book, base.replicas, host, peerLoads);
+    failureDetector =
+        new FailureDetector(
+            base.timers, base.book, base.replicas, peerLoads, settings.deadAfterMillis());
+    moveRequester =
+        new MoveRequester(
+            base.timers, base.random, base.book, base.rpc, base.routes, base.finder, replicas);
+    splitter = new Splitter(base.timers, base.rpc, base.routes, host, ranges, handover);
+    var offers = new Offers(base.timers, base.rpc, base.replicas, meter, host.memory(), peerLoads);
+    var moveExecutor =
+        new MoveExecutor(
+            base.timers,
+            base.book,
+            base.rpc,
+            base.routes,
+            host,
+            ranges,
+            failureDetector,
+            handover,
+            replicas);
+    var relocations =
+        new Relocations(base.book, meter, offers, moveRequester, moveExecutor, splitter);
+    var repairer =
+        new Repairer(
+            base.timers,
+            base.book,
+            base.replicas,
+            host,
+            meter,
+            peerLoads,
+            failureDetector,
+            offers,
+            moveRequester,
+            relocations,
+            replicas);
+    var balancer =
+        new Balancer(
+            base.timers,
+            base.book,
+            base.replicas,
+            host,
+            meter,
+            peerLoads,
+            offers,
+            moveRequester,
+            relocations,
+            ranges);
+    var splitPolicy =
+        new SplitPolicy(
+            base.timers,
+            base.replicas,
+            base.settings,
+            host,
+            meter,
+            peerLoads,
+            splitter,
+            ranges,
+            settings);
+    placement =
+        new Placement(
+            base.timers, meter, peerLoads, relocations, settings, repairer, balancer, splitPolicy);
+  }
+}

@@ -1,0 +1,119 @@
+package io.tallyhall.cluster.operations;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminReply.Done;
+import io.tallyhall.cluster.admin.AdminReply.Failed;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.directory.DirectoryClient;
+import io.tallyhall.cluster.directory.DirectoryCommand;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
+import io.tallyhall.cluster.directory.SharedSettingsCache;
+import io.tallyhall.cluster.gossip.NodeReporter;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.RpcEndpoint;
+import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.platform.Timers;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes an operator's changes to the directory: drains, removals, pins and settings. */
+public final class DirectoryChanges {
+  private static final long CHANGE_TIMEOUT_MILLIS = 5_000;
+  private static final long SETTINGS_POLL_MILLIS = 10;
+  private static final int SETTINGS_POLLS = 100;
+
+  private final Timers timers;
+  private final RpcEndpoint rpc;
+  private final DirectoryClient directory;
+  private final SharedSettingsCache sharedSettings;
+
+  public DirectoryChanges(
+      Timers timers,
+      RpcEndpoint rpc,
+      DirectoryClient directory,
+      SharedSettingsCache sharedSettings) {
+    this.timers = timers;
+    this.rpc = rpc;
+    this.directory = directory;
+    this.sharedSettings = sharedSettings;
+  }
+
+  void drain(Member member, boolean draining, Consumer<AdminReply> reply) {
+    change(
+        new DirectoryCommand.SetDraining(member.id(), draining),
+        reply,
+        () -> {
+          rpc.call(
+              member.id(),
+              NodeReporter.REPORT_NOW,
+              RpcMethod.NOTHING,
+              CHANGE_TIMEOUT_MILLIS,
+              _ -> {});
+          reply.accept(
+              new Done(member.name() + (draining ? " is draining" : " takes replicas again")));
+        });
+  }
+
+  /** Runs {@code then} once the workspace is pinned or not, as the split asks. */
+  void pin(AdminRequest.Split split, Consumer<AdminReply> reply, Runnable then) {
+    String key = SharedSettingsCache.pinKey(Position.home(split.workspace()));
+    boolean pinned = sharedSettings.current().values().containsKey(key);
+    Boolean pin = split.pin();
+    if (pin == null || pin == pinned) {
+      then.run();
+    } else {
+      change(new DirectoryCommand.SetSetting(key, pin ? split.workspace() : null), reply, then);
+    }
+  }
+
+  /** A try that goes unanswered may have made the change, whatever a later one is told. */
+  void change(DirectoryCommand change, Consumer<AdminReply> reply, Runnable then) {
+    var proposal = new DirectoryProtocol.Proposal(change);
+    directory.call(
+        DirectoryProtocol.CHANGE,
+        proposal,
+        first -> {
+          if (first != null) {
+            conclude(first, false, reply, then);
+          } else {
+            directory.callUntilAnswered(
+                DirectoryProtocol.CHANGE,
+                proposal,
+                CHANGE_TIMEOUT_MILLIS,
+                later -> conclude(later, true, reply, then));
+          }
+        });
+  }
+
+  private void conclude(
+      DirectoryProtocol.@Nullable Outcome outcome,
+      boolean inDoubt,
+      Consumer<AdminReply> reply,
+      Runnable then) {
+    if (outcome == null) {
+      reply.accept(new Failed(Status.UNKNOWN, "the directory has no leader; see status"));
+    } else if (outcome.refusal() == null) {
+      awaitSettings(outcome.settingsVersion(), SETTINGS_POLLS, then);
+    } else if (inDoubt) {
+      reply.accept(
+          new Failed(
+              Status.UNKNOWN,
+              "an earlier try may have taken effect, though a later one was refused: "
+                  + outcome.refusal()));
+    } else {
+      reply.accept(new Failed(Status.CONFLICT, outcome.refusal()));
+    }
+  }
+
+  /** So that the caller's next request to this node meets the setting that it made. */
+  private void awaitSettings(long version, int polls, Runnable then) {
+    if (sharedSettings.current().version() >= version || polls == 0) {
+      then.run();
+    } else {
+      sharedSettings.hear(version, directory.firstHop());
+      timers.after(SETTINGS_POLL_MILLIS, () -> awaitSettings(version, polls - 1, then));
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.tallyhall.cluster.operations;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
+import io.tallyhall.cluster.gossip.NodeReporter;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.RpcEndpoint;
+import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.operations.VouchService.Prepared;
+import io.tallyhall.cluster.operations.VouchService.Scope;
+import io.tallyhall.cluster.operations.VouchService.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Carries an operator's vouch to each node's {@link VouchService}. It first calls that node's peers
+ * itself, so that none which still answers is taken for lost.
+ */
+public final class VouchCommand {
+  private static final long TIMEOUT_MILLIS = 1_000;
+
+  /** Going on alone takes about a second. */
+  private static final long VOUCH_TIMEOUT_MILLIS = 3_000;
+
+  private static final int AT_ONCE = 32;
+
+  private final AddressBook book;
+  private final RpcEndpoint rpc;
+
+  public VouchCommand(AddressBook book, RpcEndpoint rpc) {
+    this.book = book;
+    this.rpc = rpc;
+  }
+
+  void vouch(List<Member> members, Scope scope, Consumer<AdminReply> done) {
+    VouchReport report = new VouchReport();
+    vouch(members, scope, report, () -> done.accept(report.reply(members.size())));
+  }
+
+  private void vouch(List<Member> rest, Scope scope, VouchReport report, Runnable done) {
+    if (rest.isEmpty()) {
+      done.run();
+      return;
+    }
+    List<Member> batch = rest.subList(0, Math.min(AT_ONCE, rest.size()));
+    book.learn(batch);
+    AsyncSteps.forAll(
+        batch,
+        (member, next) -> prepare(member, scope, report, next),
+        () -> vouch(rest.subList(batch.size(), rest.size()), scope, report, done));
+  }
+
+  private void prepare(Member member, Scope scope, VouchReport report, Runnable done) {
+    rpc.call(
+        member.id(),
+        VouchService.PREPARE,
+        scope,
+        TIMEOUT_MILLIS,
+        peers -> {
+          if (peers == null) {
+            report.silent(member.name());
+            done.run();
+          } else {
+            probe(peers, scope, statement -> deliver(member, statement, report, done));
+          }
+        });
+  }
+
+  private void probe(Prepared peers, Scope scope, Consumer<Statement> done) {
+    List<Long> silent = new ArrayList<>();
+    Set<Long> damaged = new TreeSet<>();
+    book.learn(peers.members());
+    AsyncSteps.forAll(
+        peers.ids(),
+        (id, next) ->
+            rpc.call(
+                id,
+                NodeReporter.REPORT_NOW,
+                RpcMethod.NOTHING,
+                TIMEOUT_MILLIS,
+                answer -> {
+                  if (answer == null) {
+                    silent.add(id);
+                  } else {
+                    answer.stuck().stream()
+                        .filter(StuckReplica::damaged)
+                        .forEach(stuck -> damaged.add(stuck.group()));
+                  }
+                  next.run();
+                }),
+        () -> done.accept(new Statement(peers.run(), scope, silent, List.copyOf(damaged))));
+  }
+
+  private void deliver(Member member, Statement statement, VouchReport report, Runnable done) {
+    rpc.call(
+        member.id(),
+        VouchService.VOUCH,
+        statement,
+        VOUCH_TIMEOUT_MILLIS,
+        answer -> {
+          if (answer == null) {
+            report.inDoubt(member.name());
+          } else {
+            answer.results().forEach(result -> report.add(member.name(), result));
+          }
+          done.run();
+        });
+  }
+}
