@@ -50,6 +50,16 @@ class MemoryTest {
     assertThat(rig.reserve("h" + held, 1, HOUR_MS).status()).isEqualTo(Status.ALLOWED);
   }
 
+  /** Not after just one, since the last hold taken may have added a page of 64. */
+  @Test
+  void aRefusedHoldFitsOnceAPageOfOthersHasEnded() {
+    int held = untilRefused(n -> Request.Decide.reserve(SHOP, "h" + n, tokens(1), HOUR_MS));
+    for (int n = 0; n < 64; n++) {
+      rig.ask(Request.Decide.release(SHOP, "h" + n));
+    }
+    assertThat(rig.reserve("h" + held, 1, HOUR_MS).status()).isEqualTo(Status.ALLOWED);
+  }
+
   @Test
   void aSmallWorkspaceGoesOnWhenLargeOnesHaveLeftNothing() {
     untilRefused(n -> Request.Decide.reserve(SHOP, "h" + n, tokens(1), HOUR_MS));
