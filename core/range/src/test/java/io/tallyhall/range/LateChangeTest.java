@@ -9,9 +9,13 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Copies of a limit change that arrive after more changes than an account remembers. */
 class LateChangeTest {
@@ -78,6 +82,28 @@ class LateChangeTest {
     assertThat(rig.usage().limit()).isEqualTo(LAST_SIZE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCopyFindsTheRecordOfAnAnchorThatVersionOneReadInUtc(boolean deletedSince) {
+    rig.zones = ZoneId::of;
+    LimitSpec inUtc = monthlyIn("UTC").spec();
+    long id = monthlyIn("UTC").changeId();
+    Answer first = rig.ask(new Request.PutLimit(SHOP, "seats", inUtc, 7, null, id));
+    if (deletedSince) {
+      rig.ask(new Request.DeleteLimit(SHOP, "seats", null, 0));
+    }
+    Answer limits = rig.ask(new Request.ListLimits(SHOP));
+
+    assertThat(rig.ask(monthlyIn("+01:00"))).isEqualTo(first);
+    assertThat(rig.ask(new Request.ListLimits(SHOP))).isEqualTo(limits);
+  }
+
+  @Test
+  void aKeyUsedSinceVersionOneTellsAnOffsetFromUtc() {
+    rig.ask(monthlyIn("UTC"));
+    assertThat(rig.ask(monthlyIn("+01:00")).status()).isEqualTo(Status.MISMATCH);
+  }
+
   @Test
   void aRefusedDeleteStaysRefused() {
     Request delete = new Request.DeleteLimit(SHOP, "seats", null, 7);
@@ -140,5 +166,11 @@ class LateChangeTest {
 
   private static Request.PutLimit sized(String name, long size) {
     return new Request.PutLimit(SHOP, name, LimitSpec.of(name, PeriodKind.MONTH), size, null, 0);
+  }
+
+  private static Request.PutLimit monthlyIn(String zone) {
+    long anchorMs = Instant.parse("2026-02-28T23:00:00Z").toEpochMilli();
+    LimitSpec spec = new LimitSpec("seats", PeriodKind.MONTH, zone, anchorMs);
+    return new Request.PutLimit(SHOP, "seats", spec, 7, null, 0).withKey("k");
   }
 }

@@ -1,5 +1,7 @@
 package io.tallyhall.ledger.budget;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Position;
@@ -7,6 +9,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,8 +32,35 @@ public record PastChange(long id, Answer answer) {
         : positionById(request);
   }
 
-  /** Where the record lies if the change has no key, or if version 1 made it. */
-  public static @Nullable Position positionById(Request.OnWorkspace request) {
+  /**
+   * Where version 1 would have stored a change with a key. It read an anchor that came without a
+   * zone in UTC, so the same body had another id than it has now.
+   */
+  public static List<Position> version1Positions(Request.OnWorkspace request) {
+    if (!(request instanceof Request.LimitChange change) || change.key().isEmpty()) {
+      return List.of();
+    }
+    Position byId = requireNonNull(positionById(change));
+    return change instanceof Request.PutLimit put && mayHaveZoneOfAnchor(put)
+        ? List.of(byId, requireNonNull(positionById(inUtc(put))))
+        : List.of(byId);
+  }
+
+  private static boolean mayHaveZoneOfAnchor(Request.PutLimit put) {
+    String zone = put.spec().timeZone();
+    return !put.replace()
+        && put.spec().anchorMs() != null
+        && (zone.startsWith("+") || zone.startsWith("-"));
+  }
+
+  private static Request.PutLimit inUtc(Request.PutLimit put) {
+    LimitSpec spec = put.spec();
+    LimitSpec utc = new LimitSpec(spec.meter(), spec.period(), "UTC", spec.anchorMs());
+    return new Request.PutLimit(put.workspace(), put.name(), utc, put.size(), put.ifVersion(), 0)
+        .withKey(put.key());
+  }
+
+  private static @Nullable Position positionById(Request.OnWorkspace request) {
     long id = idOf(request);
     return id == 0 ? null : atHome(request, Long.toString(id));
   }

@@ -32,7 +32,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
   private final Set<Position> inFlight;
   private final Request.OnWorkspace request;
   private final @Nullable Position recordAt;
-  private boolean lookedById;
+  private int version1Lookups;
 
   /** The reason to give if the change turns out to need a period that could not be opened. */
   private @Nullable String unknownZone;
@@ -67,7 +67,9 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
       var record =
           (KeyRecord.LimitChange)
               KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload()));
-      Answer answer = record.change().answerTo(request);
+      // A version 1 position comes from the content, so its record cannot be of another change.
+      Answer answer =
+          version1Lookups > 0 ? record.change().answer() : record.change().answerTo(request);
       applied(
           new Outcome.Changed(
               answer, answer.status() == Status.MISMATCH ? 0 : record.planVersion()));
@@ -79,10 +81,9 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     if (!stillOwned()) {
       return;
     }
-    Position byId = PastChange.positionById(request);
-    if (byId != null && !lookedById && !byId.equals(recordAt)) {
-      lookedById = true;
-      pipeline.node().records().find(byId, this);
+    List<Position> older = PastChange.version1Positions(request);
+    if (version1Lookups < older.size()) {
+      pipeline.node().records().find(older.get(version1Lookups++), this);
     } else if (pipeline.node().records().hasRoomFor(call.position())) {
       propose();
     } else {
