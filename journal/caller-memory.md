@@ -24,7 +24,7 @@ lose to many small stuck ones. The product alone had a flaw too, found by workin
 failover outscores a large young one. So connections that hold less than half the mean are spared.
 
 Pipelined requests now run one at a time, which RFC 9112 demands of writes, and which leaves each connection one answer in the making.
-A missing `HostContext` is still served, although that RFC says 400: hand-written health checks omit it, and one of our own tests did.
+A missing `Host` is still served, although that RFC says 400: hand-written health checks omit it, and one of our own tests did.
 
 ## Tried
 

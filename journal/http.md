@@ -49,7 +49,7 @@ instead, since `status` and `vouch` are needed exactly when the directory is dow
 
 A node without credentials trusts every local process, and that would include any web page in a
 developer's browser. Requiring a JSON content type would stop plain forms, but would break the
-README's bare `curl -d` and not stop DNS rebinding. Checking `Origin` and `HostContext` stops both.
+README's bare `curl -d` and not stop DNS rebinding. Checking `Origin` and `Host` stops both.
 
 ## The launcher
 
