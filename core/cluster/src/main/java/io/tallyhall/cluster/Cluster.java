@@ -13,6 +13,7 @@ import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.messaging.RangeMessageRouter;
 import io.tallyhall.cluster.messaging.RouteFinder;
 import io.tallyhall.cluster.net.PeerTransport;
+import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.replication.PastRuns;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * #transport}, and then started with it. Decision thread only.
  */
 public final class Cluster implements ReplicaListener {
+  private static final Retry.Policy SETTINGS_POLL = Retry.Policy.every(20);
+
   private final ClusterSettings settings;
   private final NodeFile file;
   private final BaseServices base;
@@ -150,12 +153,17 @@ public final class Cluster implements ReplicaListener {
 
   /** Gives the settings as soon as they are known, and after every change. */
   public void watchSettings(Consumer<SortedMap<String, String>> listener) {
-    if (member != null && member.knowsSettings()) {
-      base.settings.watch(changed -> listener.accept(changed.values()));
-      listener.accept(base.settings.current().values());
-    } else {
-      base.timers.after(20, () -> watchSettings(listener));
-    }
+    Retry.run(
+        base.timers,
+        SETTINGS_POLL,
+        retry -> {
+          if (member != null && member.knowsSettings()) {
+            base.settings.watch(changed -> listener.accept(changed.values()));
+            listener.accept(base.settings.current().values());
+          } else {
+            retry.again();
+          }
+        });
   }
 
   public boolean isReady() {

@@ -14,6 +14,7 @@ import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.NodeFile;
+import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.operations.AdminService;
 import io.tallyhall.cluster.operations.ClusterListings;
 import io.tallyhall.cluster.operations.DirectoryChanges;
@@ -34,10 +35,9 @@ final class MemberServices {
   private static final long WARNING_MILLIS = 30_000;
   private static final long TICK_MILLIS = 250;
   private static final long HEARTBEAT_MILLIS = 1_000;
-  private static final long STARTING_TICK_MILLIS = 50;
 
-  /** A starting node ticks faster for at most this long. */
-  private static final long STARTING_MILLIS = 5_000;
+  /** A starting node ticks faster for a while. */
+  private static final Retry.Policy STARTING_TICKS = Retry.Policy.every(50).within(5_000);
 
   private final BaseServices base;
   private final ReplicaHost host;
@@ -194,8 +194,7 @@ final class MemberServices {
     base.agreedClock.onDoubt(() -> base.timers.after(1, heartbeats::sendAll));
     base.timers.every(TICK_MILLIS, this::tick);
     base.timers.every(HEARTBEAT_MILLIS, this::heartbeat);
-    long until = base.timers.nowMillis() + STARTING_MILLIS;
-    base.timers.after(0, () -> startingTick(until));
+    base.timers.after(0, () -> Retry.run(base.timers, STARTING_TICKS, this::startingTick));
     base.timers.after(WARNING_MILLIS, this::warnUnlessStarted);
   }
 
@@ -238,13 +237,13 @@ final class MemberServices {
     return membership.joinResponse();
   }
 
-  private void startingTick(long untilMillis) {
+  private void startingTick(Retry retry) {
     if (!base.agreedClock.isKnown()) {
       heartbeats.sendAll();
     }
     report();
-    if (!readiness.hasStarted() && base.timers.nowMillis() < untilMillis) {
-      base.timers.after(STARTING_TICK_MILLIS, () -> startingTick(untilMillis));
+    if (!readiness.hasStarted()) {
+      retry.again();
     }
   }
 
@@ -265,7 +264,7 @@ final class MemberServices {
     placing.failureDetector.tick();
     placing.handover.stepAsideUnless(base.agreedClock.isKnown() && ranges.hasRoom());
     if (placing.placement.tick(
-        reporter.standing() == MemberStatus.DRAINING, readiness.isStopping())) {
+        reporter.status() == MemberStatus.DRAINING, readiness.isStopping())) {
       reporter.reportSooner();
     }
   }

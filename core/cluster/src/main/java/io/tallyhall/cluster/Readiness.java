@@ -72,15 +72,15 @@ final class Readiness {
   }
 
   boolean isServing() {
-    return started && !stopping && reporter.standing() != MemberStatus.REMOVED;
+    return started && !stopping && reporter.status() != MemberStatus.REMOVED;
   }
 
   boolean takesLoad() {
-    MemberStatus standing = reporter.standing();
+    MemberStatus status = reporter.status();
     return (started || (agreedClock.isKnown() && host.isCaughtUp()))
         && !stopping
-        && (standing == MemberStatus.MEMBER
-            || (standing == MemberStatus.UNLISTED && file.content().settled()));
+        && (status == MemberStatus.MEMBER
+            || (status == MemberStatus.UNLISTED && file.content().settled()));
   }
 
   /**
@@ -97,8 +97,8 @@ final class Readiness {
     }
     boolean listed =
         lastReply != null
-            && (lastReply.standing() == MemberStatus.MEMBER
-                || lastReply.standing() == MemberStatus.DRAINING)
+            && (lastReply.status() == MemberStatus.MEMBER
+                || lastReply.status() == MemberStatus.DRAINING)
             && lastReply.inherited() == 0
             && founded
             && publisher.isIdle()
@@ -111,9 +111,9 @@ final class Readiness {
   void logWhyNotStarted() {
     ReportReply lastReply = reporter.lastReply();
     LOG.warn(
-        "Not ready yet. Time agreed: {}. Standing: {}. Inherited replicas to rebuild: {}. Waiting here: {}",
+        "Not ready yet. Time agreed: {}. Status: {}. Inherited replicas to rebuild: {}. Waiting here: {}",
         agreedClock.isKnown(),
-        reporter.standing(),
+        reporter.status(),
         lastReply == null ? 0 : lastReply.inherited(),
         replicas.all().stream()
             .filter(view -> view.waitsFor() != ReplicaView.Wait.NOTHING)

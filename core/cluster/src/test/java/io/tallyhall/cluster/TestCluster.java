@@ -168,7 +168,7 @@ final class TestCluster {
     nanos = until;
   }
 
-  /** Time passes with every node standing still. */
+  /** Time passes with every node status still. */
   void freeze(long millis) {
     nanos += millis * 1_000_000;
   }

@@ -2,6 +2,7 @@ package io.tallyhall.cluster.directory;
 
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DirectoryClient {
   private static final int MAX_HOPS = 2;
-  private static final long RETRY_MILLIS = 100;
+  private static final Retry.Policy RETRY = Retry.Policy.every(100);
   private static final long TIMEOUT_MILLIS = 900;
   private static final long HOP_MILLIS = 200;
 
@@ -107,20 +108,21 @@ public final class DirectoryClient {
   /** Tries again until a replica answers or the time is up. */
   public <Q, R> void callUntilAnswered(
       RpcMethod<Q, R> method, Q question, long timeoutMillis, Consumer<@Nullable R> done) {
-    long deadline = environment.clock().monotonicMillis() + timeoutMillis;
-    call(
-        method,
-        question,
-        reply -> {
-          long left = deadline - environment.clock().monotonicMillis() - RETRY_MILLIS;
-          if (reply != null || left <= 0) {
-            done.accept(reply);
-          } else {
-            environment
-                .timers()
-                .after(RETRY_MILLIS, () -> callUntilAnswered(method, question, left, done));
-          }
-        });
+    Retry.run(
+        environment.timers(),
+        RETRY.within(timeoutMillis),
+        retry ->
+            call(
+                method,
+                question,
+                reply -> {
+                  if (reply == null) {
+                    retry.again();
+                  } else {
+                    done.accept(reply);
+                  }
+                }),
+        () -> done.accept(null));
   }
 
   /** Best first. A node that is first itself is a relay, and with none it calls directly. */

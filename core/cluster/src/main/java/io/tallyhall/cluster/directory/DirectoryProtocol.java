@@ -40,7 +40,7 @@ public final class DirectoryProtocol {
 
   /** Asked of one replica or relay, and never passed on. */
   public static final RpcMethod<Cursor, RangeChanges> RANGE_CHANGES =
-      new RpcMethod<>("directory.news", Cursor.class, RangeChanges.class);
+      new RpcMethod<>("directory.range-changes", Cursor.class, RangeChanges.class);
 
   private DirectoryProtocol() {}
 
@@ -91,7 +91,7 @@ public final class DirectoryProtocol {
    * @param relays the nodes to send calls through, best first; null to keep the present ones
    */
   public record ReportReply(
-      MemberStatus standing,
+      MemberStatus status,
       int inherited,
       PeerLoads.Overview overview,
       RangePage page,

@@ -151,7 +151,7 @@ public final class DirectoryService {
     report.stuck().forEach(stuck -> groups.add(stuck.group()));
     wasWhole = wasWhole || state.ranges().isWhole();
     return new ReportReply(
-        standing(state, report.member()),
+        status(state, report.member()),
         listed == null ? 0 : state.replicasOn(listed.predecessor()),
         liveness.overview(report.silent().stream().filter(state::isGone).toList()),
         queries(state).page(groups),
@@ -162,7 +162,7 @@ public final class DirectoryService {
         liveness.reportIntervalMillis());
   }
 
-  private MemberStatus standing(DirectoryState state, Member member) {
+  private MemberStatus status(DirectoryState state, Member member) {
     Listed listed = state.listed(member.id());
     if (listed != null) {
       return listed.draining() ? MemberStatus.DRAINING : MemberStatus.MEMBER;

@@ -3,6 +3,7 @@ package io.tallyhall.cluster.gossip;
 import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryCommand;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
+import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Timers;
@@ -14,8 +15,7 @@ import java.util.Map;
 /** Tells the directory of every change to a group that this node leads, until it acknowledges. */
 public final class DescriptorPublisher {
   private static final long GATHER_MILLIS = 2;
-  private static final long FIRST_RETRY_MILLIS = 100;
-  private static final long LAST_RETRY_MILLIS = 3_000;
+  private static final Retry.Policy RETRY = Retry.Policy.backingOff(100, 0.5, 3_000);
 
   private final Timers timers;
   private final RouteCache routes;
@@ -35,7 +35,7 @@ public final class DescriptorPublisher {
       unpublished.put(range.group(), range);
       if (!publishing) {
         publishing = true;
-        timers.after(GATHER_MILLIS, () -> publish(FIRST_RETRY_MILLIS));
+        publishSoon();
       }
     }
   }
@@ -44,7 +44,11 @@ public final class DescriptorPublisher {
     return unpublished.isEmpty();
   }
 
-  private void publish(long retryMillis) {
+  private void publishSoon() {
+    timers.after(GATHER_MILLIS, () -> Retry.run(timers, RETRY, this::publish));
+  }
+
+  private void publish(Retry retry) {
     List<RangeDescriptor> batch =
         unpublished.values().stream().limit(DirectoryProtocol.PAGE).toList();
     directory.call(
@@ -53,14 +57,13 @@ public final class DescriptorPublisher {
             new DirectoryCommand.Publish(batch), routes.page(batch).members()),
         outcome -> {
           if (outcome == null) {
-            long next = Math.min(retryMillis * 3 / 2, LAST_RETRY_MILLIS);
-            timers.after(retryMillis, () -> publish(next));
+            retry.again();
             return;
           }
           batch.forEach(range -> unpublished.remove(range.group(), range));
           publishing = !unpublished.isEmpty();
           if (publishing) {
-            timers.after(GATHER_MILLIS, () -> publish(FIRST_RETRY_MILLIS));
+            publishSoon();
           }
         });
   }

@@ -36,7 +36,7 @@ public final class Heartbeats {
       long settingsVersion) {}
 
   private static final RpcMethod<Heartbeat, Heartbeat> HEARTBEAT =
-      new RpcMethod<>("pulse", Heartbeat.class, Heartbeat.class);
+      new RpcMethod<>("heartbeat", Heartbeat.class, Heartbeat.class);
   private static final long TIMEOUT_MILLIS = 900;
   private static final int SPARE_WITNESSES = 4;
   private static final long SPARE_TIMEOUT_MILLIS = 30_000;

@@ -13,6 +13,7 @@ import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.messaging.RouteFinder;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
@@ -31,12 +32,11 @@ import org.slf4j.LoggerFactory;
 public final class NodeReporter {
   /** Asks a node to report now, and is answered with the report too. */
   public static final RpcMethod<RpcMethod.Nothing, Report> REPORT_NOW =
-      new RpcMethod<>("nudge", RpcMethod.Nothing.class, Report.class);
+      new RpcMethod<>("report-now", RpcMethod.Nothing.class, Report.class);
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeReporter.class);
   private static final long SILENT_MILLIS = 1_500;
-  private static final long FIRST_RETRY_MILLIS = 200;
-  private static final long LAST_RETRY_MILLIS = 4_000;
+  private static final Retry.Policy RETRY = Retry.Policy.backingOff(200, 0.5, 4_000);
   private static final long SOONEST_MILLIS = 1_000;
   private static final int MAX_SPEED_UP = 3;
 
@@ -60,7 +60,7 @@ public final class NodeReporter {
   private @Nullable ReportReply latest;
   private long sentMillis;
   private long pauseMillis;
-  private long retryMillis = FIRST_RETRY_MILLIS;
+  private long pausedSinceReplyMillis;
   private boolean reporting;
   private boolean answered;
   private long reports;
@@ -110,8 +110,8 @@ public final class NodeReporter {
     return answered;
   }
 
-  public MemberStatus standing() {
-    return latest == null ? MemberStatus.UNLISTED : latest.standing();
+  public MemberStatus status() {
+    return latest == null ? MemberStatus.UNLISTED : latest.status();
   }
 
   /**
@@ -160,21 +160,22 @@ public final class NodeReporter {
     if (reply != null) {
       act(reply);
     }
-    if (reply == null || reply.standing() == MemberStatus.UNLISTED) {
+    if (reply == null || reply.status() == MemberStatus.UNLISTED) {
       // A large cluster must not ask more of a directory that has stopped answering.
+      long retryMillis = RETRY.pauseMillis(pausedSinceReplyMillis);
+      pausedSinceReplyMillis += retryMillis;
       pauseMillis = Math.max(retryMillis, intervalMillis() - SOONEST_MILLIS);
-      retryMillis = Math.min(retryMillis * 3 / 2, LAST_RETRY_MILLIS);
     } else {
-      retryMillis = FIRST_RETRY_MILLIS;
+      pausedSinceReplyMillis = 0;
       long interval = reply.reportIntervalMillis();
       pauseMillis = interval - random.nextLong(interval / 5);
     }
   }
 
   private void act(ReportReply reply) {
-    if (reply.standing() != standing() && reply.standing() == MemberStatus.REMOVED) {
+    if (reply.status() != status() && reply.status() == MemberStatus.REMOVED) {
       LOG.error("This node was removed from the cluster; empty its data folder to rejoin");
-    } else if (reply.standing() != standing() && reply.standing() == MemberStatus.NAME_TAKEN) {
+    } else if (reply.status() != status() && reply.status() == MemberStatus.NAME_TAKEN) {
       LOG.warn(
           "Another running node is named {}; waiting for it to stop", book.nameOf(book.selfId()));
     }

@@ -53,11 +53,12 @@ final class Bootstrapper {
             && (joined == null || joined.cluster() == found.cluster())) {
           bootstrapPlan = found;
         } else {
-          LOG.warn("The charter is from another folder, and is ignored");
+          LOG.warn("The bootstrap plan in the file charter is from another folder, and is ignored");
         }
       }
     } catch (DamagedException e) {
-      LOG.warn("The charter is damaged; founders that were not yet told must join like any node");
+      LOG.warn(
+          "The bootstrap plan in the file charter is damaged; founders that were not yet told must join like any node");
     }
   }
 
@@ -123,7 +124,7 @@ final class Bootstrapper {
             },
             failure -> {
               writing = false;
-              LOG.warn("Could not save the charter: {}", failure.toString());
+              LOG.warn("Could not save the bootstrap plan: {}", failure.toString());
             });
   }
 

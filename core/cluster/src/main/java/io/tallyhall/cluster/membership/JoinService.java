@@ -3,6 +3,7 @@ package io.tallyhall.cluster.membership;
 import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.PeerTransport;
+import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.platform.Environment;
@@ -28,9 +29,9 @@ import org.slf4j.LoggerFactory;
 public final class JoinService {
   /** What the applicant takes the receiver for. */
   private enum Role {
-    CONVENER,
+    BOOTSTRAPPER,
     /** It is asked in the first seed's place. */
-    AGENT,
+    PROXY,
     OTHER
   }
 
@@ -43,6 +44,7 @@ public final class JoinService {
   private static final RpcMethod<Application, ApplicationReply> APPLY =
       new RpcMethod<>("apply", Application.class, ApplicationReply.class);
   private static final long FIRST_PAUSE_MILLIS = 50;
+  private static final double PAUSE_GROWTH = 0.05;
   private static final long LONGEST_PAUSE_MILLIS = 3_500;
   private static final long TIMEOUT_MILLIS = 20_000;
   private static final long PASS_TIMEOUT_MILLIS = 1_000;
@@ -55,8 +57,8 @@ public final class JoinService {
   private final Bootstrapper bootstrapper;
   private final Member self;
   private final List<String> seeds;
-  private final SeedSelector choice;
-  private final long startedMillis;
+  private final SeedSelector seedSelector;
+
   private final Set<String> asked = new HashSet<>();
   private final Set<String> answered = new HashSet<>();
   private Consumer<JoinResponse> admitted = _ -> {};
@@ -78,10 +80,10 @@ public final class JoinService {
     this.file = file;
     this.bootstrapper = new Bootstrapper(environment, bootstrap, file.content());
     this.self = file.content().self();
-    this.startedMillis = environment.clock().monotonicMillis();
+    long startedMillis = environment.clock().monotonicMillis();
     this.seeds = bootstrap.seeds().isEmpty() ? List.of(self.peer()) : bootstrap.seeds();
     this.isSeed = seeds.contains(self.peer());
-    this.choice =
+    this.seedSelector =
         new SeedSelector(seeds, bootstrap.founders(), environment.random(), startedMillis);
     rpc.serveGuests(APPLY, (_, application, reply) -> receive(application, reply));
     transport.listenToSightings(
@@ -105,7 +107,11 @@ public final class JoinService {
     if (saved != null) {
       admitted.accept(saved);
     } else {
-      apply();
+      long firstPause = FIRST_PAUSE_MILLIS + bootstrap.founders();
+      Retry.run(
+          environment.timers(),
+          Retry.Policy.backingOff(firstPause, PAUSE_GROWTH, LONGEST_PAUSE_MILLIS),
+          this::apply);
       environment.timers().after(WARNING_MILLIS, this::warnUnlessJoined);
     }
   }
@@ -114,23 +120,21 @@ public final class JoinService {
     return file.content().admission() != null;
   }
 
-  private void apply() {
+  private void apply(Retry retry) {
     if (isMember()) {
       return;
     }
     long now = environment.clock().monotonicMillis();
-    String chosen = choice.next(now);
+    String chosen = seedSelector.next(now);
     if (isSeed) {
       seeds.forEach(seed -> applyTo(seed, roleOf(seed, Role.OTHER)));
     } else if (chosen != null) {
-      applyTo(chosen, roleOf(chosen, Role.AGENT));
+      applyTo(chosen, roleOf(chosen, Role.PROXY));
     }
     if (sighted != null) {
       applyTo(sighted, Role.OTHER);
     }
-    long waited = now - startedMillis;
-    long pause = FIRST_PAUSE_MILLIS + waited / 20 + bootstrap.founders();
-    environment.timers().after(Math.min(pause, LONGEST_PAUSE_MILLIS), this::apply);
+    retry.again();
   }
 
   private void applyTo(String address, Role role) {
@@ -145,7 +149,7 @@ public final class JoinService {
             return;
           }
           answered.add(address);
-          choice.answered(address, environment.clock().monotonicMillis());
+          seedSelector.answered(address, environment.clock().monotonicMillis());
           bootstrapper.seedAnswered(address, response.empty());
           JoinResponse admission = response.admission();
           if (admission != null) {
@@ -159,20 +163,20 @@ public final class JoinService {
     if (bootstrap.founders() == 0) {
       return Role.OTHER;
     }
-    return seed.equals(seeds.getFirst()) ? Role.CONVENER : unlessFirst;
+    return seed.equals(seeds.getFirst()) ? Role.BOOTSTRAPPER : unlessFirst;
   }
 
   private void receive(Application application, Consumer<@Nullable ApplicationReply> reply) {
     // The seeds' list may have another name for this node's address.
     isSeed |= application.receiver() != Role.OTHER;
-    if (application.receiver() != Role.AGENT) {
+    if (application.receiver() != Role.PROXY) {
       reply.accept(judge(application));
       return;
     }
     rpc.callAddress(
         seeds.getFirst(),
         APPLY,
-        new Application(application.applicant(), Role.CONVENER),
+        new Application(application.applicant(), Role.BOOTSTRAPPER),
         PASS_TIMEOUT_MILLIS,
         forwarded -> {
           JoinResponse admission = forwarded == null ? null : forwarded.admission();
@@ -183,7 +187,7 @@ public final class JoinService {
 
   private ApplicationReply judge(Application application) {
     if (!isMember() && !bootstrapper.hasFounded()) {
-      if (application.receiver() == Role.CONVENER) {
+      if (application.receiver() == Role.BOOTSTRAPPER) {
         bootstrapper.apply(application.applicant(), self);
       }
       return new ApplicationReply(true, null);

@@ -96,7 +96,7 @@ public final class AdminService {
 
   private void split(AdminRequest.Split split, Consumer<AdminReply> reply) {
     if (allows(split.stallMs(), reply)) {
-      changes.pin(split, reply, splits.prepare(split, reply));
+      changes.pin(split, reply, () -> splits.run(split, reply));
     }
   }
 

@@ -12,6 +12,7 @@ import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.platform.Timers;
@@ -21,8 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes an operator's changes to the directory: drains, removals, pins and settings. */
 public final class DirectoryChanges {
   private static final long CHANGE_TIMEOUT_MILLIS = 5_000;
-  private static final long SETTINGS_POLL_MILLIS = 10;
-  private static final int SETTINGS_POLLS = 100;
+  private static final Retry.Policy SETTINGS_POLL = Retry.Policy.every(10).within(1_000);
 
   private final Timers timers;
   private final RpcEndpoint rpc;
@@ -95,7 +95,7 @@ public final class DirectoryChanges {
     if (outcome == null) {
       reply.accept(new Failed(Status.UNKNOWN, "the directory has no leader; see status"));
     } else if (outcome.refusal() == null) {
-      awaitSettings(outcome.settingsVersion(), SETTINGS_POLLS, then);
+      awaitSettings(outcome.settingsVersion(), then);
     } else if (inDoubt) {
       reply.accept(
           new Failed(
@@ -108,12 +108,18 @@ public final class DirectoryChanges {
   }
 
   /** So that the caller's next request to this node meets the setting that it made. */
-  private void awaitSettings(long version, int polls, Runnable then) {
-    if (sharedSettings.current().version() >= version || polls == 0) {
-      then.run();
-    } else {
-      sharedSettings.hear(version, directory.firstHop());
-      timers.after(SETTINGS_POLL_MILLIS, () -> awaitSettings(version, polls - 1, then));
-    }
+  private void awaitSettings(long version, Runnable then) {
+    Retry.run(
+        timers,
+        SETTINGS_POLL,
+        retry -> {
+          if (sharedSettings.current().version() >= version) {
+            then.run();
+          } else {
+            sharedSettings.hear(version, directory.firstHop());
+            retry.again();
+          }
+        },
+        then);
   }
 }

@@ -9,12 +9,14 @@ import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.messaging.RouteFinder;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.placement.SplitPoints;
 import io.tallyhall.cluster.placement.Splitter;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Timers;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -23,16 +25,12 @@ import java.util.random.RandomGenerator;
  * An operator's split: orders each range that holds a wanted cut, until every cut is a boundary.
  */
 public final class SplitCommand {
-  private static final long TIMEOUT_MILLIS = 30_000;
+  private static final Retry.Policy CUT_RETRY =
+      Retry.Policy.backingOff(10, 0.05, 1_500).within(30_000);
   private static final long CALL_TIMEOUT_MILLIS = 500;
-  private static final long PAUSE_MILLIS = 10;
-  private static final int PUBLICATION_TRIES = 20;
+  private static final Retry.Policy PUBLICATION_POLL = Retry.Policy.every(10).within(200);
 
-  private record Job(
-      AdminRequest.Split request,
-      Bounds workspace,
-      long startedMillis,
-      Consumer<AdminReply> reply) {}
+  private record Job(AdminRequest.Split request, Bounds workspace, Consumer<AdminReply> reply) {}
 
   private final Timers timers;
   private final RandomGenerator random;
@@ -62,42 +60,36 @@ public final class SplitCommand {
     this.listings = listings;
   }
 
-  /** The split's time limit starts now, and its work when the result is run. */
-  Runnable prepare(AdminRequest.Split request, Consumer<AdminReply> reply) {
-    Job job =
-        new Job(
-            request,
-            Bounds.ofWorkspace(Position.home(request.workspace())),
-            timers.nowMillis(),
-            reply);
-    return () ->
-        listings.ranges(
-            job.workspace(),
-            before -> {
-              int ways = before.ranges().size() >= request.ways() ? 1 : request.ways();
-              cut(job, SplitPoints.spread(job.workspace().first(), ways));
-            });
+  void run(AdminRequest.Split request, Consumer<AdminReply> reply) {
+    Job job = new Job(request, Bounds.ofWorkspace(Position.home(request.workspace())), reply);
+    listings.ranges(
+        job.workspace(),
+        before -> {
+          int ways = before.ranges().size() >= request.ways() ? 1 : request.ways();
+          List<Position> missing =
+              new ArrayList<>(SplitPoints.spread(job.workspace().first(), ways));
+          Retry.run(
+              timers,
+              CUT_RETRY,
+              retry -> cut(job, missing, retry),
+              () ->
+                  reply.accept(
+                      new AdminReply.Failed(
+                          Status.UNKNOWN,
+                          "the split has not finished, because a range has no leader; see status")));
+        });
   }
 
-  private void cut(Job job, List<Position> points) {
-    List<Position> missing = points.stream().filter(point -> !isBoundary(point)).toList();
-    long age = timers.nowMillis() - job.startedMillis();
+  private void cut(Job job, List<Position> missing, Retry retry) {
+    missing.removeIf(this::isBoundary);
     if (missing.isEmpty()) {
-      awaitPublication(job, PUBLICATION_TRIES);
+      awaitPublication(job);
       return;
     }
-    if (age > TIMEOUT_MILLIS) {
-      job.reply()
-          .accept(
-              new AdminReply.Failed(
-                  Status.UNKNOWN,
-                  "the split has not finished, because a range has no leader; see status"));
-      return;
-    }
-    Runnable again = () -> timers.after(Math.max(PAUSE_MILLIS, age / 20), () -> cut(job, missing));
+
     RangeDescriptor range = routes.owner(missing.getFirst());
     if (range == null) {
-      finder.refresh(missing.getFirst(), 0, again);
+      finder.refresh(missing.getFirst(), 0, retry::again);
       return;
     }
     rpc.call(
@@ -124,7 +116,7 @@ public final class SplitCommand {
             routes.learn(answer.page());
           }
           finder.route(missing.getFirst());
-          again.run();
+          retry.again();
         });
   }
 
@@ -134,22 +126,28 @@ public final class SplitCommand {
   }
 
   /** So that a listing from any other node shows the split, if the directory is up. */
-  private void awaitPublication(Job job, int tries) {
+  private void awaitPublication(Job job) {
     Bounds workspace = job.workspace();
-    int known = routes.within(workspace, DirectoryProtocol.PAGE).size();
-    directory.call(
-        DirectoryProtocol.LIST_RANGES,
-        workspace,
-        listing -> {
-          boolean behind =
-              listing != null
-                  && (listing.page().ranges().size() < known
-                      || !workspace.covers(listing.page().ranges().getFirst().bounds()));
-          if (behind && tries > 0) {
-            timers.after(PAUSE_MILLIS, () -> awaitPublication(job, tries - 1));
-          } else {
-            listings.ranges(workspace, job.reply()::accept);
-          }
-        });
+    Runnable answer = () -> listings.ranges(workspace, job.reply()::accept);
+    Retry.run(
+        timers,
+        PUBLICATION_POLL,
+        retry ->
+            directory.call(
+                DirectoryProtocol.LIST_RANGES,
+                workspace,
+                listing -> {
+                  if (listing != null && lags(listing.page().ranges(), workspace)) {
+                    retry.again();
+                  } else {
+                    answer.run();
+                  }
+                }),
+        answer);
+  }
+
+  private boolean lags(List<RangeDescriptor> listed, Bounds workspace) {
+    return listed.size() < routes.within(workspace, DirectoryProtocol.PAGE).size()
+        || !workspace.covers(listed.getFirst().bounds());
   }
 }

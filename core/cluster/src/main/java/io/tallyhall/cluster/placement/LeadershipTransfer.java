@@ -2,6 +2,7 @@ package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaHost;
@@ -16,8 +17,7 @@ public final class LeadershipTransfer {
   private static final long SPREAD_GAP_MILLIS = 10;
 
   private static final long SPREAD_TIMEOUT_MILLIS = 2_000;
-  private static final long STOP_TIMEOUT_MILLIS = 4_000;
-  private static final long STOP_RETRY_MILLIS = 20;
+  private static final Retry.Policy STOP_RETRY = Retry.Policy.every(20).within(4_000);
   private static final long UNFIT_DELAY_MILLIS = 3_000;
 
   /** After the last handover, callers need a moment to be sent on to the new leaders. */
@@ -89,7 +89,20 @@ public final class LeadershipTransfer {
 
   /** Gives away all leadership that another node can take, then runs {@code done}. */
   public void beforeStop(Runnable done) {
-    giveAll(timers.nowMillis() + STOP_TIMEOUT_MILLIS, done);
+    Runnable finish = () -> timers.after(REDIRECT_MILLIS, done);
+    Retry.run(
+        timers,
+        STOP_RETRY,
+        retry -> {
+          List<ReplicaView> led = ledWithASuccessor();
+          led.forEach(this::toAnyFollower);
+          if (led.isEmpty()) {
+            finish.run();
+          } else {
+            retry.again();
+          }
+        },
+        finish);
   }
 
   private void transferNextChild() {
@@ -101,16 +114,6 @@ public final class LeadershipTransfer {
     }
     if (!children.isEmpty()) {
       timers.after(SPREAD_GAP_MILLIS, this::transferNextChild);
-    }
-  }
-
-  private void giveAll(long untilMillis, Runnable done) {
-    List<ReplicaView> led = ledWithASuccessor();
-    if (led.isEmpty() || timers.nowMillis() >= untilMillis) {
-      timers.after(REDIRECT_MILLIS, done);
-    } else {
-      led.forEach(this::toAnyFollower);
-      timers.after(STOP_RETRY_MILLIS, () -> giveAll(untilMillis, done));
     }
   }
 

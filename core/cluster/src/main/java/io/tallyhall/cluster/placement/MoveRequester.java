@@ -2,6 +2,7 @@ package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.messaging.RouteFinder;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RouteCache;
@@ -19,11 +20,10 @@ import org.slf4j.LoggerFactory;
 /** The requesting side of a {@link Move}: repeats it to whoever leads the group, until it ends. */
 public final class MoveRequester {
   private static final Logger LOG = LoggerFactory.getLogger(MoveRequester.class);
-  private static final long QUICK_PAUSE_MILLIS = 15;
-  private static final long SLOW_PAUSE_MILLIS = 200;
+  private static final Retry.Policy RETRY =
+      Retry.Policy.backingOff(15, 0.05, 200).within(15 * 60_000);
   private static final long CALL_TIMEOUT_MILLIS = 500;
   private static final long DESTINATION_TIMEOUT_MILLIS = 5_000;
-  private static final long LONGEST_MOVE_MILLIS = 15 * 60_000;
 
   /** Two moves could otherwise pass the leadership to and fro for ever. */
   private static final long HANDOVER_TIMEOUT_MILLIS = 2_000;
@@ -32,7 +32,7 @@ public final class MoveRequester {
     final Move move;
     final boolean waitsItsTurn;
     final int votersToKeep;
-    final long startedMillis;
+
     final Consumer<Move.State> done;
     boolean blocked;
     long unfinishedMillis;
@@ -46,7 +46,7 @@ public final class MoveRequester {
       this.move = move;
       this.waitsItsTurn = waitsItsTurn;
       this.votersToKeep = votersToKeep;
-      this.startedMillis = nowMillis;
+
       this.unfinishedMillis = nowMillis;
       this.done = done;
     }
@@ -103,19 +103,19 @@ public final class MoveRequester {
     int votersToKeep = Math.min(configuredReplicas, voters % 2 == 0 ? voters + 1 : voters);
     Job job = new Job(move, waitsItsTurn, votersToKeep, timers.nowMillis(), done);
     jobs.put(move.id(), job);
-    repeat(job);
+    Retry.run(timers, RETRY, retry -> repeat(job, retry), () -> end(job, Move.State.ABANDONED));
   }
 
-  private void repeat(Job job) {
+  private void repeat(Job job, Retry retry) {
     Move move = job.move;
     RangeDescriptor range = routes.get(move.group());
-    long age = timers.nowMillis() - job.startedMillis;
+    long age = retry.elapsedMillis();
     boolean destinationSilent = false;
     if (move.to() != Peers.NOBODY) {
       rpc.probe(move.to(), CALL_TIMEOUT_MILLIS);
       destinationSilent = Math.min(age, book.silenceMillis(move.to())) > DESTINATION_TIMEOUT_MILLIS;
     }
-    if (range == null || destinationSilent || age > LONGEST_MOVE_MILLIS) {
+    if (range == null || destinationSilent) {
       end(job, Move.State.ABANDONED);
       return;
     }
@@ -141,8 +141,7 @@ public final class MoveRequester {
           }
           if (state == Move.State.UNDER_WAY || (state == Move.State.BLOCKED && job.waitsItsTurn)) {
             refreshIfStale(range, age);
-            timers.after(
-                Math.clamp(age / 20, QUICK_PAUSE_MILLIS, SLOW_PAUSE_MILLIS), () -> repeat(job));
+            retry.again();
           } else {
             end(job, state);
           }
@@ -160,12 +159,11 @@ public final class MoveRequester {
     jobs.remove(move.id());
 
     LOG.debug(
-        "Move of range {} from {} to {}: {} after {} ms",
+        "Move of range {} from {} to {}: {}",
         move.group(),
         book.nameOf(move.from()),
         book.nameOf(move.to()),
-        state,
-        timers.nowMillis() - job.startedMillis);
+        state);
     job.done.accept(state);
   }
 }
