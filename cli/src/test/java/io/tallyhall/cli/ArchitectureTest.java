@@ -151,7 +151,8 @@ class ArchitectureTest {
     assertThat(callersOf(Zones.class)).containsExactly("NodeCalendar");
     assertThat(callersOf(NodeCalendar.class)).containsExactly("PeriodOpener");
     assertThat(callersOf(Version1.LocalCalendar.class)).containsExactly("Version1");
-    assertThat(callersOf(Version1.class)).containsExactly("Batch", "LedgerImage", "RangeMachine");
+    assertThat(callersOf(Version1.class))
+        .containsExactly("EntryBatch", "LedgerImage", "RangeMachine");
   }
 
   @Test
