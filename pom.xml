@@ -16,6 +16,7 @@
     <module>api</module>
     <module>clients/java</module>
     <module>core/platform</module>
+    <module>testing/fakes</module>
     <module>core/raft</module>
     <module>core/storage</module>
     <module>core/ledger</module>
@@ -107,6 +108,11 @@
       <dependency>
         <groupId>io.tallyhall</groupId>
         <artifactId>tallyhall-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tallyhall</groupId>
+        <artifactId>tallyhall-fakes</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

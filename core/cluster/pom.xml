@@ -22,5 +22,10 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-fakes</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

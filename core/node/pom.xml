@@ -18,5 +18,10 @@
       <groupId>io.tallyhall</groupId>
       <artifactId>tallyhall-cluster</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-fakes</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

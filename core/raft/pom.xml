@@ -14,5 +14,10 @@
       <groupId>io.tallyhall</groupId>
       <artifactId>tallyhall-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-fakes</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -20,6 +20,11 @@
       <artifactId>archunit</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-fakes</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -15,6 +15,10 @@
       <artifactId>tallyhall-node</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-fakes</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -8,15 +8,14 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.membership.BootstrapSettings;
 import io.tallyhall.cluster.placement.PlacementSettings;
 import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.platform.fake.EventQueue;
 import io.tallyhall.replication.ReplicaHost;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -27,8 +26,6 @@ import java.util.stream.IntStream;
 /** Nodes on one seeded clock and network. */
 final class TestCluster {
   private static final long EPOCH_MILLIS = 1_800_000_000_000L;
-
-  private record Event(long nanos, long order, Runnable action) {}
 
   final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
   final FakeDemand demand = new FakeDemand();
@@ -42,11 +39,8 @@ final class TestCluster {
   int seeds = 3;
 
   private final Map<String, TestNode> listening = new HashMap<>();
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::order));
+  private final EventQueue events = new EventQueue();
   private BootstrapSettings bootstrap;
-  private long nanos;
-  private long scheduled;
 
   static TestCluster ready(int size) {
     return new TestCluster().plan(size).startAll();
@@ -159,18 +153,12 @@ final class TestCluster {
   }
 
   void run(long millis) {
-    long until = nanos + millis * 1_000_000;
-    while (!events.isEmpty() && events.peek().nanos() <= until) {
-      Event event = events.remove();
-      nanos = Math.max(nanos, event.nanos());
-      event.action().run();
-    }
-    nanos = until;
+    events.runFor(millis * 1_000_000);
   }
 
   /** Time passes with every node status still. */
   void freeze(long millis) {
-    nanos += millis * 1_000_000;
+    events.skip(millis * 1_000_000);
   }
 
   /** Time passes, but not on this node's monotonic clock. */
@@ -181,15 +169,15 @@ final class TestCluster {
   }
 
   long nanos() {
-    return nanos;
+    return events.now();
   }
 
   long wallMillis() {
-    return EPOCH_MILLIS + nanos / 1_000_000;
+    return EPOCH_MILLIS + nanos() / 1_000_000;
   }
 
   void at(long dueNanos, Runnable action) {
-    events.add(new Event(dueNanos, scheduled++, action));
+    events.at(dueNanos, action);
   }
 
   void listen(TestNode node) {
@@ -204,7 +192,7 @@ final class TestCluster {
     from.contacts.add(address);
     from.bytes += frame.length;
     at(
-        nanos + latencyNanos,
+        nanos() + latencyNanos,
         () -> {
           TestNode to = listening.get(address);
           if (to == null) {

@@ -10,11 +10,8 @@ import io.tallyhall.api.Request;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.placement.PlacementSettings;
-import io.tallyhall.platform.Environment;
-import io.tallyhall.platform.Network;
-import io.tallyhall.platform.Timers;
-import io.tallyhall.platform.fake.ManualClock;
-import io.tallyhall.platform.fake.ManualWorkers;
+import io.tallyhall.node.rehearsal.SteppedCluster;
+import io.tallyhall.platform.Zones;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.ReplicationSettings;
 import io.tallyhall.storage.StorageSettings;
@@ -33,30 +30,28 @@ import java.util.stream.IntStream;
 
 /** Whole nodes on one thread, with disks in memory and one workspace that is charged 1 a key. */
 final class MemoryCluster {
-  private record Process(Node node, MemoryDisk disk, ManualWorkers workers) {}
-
   private static final String WORKSPACE = "quillbyte";
   private static final long STEP_MS = 10;
-  private static final long PATIENCE_MS = 60_000;
+  private static final long TIMEOUT_MS = 60_000;
   private static final Tuning SMALL =
       new Tuning(
           StorageSettings.TINY,
           new ReplicationSettings(16 << 10, 1 << 10, 64 << 20, 2),
-          new PlacementSettings(1, Double.MAX_VALUE, Long.MAX_VALUE, 10 * PATIENCE_MS, false),
+          new PlacementSettings(1, Double.MAX_VALUE, Long.MAX_VALUE, 10 * TIMEOUT_MS, false),
           UnaryOperator.identity(),
           Tuning.NO_OBSERVER);
 
   final List<String> names;
   private final SplittableRandom random;
-  private final ManualClock clock = new ManualClock();
-  private final Map<String, Process> running = new TreeMap<>();
-  private final Queue<Runnable> inTransit = new ArrayDeque<>();
+  private final SteppedCluster cluster;
+  private final Map<String, MemoryDisk> disks = new TreeMap<>();
 
   /** Nothing runs yet. */
   MemoryCluster(List<String> names, long seed, long startMs) {
     this.names = names;
     random = new SplittableRandom(seed);
-    clock.advanceMillis(startMs);
+    cluster = new SteppedCluster(names, SMALL, Zones.UTC_ONLY);
+    cluster.clock().advanceMillis(startMs);
   }
 
   static MemoryCluster found(List<String> names, long seed) throws IOException {
@@ -71,39 +66,23 @@ final class MemoryCluster {
   }
 
   void start(String name, MemoryDisk disk) throws IOException {
-    var settings =
-        new NodeSettings(
-            name,
-            name,
-            name,
-            name,
-            "zone",
-            name,
-            names,
-            names.size(),
-            3,
-            NodeSettings.MIN_RETENTION_MS,
-            true);
-    Network network = (to, _, frame) -> inTransit.add(() -> deliver(to, frame));
-    ManualWorkers workers = new ManualWorkers();
-    var environment =
-        new Environment(clock, new Timers(clock), random.split(), network, disk, workers);
-    running.put(name, new Process(Node.open(settings, environment, SMALL), disk, workers));
+    cluster.start(name, disk, random.split());
+    disks.put(name, disk);
   }
 
   MemoryDisk disk(String name) {
-    return requireNonNull(running.get(name)).disk();
+    return requireNonNull(disks.get(name));
   }
 
   MemoryDisk kill(String name) {
     MemoryDisk disk = disk(name);
-    running.remove(name);
+    cluster.kill(name);
     disk.kill();
     return disk;
   }
 
   void awaitReady() {
-    await("readiness", () -> running.values().stream().allMatch(each -> each.node().isReady()));
+    await("readiness", cluster::isReady);
   }
 
   /** Charges those keys all at once, and returns the decisions. */
@@ -125,8 +104,8 @@ final class MemoryCluster {
 
   /** Makes that node the one that decides. */
   void lead(String name) {
-    long until = clock.nanos() + PATIENCE_MS * 1_000_000;
-    while (clock.nanos() < until) {
+    long until = cluster.clock().nanos() + TIMEOUT_MS * 1_000_000;
+    while (cluster.clock().nanos() < until) {
       if (admin(name, new AdminRequest.ListRanges(WORKSPACE)) instanceof AdminReply.Ranges listed) {
         AdminReply.RangeInfo range = listed.ranges().getFirst();
         if (name.equals(range.leader())) {
@@ -142,20 +121,13 @@ final class MemoryCluster {
 
   void run(long millis) {
     for (long passed = 0; passed < millis; passed += STEP_MS) {
-      clock.advanceMillis(STEP_MS);
-      for (int due = inTransit.size(); due > 0; due--) {
-        inTransit.remove().run();
-      }
-      for (Process process : running.values()) {
-        process.workers().runAll();
-        process.node().turn();
-      }
+      cluster.step(STEP_MS);
     }
   }
 
   void await(String what, BooleanSupplier done) {
     for (long waited = 0; !done.getAsBoolean(); waited += STEP_MS) {
-      if (waited > PATIENCE_MS) {
+      if (waited > TIMEOUT_MS) {
         throw new AssertionError("waited in vain for " + what);
       }
       run(STEP_MS);
@@ -169,7 +141,7 @@ final class MemoryCluster {
     await(
         "answers",
         () -> {
-          List<Process> nodes = List.copyOf(running.values());
+          List<Node> nodes = cluster.nodes();
           for (int left = unsent.size(); left > 0; left--) {
             int index = unsent.remove();
             Request request = requests.get(index);
@@ -181,8 +153,9 @@ final class MemoryCluster {
                     answers.put(index, answer);
                   }
                 };
-            Node node = nodes.get(random.nextInt(nodes.size())).node();
-            node.attempt(request, request.position(), clock.nanos() + 2_000_000_000, note);
+            Node node = nodes.get(random.nextInt(nodes.size()));
+            node.attempt(
+                request, request.position(), cluster.clock().nanos() + 2_000_000_000, note);
           }
           return answers.size() == requests.size();
         });
@@ -191,15 +164,8 @@ final class MemoryCluster {
 
   private AdminReply admin(String name, AdminRequest request) {
     List<AdminReply> replies = new ArrayList<>();
-    requireNonNull(running.get(name)).node().admin(request, replies::add);
+    cluster.node(name).admin(request, replies::add);
     await("a reply to " + request, () -> !replies.isEmpty());
     return replies.getFirst();
-  }
-
-  private void deliver(String to, byte[] frame) {
-    Process process = running.get(to);
-    if (process != null) {
-      process.node().receive(frame);
-    }
   }
 }

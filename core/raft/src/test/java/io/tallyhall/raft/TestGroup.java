@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.platform.fake.EventQueue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,8 +22,6 @@ final class TestGroup {
 
   record Envelope(long from, long to, Message message) {}
 
-  private record Event(long at, long order, Runnable action) {}
-
   final long id;
   final SplittableRandom random;
   final Invariants invariants = new Invariants();
@@ -34,10 +32,7 @@ final class TestGroup {
   int lossPercent;
   int snapshotMillis = 20;
 
-  private final PriorityQueue<Event> events =
-      new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
-  private long now;
-  private long scheduled;
+  private final EventQueue events = new EventQueue();
 
   TestGroup(int voters) {
     this(voters, 1);
@@ -110,14 +105,7 @@ final class TestGroup {
   }
 
   void run(int millis) {
-    now += millis;
-    long until = now;
-    while (!events.isEmpty() && events.peek().at() <= until) {
-      Event event = events.remove();
-      now = event.at();
-      event.action().run();
-    }
-    now = until;
+    events.runFor(millis);
   }
 
   /** Returns how many virtual milliseconds it took, and fails after 30 virtual seconds. */
@@ -131,7 +119,7 @@ final class TestGroup {
   }
 
   void after(int millis, Runnable action) {
-    events.add(new Event(now + millis, scheduled++, action));
+    events.after(millis, action);
   }
 
   boolean connects(long from, long to) {

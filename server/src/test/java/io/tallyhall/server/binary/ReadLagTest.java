@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.tallyhall.platform.fake.ManualClock;
+import io.tallyhall.platform.inmemory.ManualClock;
 import org.junit.jupiter.api.Test;
 
 class ReadLagTest {

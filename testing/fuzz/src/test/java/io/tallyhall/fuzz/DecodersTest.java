@@ -21,7 +21,7 @@ class DecodersTest {
 
   @BeforeAll
   static void recordTraffic() throws IOException {
-    traffic = Traffic.record();
+    traffic = SampleTraffic.record();
   }
 
   static List<Decoder> decoders() {

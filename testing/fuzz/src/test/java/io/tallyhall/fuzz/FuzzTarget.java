@@ -29,7 +29,7 @@ public final class FuzzTarget {
   /** Writes a starting corpus into the folder that is named. */
   public static void main(String[] arguments) throws IOException {
     Path corpus = Files.createDirectories(Path.of(arguments[0]));
-    List<byte[]> traffic = Traffic.record();
+    List<byte[]> traffic = SampleTraffic.record();
     for (int i = 0; i < DECODERS.size(); i++) {
       for (byte[] sample : Samples.find(DECODERS.get(i), traffic)) {
         Files.write(

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.platform.fake.ManualClock;
+import io.tallyhall.platform.inmemory.ManualClock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

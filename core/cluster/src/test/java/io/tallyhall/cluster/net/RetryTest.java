@@ -3,7 +3,7 @@ package io.tallyhall.cluster.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.platform.Timers;
-import io.tallyhall.platform.fake.ManualClock;
+import io.tallyhall.platform.inmemory.ManualClock;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,20 +1,14 @@
 package io.tallyhall.node.rehearsal;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.cluster.placement.PlacementSettings;
 import io.tallyhall.node.Node;
-import io.tallyhall.node.NodeSettings;
 import io.tallyhall.node.Tuning;
-import io.tallyhall.platform.Environment;
-import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Timers;
-import io.tallyhall.platform.fake.ManualClock;
-import io.tallyhall.platform.fake.ManualWorkers;
-import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.platform.Zones;
+import io.tallyhall.platform.inmemory.HeapDisk;
 import io.tallyhall.replication.ReplicationSettings;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.routing.Router;
@@ -23,11 +17,7 @@ import io.tallyhall.storage.StorageSettings;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
@@ -44,70 +34,44 @@ final class RehearsalCluster implements Scheduler, AutoCloseable {
           UnaryOperator.identity(),
           Tuning.NO_OBSERVER);
 
-  private final ManualClock clock = new ManualClock();
-  private final Timers timers = new Timers(clock);
-  private final ManualWorkers workers = new ManualWorkers();
-  private final Map<String, Node> nodes = new LinkedHashMap<>();
-  private final Queue<Runnable> inTransit = new ArrayDeque<>();
+  private final SteppedCluster cluster = new SteppedCluster(NAMES, SMALL, Zones.UTC_ONLY);
+  private final Timers timers = new Timers(cluster.clock());
   private final Router router;
   private final Resender resender;
 
   RehearsalCluster(RandomGenerator random) throws IOException {
-    Network network = (address, _, frame) -> inTransit.add(() -> node(address).receive(frame));
     for (String name : NAMES) {
-      var settings =
-          new NodeSettings(
-              name,
-              name,
-              name,
-              name,
-              "zone",
-              name,
-              NAMES,
-              NAMES.size(),
-              3,
-              NodeSettings.MIN_RETENTION_MS,
-              true);
-      var environment =
-          new Environment(
-              clock, new Timers(clock), random, network, new MemoryDisk(random), workers);
-      nodes.put(name, Node.open(settings, environment, SMALL));
+      cluster.start(name, new HeapDisk(), random);
     }
     router = new Router(this::carry, this, random, NAMES, Integer.MAX_VALUE);
     resender = new Resender(router, this, random, Integer.MAX_VALUE);
   }
 
   Node node(String name) {
-    return requireNonNull(nodes.get(name));
+    return cluster.node(name);
   }
 
   boolean isReady() {
-    return nodes.values().stream().allMatch(Node::isReady);
+    return cluster.isReady();
   }
 
   Resender client() {
     return resender;
   }
 
-  /** Whatever was sent in the last step arrives in this one. */
   void step(long millis) {
-    clock.advanceMillis(millis);
-    for (int due = inTransit.size(); due > 0; due--) {
-      inTransit.remove().run();
-    }
-    workers.runAll();
+    cluster.step(millis);
     timers.runDue();
-    nodes.values().forEach(Node::turn);
   }
 
   @Override
   public long nanos() {
-    return clock.nanos();
+    return cluster.clock().nanos();
   }
 
   @Override
   public long wallMillis() {
-    return clock.wallMillis();
+    return cluster.clock().wallMillis();
   }
 
   @Override
@@ -117,7 +81,7 @@ final class RehearsalCluster implements Scheduler, AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    for (Node node : nodes.values()) {
+    for (Node node : cluster.nodes()) {
       node.close();
     }
   }
@@ -131,7 +95,7 @@ final class RehearsalCluster implements Scheduler, AutoCloseable {
           @Override
           public void request(long id, long timeoutMs, Request decoded) {
             long deadline = nanos() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
-            inTransit.add(
+            cluster.inNextStep(
                 () ->
                     node(address)
                         .attempt(
@@ -153,7 +117,7 @@ final class RehearsalCluster implements Scheduler, AutoCloseable {
     FrameWriter frames = new FrameWriter();
     frames.answer(id, answer);
     Frames.AnswerHandler client =
-        (_, decoded) -> inTransit.add(() -> router.answered(address, id, decoded));
+        (_, decoded) -> cluster.inNextStep(() -> router.answered(address, id, decoded));
     frames.drainTo(
         (bytes, offset, length) ->
             Frames.readAnswers(

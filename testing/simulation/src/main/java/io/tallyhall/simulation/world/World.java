@@ -1,10 +1,10 @@
 package io.tallyhall.simulation.world;
 
+import io.tallyhall.platform.fake.EventQueue;
 import io.tallyhall.simulation.history.Violation;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -18,23 +18,14 @@ public final class World {
   public static final long MILLI = 1_000_000;
   public static final long SECOND = 1_000_000_000;
 
-  private record Event(long due, long order, Runnable action) implements Comparable<Event> {
-    @Override
-    public int compareTo(Event other) {
-      return due != other.due ? Long.compare(due, other.due) : Long.compare(order, other.order);
-    }
-  }
-
-  private final PriorityQueue<Event> events = new PriorityQueue<>();
+  private final EventQueue events = new EventQueue();
   private final Map<String, Long> paths = new TreeMap<>();
   private final SplittableRandom random;
   private final @Nullable Consumer<String> trace;
   private final long maxEvents;
-  private long elapsed;
   private long skipped;
   private long everyClockAheadMs;
   private long lastStamp;
-  private long scheduled;
   private long digest;
   private final long startEpochNanos;
 
@@ -56,12 +47,12 @@ public final class World {
 
   /** Since the start, skipped time included. */
   public long nanos() {
-    return elapsed + skipped;
+    return elapsed() + skipped;
   }
 
   /** Since the start, without skipped time: the time by which events are due. */
   long elapsed() {
-    return elapsed;
+    return events.now();
   }
 
   public long epochMillis() {
@@ -75,26 +66,20 @@ public final class World {
   }
 
   public void after(long delayNanos, Runnable action) {
-    if (++scheduled > maxEvents) {
+    if (events.scheduled() >= maxEvents) {
       throw new Violation("progress", "still running after " + maxEvents + " events");
     }
-    events.add(new Event(elapsed + Math.max(0, delayNanos), scheduled, action));
+    events.after(delayNanos, action);
   }
 
   public void runFor(long nanos) {
-    long end = elapsed + nanos;
-    while (!events.isEmpty() && events.element().due <= end) {
-      Event next = events.remove();
-      elapsed = next.due;
-      next.action.run();
-    }
-    elapsed = end;
+    events.runFor(nanos);
   }
 
   /** Looks at the condition every 20 ms; false if it did not come true in time. */
   public boolean runUntil(BooleanSupplier condition, long limitNanos) {
-    for (long end = elapsed + limitNanos; !condition.getAsBoolean(); runFor(20 * MILLI)) {
-      if (elapsed >= end) {
+    for (long end = elapsed() + limitNanos; !condition.getAsBoolean(); runFor(20 * MILLI)) {
+      if (elapsed() >= end) {
         return false;
       }
     }
@@ -131,7 +116,7 @@ public final class World {
 
   /** Mixes bytes that the product made into the digest by which replays are compared. */
   public void observe(byte[] bytes) {
-    digest = (digest * 31 + elapsed) * 0x9E3779B97F4A7C15L + Arrays.hashCode(bytes);
+    digest = (digest * 31 + elapsed()) * 0x9E3779B97F4A7C15L + Arrays.hashCode(bytes);
   }
 
   public long digest() {

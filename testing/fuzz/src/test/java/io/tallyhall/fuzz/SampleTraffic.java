@@ -7,10 +7,10 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.node.Node;
-import io.tallyhall.node.NodeSettings;
+import io.tallyhall.node.Tuning;
+import io.tallyhall.node.rehearsal.SteppedCluster;
 import io.tallyhall.platform.Disk;
-import io.tallyhall.platform.Network;
-import io.tallyhall.platform.fake.FakeMachine;
+import io.tallyhall.platform.inmemory.HeapDisk;
 import io.tallyhall.wire.AnswerCodec;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
@@ -20,40 +20,39 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** What a small cluster sends and stores while it is founded, decides, splits and grows. */
-final class Traffic {
+final class SampleTraffic {
   private static final int MAX_BYTES = 2_000;
-  private static final int FOUNDERS = 3;
+  private static final List<String> FOUNDERS = List.of("ash", "birch", "cedar");
   private static final String WORKSPACE = "acme";
 
-  private final List<FakeMachine> machines = new ArrayList<>();
-  private final List<Node> nodes = new ArrayList<>();
-  private final Queue<Runnable> deliveries = new ArrayDeque<>();
+  private final SteppedCluster cluster = new SteppedCluster(FOUNDERS, Tuning.DEFAULTS, ZoneId::of);
+  private final List<Disk> disks = new ArrayList<>();
   private final List<byte[]> whole = new ArrayList<>();
 
   /** Frames of one length are mostly alike, so one of each is kept. */
   private final TreeMap<Integer, byte[]> frames = new TreeMap<>();
 
-  private Traffic() {}
+  private SampleTraffic() {}
 
   static List<byte[]> record() throws IOException {
-    Traffic traffic = new Traffic();
+    SampleTraffic traffic = new SampleTraffic();
     traffic.run();
     return Stream.concat(traffic.whole.stream(), traffic.frames.values().stream()).toList();
   }
 
   private void run() throws IOException {
-    for (int i = 0; i < FOUNDERS; i++) {
-      startNode();
+    cluster.onFrame(this::keepFrame);
+    for (String name : FOUNDERS) {
+      startNode(name);
     }
     runMillis(5_000);
     ask(
@@ -64,10 +63,10 @@ final class Traffic {
             100,
             null,
             1));
-    nodes.getFirst().admin(new AdminRequest.Split(WORKSPACE, 2, true, 0), _ -> {});
+    cluster.nodes().getFirst().admin(new AdminRequest.Split(WORKSPACE, 2, true, 0), _ -> {});
     runMillis(1_000);
     decide();
-    startNode();
+    startNode("elm");
     runMillis(15_000);
     for (AdminRequest request :
         List.of(
@@ -76,7 +75,7 @@ final class Traffic {
             new AdminRequest.ReadStatus(),
             new AdminRequest.Vouch(null),
             new AdminRequest.Split(WORKSPACE, 4, true, 0))) {
-      nodes.getLast().admin(request, _ -> {});
+      cluster.nodes().getLast().admin(request, _ -> {});
       runMillis(500);
     }
     whole.add(
@@ -85,9 +84,8 @@ final class Traffic {
     whole.add(
         "{\"workspace\":\"acme\",\"key\":\"k\",\"amounts\":{\"tokens\":5}}"
             .getBytes(StandardCharsets.UTF_8));
-    for (FakeMachine machine : List.of(machines.getFirst(), machines.getLast())) {
-      keepFiles(machine.disk());
-    }
+    keepFiles(disks.getFirst());
+    keepFiles(disks.getLast());
   }
 
   private void decide() {
@@ -114,38 +112,15 @@ final class Traffic {
     ask(new Request.DeleteLimit(WORKSPACE, "none", null, 0).withKey("drop"));
   }
 
-  private void startNode() throws IOException {
-    String name = "node" + nodes.size();
-    FakeMachine machine = new FakeMachine(nodes.size());
-    machine
-        .clock()
-        .advanceMillis(
-            machines.isEmpty()
-                ? 0
-                : TimeUnit.NANOSECONDS.toMillis(machines.getFirst().clock().nanos()));
-    machines.add(machine);
-    NodeSettings settings =
-        new NodeSettings(
-            name,
-            name + ":1",
-            name + ":2",
-            name + ":" + (nodes.size() + 10),
-            "zone",
-            name,
-            List.of("node0:10", "node1:11", "node2:12"),
-            FOUNDERS,
-            FOUNDERS,
-            NodeSettings.MIN_RETENTION_MS,
-            false);
-    nodes.add(Node.open(settings, machine.environment(this::send).withZones(ZoneId::of)));
+  private void startNode(String name) throws IOException {
+    disks.add(new HeapDisk());
+    cluster.start(name, disks.getLast(), new SplittableRandom(disks.size()));
   }
 
-  private void send(String address, Network.Lane lane, byte[] frame) {
+  private void keepFrame(byte[] frame) {
     if (frame.length <= MAX_BYTES) {
       frames.putIfAbsent(frame.length, frame);
     }
-    int node = Integer.parseInt(address.substring(address.indexOf(':') + 1)) - 10;
-    deliveries.add(() -> nodes.get(node).receive(frame));
   }
 
   /** Asks every node, so that one of them leads the position. */
@@ -156,8 +131,8 @@ final class Traffic {
     frame.drainTo(
         (bytes, offset, length) ->
             whole.add(Arrays.copyOfRange(bytes, offset + Frames.LENGTH_BYTES, offset + length)));
-    for (Node node : nodes) {
-      long deadline = machines.getFirst().clock().nanos() + TimeUnit.SECONDS.toNanos(1);
+    for (Node node : cluster.nodes()) {
+      long deadline = cluster.clock().nanos() + TimeUnit.SECONDS.toNanos(1);
       node.attempt(
           request,
           request.position(),
@@ -169,11 +144,7 @@ final class Traffic {
 
   private void runMillis(int millis) {
     for (int elapsed = 0; elapsed < millis; elapsed += 5) {
-      for (int waiting = deliveries.size(); waiting > 0; waiting--) {
-        deliveries.remove().run();
-      }
-      machines.forEach(machine -> machine.advanceMillis(5));
-      nodes.forEach(Node::turn);
+      cluster.step(5);
     }
   }
 

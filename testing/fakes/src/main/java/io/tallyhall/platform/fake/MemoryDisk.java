@@ -3,7 +3,6 @@ package io.tallyhall.platform.fake;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.platform.Disk;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -217,10 +216,7 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public void read(long offset, ByteBuffer target) throws IOException {
-      if (offset < 0 || offset + target.remaining() > size()) {
-        throw new EOFException("the file ends at " + size());
-      }
-      file.read((int) offset, target);
+      live().read(offset, target);
     }
 
     @Override

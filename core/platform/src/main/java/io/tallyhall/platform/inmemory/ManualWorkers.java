@@ -1,4 +1,4 @@
-package io.tallyhall.platform.fake;
+package io.tallyhall.platform.inmemory;
 
 import io.tallyhall.platform.Workers;
 import java.io.IOException;

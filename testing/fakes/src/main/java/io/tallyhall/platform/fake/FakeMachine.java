@@ -3,6 +3,8 @@ package io.tallyhall.platform.fake;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Timers;
+import io.tallyhall.platform.inmemory.ManualClock;
+import io.tallyhall.platform.inmemory.ManualWorkers;
 import java.util.SplittableRandom;
 
 /** One seeded machine for unit tests. The disk and clock outlive its processes. */

@@ -1,8 +1,9 @@
 package io.tallyhall.platform.fake;
 
+import io.tallyhall.platform.inmemory.HeapFile;
+import java.io.EOFException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -12,53 +13,26 @@ final class MemoryFile {
   private static final int SECTOR_BYTES = 512;
 
   /** A write, or with no bytes a truncation to {@code offset}. */
-  private record Change(int offset, byte @Nullable [] bytes) {}
-
-  /** Bytes beyond {@code size} are zero. */
-  private static final class Content {
-    byte[] bytes = new byte[0];
-    int size;
-
-    void apply(Change change) {
-      byte[] written = change.bytes();
-      if (written == null) {
-        resize(change.offset());
+  private record Change(int offset, byte @Nullable [] bytes) {
+    void applyTo(HeapFile file) {
+      if (bytes == null) {
+        file.resize(offset);
       } else {
-        write(change.offset(), written, 0, written.length);
+        file.write(offset, ByteBuffer.wrap(bytes));
       }
-    }
-
-    void write(int offset, byte[] source, int from, int length) {
-      resize(Math.max(size, offset + length));
-      System.arraycopy(source, from, bytes, offset, length);
-    }
-
-    void resize(int newSize) {
-      if (newSize > bytes.length) {
-        bytes = Arrays.copyOf(bytes, Math.max(newSize, 2 * bytes.length));
-      } else if (newSize < size) {
-        Arrays.fill(bytes, newSize, size, (byte) 0);
-      }
-      size = newSize;
-    }
-
-    Content copy() {
-      Content copy = new Content();
-      copy.write(0, bytes, 0, size);
-      return copy;
     }
   }
 
   private final List<Change> unsynced = new ArrayList<>();
-  private Content seen = new Content();
-  private Content durable = new Content();
+  private HeapFile seen = new HeapFile();
+  private HeapFile durable = new HeapFile();
 
   int size() {
-    return seen.size;
+    return (int) seen.size();
   }
 
-  void read(int offset, ByteBuffer target) {
-    target.put(seen.bytes, offset, target.remaining());
+  void read(long offset, ByteBuffer target) throws EOFException {
+    seen.read(offset, target);
   }
 
   void write(int offset, byte[] bytes) {
@@ -70,7 +44,7 @@ final class MemoryFile {
   }
 
   void sync() {
-    unsynced.forEach(durable::apply);
+    unsynced.forEach(change -> change.applyTo(durable));
     unsynced.clear();
   }
 
@@ -83,29 +57,35 @@ final class MemoryFile {
       byte[] bytes = change.bytes();
       int fate = random.nextInt(4);
       if (fate == 1) {
-        durable.apply(change);
+        change.applyTo(durable);
       } else if (fate == 2 && bytes != null) {
-        durable.write(change.offset(), bytes, 0, random.nextInt(bytes.length + 1));
+        durable.write(change.offset(), ByteBuffer.wrap(bytes, 0, random.nextInt(bytes.length + 1)));
       } else if (fate == 3 && bytes != null) {
         keepSomeSectors(change.offset(), bytes, random);
       }
     }
     unsynced.clear();
-    seen = durable.copy();
+    seen = copyOf(durable);
   }
 
   void flipBit(int offset, int bit) {
-    seen.bytes[offset] ^= (byte) (1 << bit);
-    if (offset < durable.size) {
-      durable.bytes[offset] ^= (byte) (1 << bit);
+    seen.content().array()[offset] ^= (byte) (1 << bit);
+    if (offset < durable.size()) {
+      durable.content().array()[offset] ^= (byte) (1 << bit);
     }
   }
 
   /** What a backup of the running machine would hold. */
   MemoryFile copy() {
     MemoryFile copy = new MemoryFile();
-    copy.seen = seen.copy();
-    copy.durable = seen.copy();
+    copy.seen = copyOf(seen);
+    copy.durable = copyOf(seen);
+    return copy;
+  }
+
+  private static HeapFile copyOf(HeapFile file) {
+    HeapFile copy = new HeapFile();
+    copy.write(0, file.content());
     return copy;
   }
 
@@ -113,14 +93,14 @@ final class MemoryFile {
     for (int from = 0; from < bytes.length; ) {
       int length = Math.min(bytes.length - from, SECTOR_BYTES - (offset + from) % SECTOR_BYTES);
       if (random.nextBoolean()) {
-        durable.write(offset + from, bytes, from, length);
+        durable.write(offset + from, ByteBuffer.wrap(bytes, from, length));
       }
       from += length;
     }
   }
 
   private void change(Change change) {
-    seen.apply(change);
+    change.applyTo(seen);
     unsynced.add(change);
   }
 }

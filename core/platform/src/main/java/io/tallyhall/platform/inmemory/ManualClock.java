@@ -1,4 +1,4 @@
-package io.tallyhall.platform.fake;
+package io.tallyhall.platform.inmemory;
 
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Clock;

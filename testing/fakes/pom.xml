@@ -1,0 +1,18 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tallyhall</groupId>
+    <artifactId>tallyhall</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tallyhall-fakes</artifactId>
+  <description>Simulated time, and a disk that fails in seeded ways</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-platform</artifactId>
+    </dependency>
+  </dependencies>
+</project>
