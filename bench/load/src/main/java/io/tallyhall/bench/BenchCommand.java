@@ -12,6 +12,8 @@ import io.tallyhall.bench.run.RunOptions;
 import io.tallyhall.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,21 @@ public final class BenchCommand implements Callable<Integer> {
       description = "In place of the file's warmup_s.")
   private @Nullable Double warmupS;
 
+  @Option(
+      names = "--protocol",
+      paramLabel = "NAME",
+      description = "How every group calls: java, unpaced, http or http_batch.")
+  private @Nullable String protocol;
+
+  @Option(
+      names = "--set",
+      paramLabel = "PATH=VALUE",
+      description = "Change a field, as in groups.hot.client.callers=8; repeatable.")
+  private List<String> sets = new ArrayList<>();
+
+  @Option(names = "--event", paramLabel = "JSON", description = "Add an event; repeatable.")
+  private List<String> events = new ArrayList<>();
+
   @Mixin private RunOptions runOptions = new RunOptions();
   @Mixin private ReportOptions reportOptions = new ReportOptions();
   @Mixin private ClusterOptions clusterOptions = new ClusterOptions();
@@ -56,7 +73,8 @@ public final class BenchCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "bench needs a workload file, such as workloads/hot-split.json");
     }
-    Workload written = Workload.read(file);
+    runOptions.changes = changes();
+    Workload written = Workload.read(file, runOptions.changes.toArray(String[]::new));
     Workload workload =
         written.lasting(
             Objects.requireNonNullElse(durationS, written.durationS()),
@@ -67,7 +85,7 @@ public final class BenchCommand implements Callable<Integer> {
     if (!whole && (reportOptions.json == null || reportOptions.html != null)) {
       throw new IllegalArgumentException("--part needs --report, and leaves --html to bench merge");
     }
-    try (TargetCluster cluster = TargetCluster.open(clusterOptions, Run.nodesFor(workload))) {
+    try (TargetCluster cluster = TargetCluster.open(clusterOptions, workload.nodeCount())) {
       PartResult result =
           new Run(workload, runOptions, cluster, System.out).perform(Run.Script.NONE);
       if (whole) {
@@ -80,5 +98,15 @@ public final class BenchCommand implements Callable<Integer> {
       return reportOptions.exitCode(
           result.skipped().isEmpty() && result.findings().violations() == 0, result.undecided());
     }
+  }
+
+  private List<String> changes() {
+    List<String> changes = new ArrayList<>();
+    if (protocol != null) {
+      changes.add("groups.*.client.protocol=" + protocol);
+    }
+    changes.addAll(sets);
+    events.forEach(event -> changes.add("events.+=" + event));
+    return changes;
   }
 }

@@ -16,7 +16,8 @@ public final class ClusterOptions {
 
   @Option(
       names = "--nodes",
-      description = "Nodes to start (default: 3, or 6 if the workload moves a shard).")
+      description =
+          "Nodes to start (default: as the workload says, else 3, or 6 if it moves a shard).")
   public @Nullable Integer nodes;
 
   @Option(
@@ -45,6 +46,9 @@ public final class ClusterOptions {
       paramLabel = "COMMAND",
       description = "Start the cluster through this, such as 'taskset -c 0-7'.")
   public List<String> launcher = new ArrayList<>();
+
+  @Option(names = "--tls", description = "Start the nodes with new credentials: TLS and a token.")
+  public boolean tls;
 
   @Option(
       names = "--token",

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A {@code tallyhall dev --testing} that lives as long as the run. */
 final class SpawnedCluster implements AutoCloseable {
@@ -22,29 +23,48 @@ final class SpawnedCluster implements AutoCloseable {
   private final Process dev;
   private final boolean temporary;
 
-  SpawnedCluster(ClusterOptions options, int nodes) throws IOException {
+  SpawnedCluster(ClusterOptions options, int nodes) throws IOException, InterruptedException {
     Path given = options.dir;
     temporary = given == null;
     dir = given == null ? Files.createTempDirectory("tallyhall-bench") : given;
     List<String> command = new ArrayList<>(options.launcher);
     command.addAll(
-        List.of(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-cp",
-            System.getProperty("java.class.path"),
-            "io.tallyhall.cli.Main",
+        tallyhall(
             "dev",
             "--testing",
             "--nodes=" + nodes,
             "--dir=" + dir.toAbsolutePath(),
             "--port="
                 + (options.port == 0 ? freePorts(PORTS_PER_NODE * nodes + 1) : options.port)));
+    if (options.tls) {
+      command.add("--credentials=" + makeCredentials().resolve("node"));
+    }
     options.jvmOptions.forEach(option -> command.add("--jvm-option=" + option));
     if (!options.nodeOptions.isEmpty()) {
       command.add("--");
       command.addAll(options.nodeOptions);
     }
     dev = new ProcessBuilder(command).redirectErrorStream(true).start();
+  }
+
+  Path credentials() {
+    return dir.toAbsolutePath().resolve("secrets");
+  }
+
+  private Path makeCredentials() throws IOException, InterruptedException {
+    Commands.run(tallyhall("credentials", credentials().toString()));
+    return credentials();
+  }
+
+  private static List<String> tallyhall(String... arguments) {
+    return Stream.concat(
+            Stream.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                "io.tallyhall.cli.Main"),
+            Stream.of(arguments))
+        .toList();
   }
 
   void awaitReady() throws IOException {

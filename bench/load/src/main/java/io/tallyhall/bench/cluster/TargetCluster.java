@@ -43,9 +43,11 @@ public final class TargetCluster implements AutoCloseable {
   public final List<TargetNode> servers = new ArrayList<>();
 
   private final ClusterOptions options;
-  private final @Nullable JdkSslContext tls;
-  private final Admin admin;
+
   private final Thread stopOnExit = new Thread(this::stop);
+  private @Nullable JdkSslContext tls;
+  private String token = "";
+  private Admin admin;
   private @Nullable SpawnedCluster own;
   private @Nullable Path file;
   private volatile boolean keepData;
@@ -53,9 +55,13 @@ public final class TargetCluster implements AutoCloseable {
 
   private TargetCluster(ClusterOptions options) throws IOException {
     this.options = options;
-    Path ca = options.ca;
+    useCredentials(options.ca, options.token);
+  }
+
+  private void useCredentials(@Nullable Path ca, String bearerToken) throws IOException {
+    token = bearerToken;
     tls = ca == null ? null : (JdkSslContext) ClientSettings.trusting(ca);
-    admin = new Admin(options.token, tls == null ? null : tls.context());
+    admin = new Admin(token, tls == null ? null : tls.context());
   }
 
   /** Finds the given cluster, or else starts one. */
@@ -75,7 +81,7 @@ public final class TargetCluster implements AutoCloseable {
 
   public ClientSettings clientSettings() {
     return ClientSettings.of(servers.stream().map(server -> server.binary).toList())
-        .withToken(options.token)
+        .withToken(token)
         .withTls(tls)
         .withMaxCalls(2_000_000);
   }
@@ -183,6 +189,11 @@ public final class TargetCluster implements AutoCloseable {
     if (given == null) {
       own = new SpawnedCluster(options, nodes);
       own.awaitReady();
+      if (options.tls) {
+        useCredentials(
+            own.credentials().resolve("ca.pem"),
+            Files.readString(own.credentials().resolve("admin.token")).strip());
+      }
       file = own.dir.resolve("cluster.json");
     } else {
       file = Path.of(given);

@@ -4,12 +4,13 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
+import io.tallyhall.bench.caller.Caller;
+import io.tallyhall.bench.caller.JavaCaller;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.client.LoopClient;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -56,7 +57,9 @@ final class CallerWarmUp {
     caller
         .router()
         .learn(new Route(1, Bounds.ALL, -1, 0, nodes.get(count % nodes.size()), List.of()));
-    return lookUp(caller, i -> "nobody " + count + " " + i)
+    Caller throwaway = new JavaCaller(caller, true);
+    return all(IntStream.range(0, LOOKUPS_PER_CALLER)
+            .mapToObj(i -> lookUp(throwaway, "nobody " + count + " " + i, i)))
         .thenComposeAsync(
             _ -> {
               caller.close();
@@ -65,20 +68,22 @@ final class CallerWarmUp {
             lane.loop);
   }
 
-  private static CompletableFuture<Void> learnRoutes(LoopClient caller, GroupPlan group) {
-    return lookUp(caller, i -> group.tenants.get(i % group.tenants.size()).workspace());
+  /** One at a time, so that an HTTP caller opens one connection. */
+  private CompletableFuture<?> learnRoutes(Caller caller, GroupPlan group) {
+    CompletableFuture<?> last = CompletableFuture.completedFuture(null);
+    for (int i = 0; i < LOOKUPS_PER_CALLER; i++) {
+      int number = i;
+      String workspace = group.tenants.get(i % group.tenants.size()).workspace();
+      last = last.thenComposeAsync(_ -> lookUp(caller, workspace, number), lane.loop);
+    }
+    return last;
   }
 
-  private static CompletableFuture<Void> lookUp(LoopClient caller, IntFunction<String> workspace) {
-    return all(
-        IntStream.range(0, LOOKUPS_PER_CALLER)
-            .mapToObj(
-                i -> {
-                  CompletableFuture<Answer> answer = new CompletableFuture<>();
-                  Request lookup = Request.Decide.lookup(workspace.apply(i), "hello " + i);
-                  caller.resender().send(lookup, TIMEOUT_MS, answer::complete);
-                  return answer;
-                }));
+  private static CompletableFuture<Answer> lookUp(Caller caller, String workspace, int number) {
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+    Request lookup = Request.Decide.lookup(workspace, "hello " + number);
+    caller.attempt(lookup, lookup.position(), TIMEOUT_MS, answer::complete);
+    return answer;
   }
 
   private static CompletableFuture<Void> all(Stream<CompletableFuture<?>> futures) {

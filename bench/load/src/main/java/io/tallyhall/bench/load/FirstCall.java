@@ -47,12 +47,15 @@ final class FirstCall extends KeyedCall {
       }
     }
     load.waiting++;
+    load.stats.arrivals.count(startAt);
+    load.stats.firstSends.count(load.lane.now());
     call.start();
   }
 
   @Override
   void ended() {
     load.waiting--;
+    load.stats.endings.count(load.lane.now());
   }
 
   @Override

@@ -6,11 +6,11 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tallyhall.bench.caller.Caller;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.plan.Tenant;
 import io.tallyhall.bench.stats.GroupStats;
-import io.tallyhall.client.LoopClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -211,7 +211,7 @@ public final class Generator implements AutoCloseable {
       var _ =
           onLanes(
               lane -> {
-                lane.callers.forEach(LoopClient::close);
+                lane.callers.forEach(Caller::close);
                 lane.unmeasuredClient.close();
                 return lane;
               });

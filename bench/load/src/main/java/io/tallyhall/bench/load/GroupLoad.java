@@ -2,17 +2,21 @@ package io.tallyhall.bench.load;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.bench.audit.KeyStory;
+import io.tallyhall.bench.caller.Caller;
+import io.tallyhall.bench.caller.JavaCaller;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.Tenant;
 import io.tallyhall.bench.stats.CallKind;
 import io.tallyhall.bench.stats.GroupStats;
 import io.tallyhall.bench.workload.Client;
+import io.tallyhall.bench.workload.Event;
 import io.tallyhall.bench.workload.Group;
-import io.tallyhall.client.LoopClient;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -22,19 +26,71 @@ final class GroupLoad {
   final Lane lane;
   final GroupPlan plan;
   final Client client;
-  final List<LoopClient> callers;
+  final List<Caller> callers;
   final RandomGenerator draws;
   final GroupStats stats = new GroupStats();
 
   /** First-time requests under way. */
   long waiting;
 
-  GroupLoad(Lane lane, GroupPlan plan, List<LoopClient> callers, RandomGenerator draws) {
+  /** In a closed loop: how many more arrivals may be under way. */
+  private long room;
+
+  private boolean closedLoop;
+  private double peakPerS;
+
+  GroupLoad(Lane lane, GroupPlan plan, List<Caller> callers, RandomGenerator draws) {
     this.lane = lane;
     this.plan = plan;
     this.client = plan.group.client();
     this.callers = callers;
     this.draws = draws;
+  }
+
+  /** Keeps that many arrivals under way, in place of a rate. */
+  void loopClosedAt(long inFlight) {
+    closedLoop = true;
+    room = inFlight;
+  }
+
+  /** Starts what a closed loop has room for. */
+  void refill() {
+    for (long starts = room; starts > 0; starts--) {
+      long now = lane.now();
+      if (now < 0 || now >= lane.endNanos) {
+        return;
+      }
+      room--;
+      arrive(now);
+    }
+  }
+
+  void arrivalEnded() {
+    if (closedLoop && ++room == 1) {
+      lane.loop.execute(this::refill);
+    }
+  }
+
+  /** The multiple of the file's rate to send, which is {@code share} unless an event changes it. */
+  double multipleAt(double timeS, double share, List<Event.RateChange> changes) {
+    double multiple = share;
+    for (int i = 0; i < changes.size(); i++) {
+      Event.RateChange change = changes.get(i);
+      if (change.covers(timeS)) {
+        multiple = change.factor() * (change instanceof Event.Flood ? peakShare(timeS) : multiple);
+      }
+    }
+    return multiple;
+  }
+
+  /** The peak before the first flood, as a multiple of the decisions that the file asks for now. */
+  private double peakShare(double timeS) {
+    if (peakPerS == 0) {
+      peakPerS = Math.max(1, stats.decisions.peak().perS());
+    }
+    Group.Mix mix = plan.group.mix();
+    return peakPerS
+        / Math.max(1, plan.group.rate().at(timeS) * (mix.charge() + mix.reserve() + mix.record()));
   }
 
   void arrive(long startAt) {
@@ -50,6 +106,8 @@ final class GroupLoad {
       FirstCall.start(this, tenant, Op.RESERVE, startAt);
     } else if (kind < mix.check() + mix.usage() + mix.reserve() + mix.record()) {
       FirstCall.start(this, tenant, Op.RECORD, startAt);
+    } else if (kind < 1 - mix.charge() && mix.putLimit() > 0) {
+      putLimit(tenant, startAt);
     } else {
       FirstCall.start(this, tenant, Op.CHARGE, startAt);
     }
@@ -101,9 +159,11 @@ final class GroupLoad {
 
   /** Call once. The library's own resends are seen only in its counters. */
   GroupStats finalStats() {
-    for (LoopClient caller : callers) {
-      stats.libraryTurnedAway += caller.resender().callsTurnedAway();
-      stats.libraryResends += caller.resender().resends();
+    for (Caller caller : callers) {
+      if (caller instanceof JavaCaller java) {
+        stats.libraryTurnedAway += java.client().resender().callsTurnedAway();
+        stats.libraryResends += java.client().resender().resends();
+      }
     }
     return stats;
   }
@@ -122,6 +182,23 @@ final class GroupLoad {
       @Override
       void audit(Answer answer, long sentAt, long now) {
         lane.recorder.checked(tenant.account, amounts, answer, sentAt, now);
+      }
+    }.start();
+  }
+
+  /** On a workspace of its own, which the audit does not follow. */
+  private void putLimit(Tenant tenant, long startAt) {
+    long number = lane.nextKeyNumber();
+    LimitSpec spec = LimitSpec.of("tokens", PeriodKind.MONTH);
+    Request request =
+        new Request.PutLimit(
+            tenant.workspace() + "-" + number, "tokens", spec, 5_000, null, number);
+    new LoadCall(this, CallKind.NEW_LIMITS, request, request.position(), startAt) {
+      @Override
+      void audit(Answer answer, long sentAt, long now) {
+        if (!(answer instanceof Answer.Limit || answer instanceof Answer.Retry)) {
+          stats.unexpected.merge(answer.status().name(), 1L, Long::sum);
+        }
       }
     }.start();
   }

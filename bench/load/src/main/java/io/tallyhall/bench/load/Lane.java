@@ -3,12 +3,19 @@ package io.tallyhall.bench.load;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.tallyhall.bench.audit.HistoryRecorder;
+import io.tallyhall.bench.caller.BatchingCaller;
+import io.tallyhall.bench.caller.Caller;
+import io.tallyhall.bench.caller.HttpCaller;
+import io.tallyhall.bench.caller.JavaCaller;
+import io.tallyhall.bench.caller.UnpacedCaller;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.RunPlan;
+import io.tallyhall.bench.workload.Client;
 import io.tallyhall.bench.workload.Event;
 import io.tallyhall.bench.workload.RateCurve;
 import io.tallyhall.client.LoopClient;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,7 +41,7 @@ public final class Lane {
   final TimerWheel timers = new TimerWheel();
   final RandomGenerator jitter;
   final Map<String, GroupLoad> groups = new LinkedHashMap<>();
-  final Set<LoopClient> callers = new LinkedHashSet<>();
+  final Set<Caller> callers = new LinkedHashSet<>();
 
   final long warmupNanos;
   final long endNanos;
@@ -43,6 +50,7 @@ public final class Lane {
   long unfinished;
 
   private final RunPlan plan;
+  private final Map<Client.Protocol, Caller> sharedCallers = new EnumMap<>(Client.Protocol.class);
   private final SplittableRandom seeds;
   private final List<Arrivals> arrivals = new ArrayList<>();
   private final AtomicBoolean woken = new AtomicBoolean();
@@ -79,26 +87,30 @@ public final class Lane {
 
   /** Takes on {@code callerCount} of a group's callers, who send that fraction of its traffic. */
   void add(GroupPlan group, int callerCount, double fraction) {
-    List<LoopClient> own = new ArrayList<>();
-    if (settings.shareConnections()) {
-      own.add(callers.isEmpty() ? newClient() : callers.iterator().next());
-    } else {
-      Stream.generate(this::newClient).limit(callerCount).forEach(own::add);
-    }
-    callers.addAll(own);
+    Client.Protocol protocol = group.group.client().protocolUsed();
+    List<Caller> own =
+        settings.shareConnections()
+            ? List.of(sharedCallers.computeIfAbsent(protocol, this::addCaller))
+            : Stream.generate(() -> addCaller(protocol)).limit(callerCount).toList();
     GroupLoad load = new GroupLoad(this, group, own, seeds.split());
     groups.put(group.group.name(), load);
     double share = plan.scale * fraction;
     double endS = plan.workload.durationS();
     Double tickMs = group.group.tickMs();
-    arrivals.add(
-        new Arrivals(
-            group.group.rate(),
-            timeS -> share * group.share(timeS),
-            tickMs == null ? 1 : nanos(tickMs),
-            endS,
-            seeds.split(),
-            load::arrive));
+    Integer inFlight = group.group.client().inFlight();
+    if (inFlight == null) {
+      List<Event.RateChange> changes = plan.workload.events(Event.RateChange.class, group.group);
+      arrivals.add(
+          new Arrivals(
+              group.group.rate(),
+              timeS -> load.multipleAt(timeS, share * group.share(timeS), changes),
+              tickMs == null ? 1 : nanos(tickMs),
+              endS,
+              seeds.split(),
+              load::arrive));
+    } else {
+      load.loopClosedAt(Math.max(1, Math.round(inFlight * fraction / plan.part.of())));
+    }
     for (Event.Replay replay : plan.workload.events(Event.Replay.class, group.group)) {
       RateCurve burst = RateCurve.burst(replay.atS(), replay.atS() + replay.forS(), replay.rate());
       arrivals.add(
@@ -138,12 +150,32 @@ public final class Lane {
       stream.startDue(now);
     }
     timers.fireDue(now);
+    for (GroupLoad load : groups.values()) {
+      load.refill();
+    }
     // Netty runs tasks for up to a second before it reads, but a scheduled one only after a read.
     var _ = loop.schedule(rearm, 0, TimeUnit.NANOSECONDS);
   }
 
   private void rearm() {
     woken.set(false);
+  }
+
+  private Caller addCaller(Client.Protocol protocol) {
+    Caller caller =
+        switch (protocol) {
+          case JAVA -> new JavaCaller(newClient(), settings.libraryResends());
+          case UNPACED -> new UnpacedCaller(loop, settings.client());
+          case HTTP -> newHttpCaller();
+          case HTTP_BATCH -> new BatchingCaller(loop, newHttpCaller());
+        };
+    callers.add(caller);
+    return caller;
+  }
+
+  private HttpCaller newHttpCaller() {
+    return new HttpCaller(
+        loop, settings.client(), settings.httpNodes(), plan.part.number() + index + callers.size());
   }
 
   LoopClient newClient() {

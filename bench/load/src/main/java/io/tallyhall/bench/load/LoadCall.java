@@ -7,8 +7,8 @@ import io.tallyhall.api.Status;
 import io.tallyhall.bench.stats.CallKind;
 import io.tallyhall.bench.stats.CallStats;
 import io.tallyhall.bench.workload.Client;
-import io.tallyhall.client.LoopClient;
 import io.tallyhall.routing.AttemptListener;
+import org.jspecify.annotations.Nullable;
 
 /** One request, sent by one caller until it gets a final answer or its deadline passes. */
 abstract class LoadCall {
@@ -17,8 +17,10 @@ abstract class LoadCall {
 
   private final Request request;
   private final CallStats stats;
+  private final CallKind kind;
   private final long startAt;
   private final int caller;
+  private @Nullable Attempt unanswered;
   private int attempts;
   private int retries;
   private boolean refused;
@@ -26,6 +28,7 @@ abstract class LoadCall {
 
   LoadCall(GroupLoad load, CallKind kind, Request request, Position position, long startAt) {
     this.load = load;
+    this.kind = kind;
     this.request = request;
     this.position = position;
     this.startAt = startAt;
@@ -76,7 +79,11 @@ abstract class LoadCall {
       giveUp();
     } else if (!ended) {
       load.stats.retries.count(now);
-      new Attempt(true).send(caller);
+      if (unanswered != null && load.callers.get(caller).joinsResends()) {
+        unanswered.awaitAgain(now);
+      } else {
+        new Attempt(true).send(caller);
+      }
     }
   }
 
@@ -103,6 +110,9 @@ abstract class LoadCall {
     ended = true;
     ended();
     load.lane.unfinished--;
+    if (kind.isArrival()) {
+      load.arrivalEnded();
+    }
     if (refused) {
       stats.refused++;
       stats.furtherAttemptsOfRefused += attempts - 1;
@@ -136,14 +146,22 @@ abstract class LoadCall {
       attempts++;
       stats.attempts++;
       sending(sentAt);
-      LoopClient client = load.callers.get(from);
-      if (lane.settings.libraryResends()) {
-        long leftMs = Math.max(1, (deadline() - sentAt) / 1_000_000);
-        client.resender().send(request, position, leftMs, this::answered);
-      } else {
-        lane.timers.at(timeoutAt(), this);
-        client.router().attempt(request, position, (long) Math.ceil(load.client.timeoutMs()), this);
+      if (primary) {
+        unanswered = this;
       }
+      long timeoutMs;
+      if (lane.settings.libraryResends()) {
+        timeoutMs = Math.max(1, (deadline() - sentAt) / 1_000_000);
+      } else {
+        timeoutMs = (long) Math.ceil(load.client.timeoutMs());
+        lane.timers.at(timeoutAt(sentAt), this);
+      }
+      load.callers.get(from).attempt(request, position, timeoutMs, this);
+    }
+
+    void awaitAgain(long now) {
+      timedOut = false;
+      load.lane.timers.at(timeoutAt(now), this);
     }
 
     @Override
@@ -151,17 +169,20 @@ abstract class LoadCall {
       Lane lane = load.lane;
       long now = lane.now();
       cancel();
+      if (equals(unanswered)) {
+        unanswered = null;
+      }
       audit(answer, sentAt, now);
       if (ended || timedOut) {
         return;
       }
       double lost = load.client.lostReplies();
       if (lost > 0 && lane.jitter.nextDouble() < lost) {
-        lane.timers.at(timeoutAt(), this);
+        lane.timers.at(timeoutAt(sentAt), this);
       } else if (answer instanceof Answer.Retry retry) {
         count(retry.status(), now);
         if (primary) {
-          retryLater(retry.retryAfterMs(), now);
+          retryLater(load.client.protocolUsed().hearsRetryAfter() ? retry.retryAfterMs() : 0, now);
         }
       } else {
         finish(answer, now);
@@ -179,8 +200,8 @@ abstract class LoadCall {
       }
     }
 
-    private long timeoutAt() {
-      return Math.min(sentAt + Lane.nanos(load.client.timeoutMs()), deadline());
+    private long timeoutAt(long from) {
+      return Math.min(from + Lane.nanos(load.client.timeoutMs()), deadline());
     }
 
     private void count(Status status, long now) {

@@ -1,12 +1,18 @@
 package io.tallyhall.bench.load;
 
 import io.tallyhall.client.ClientSettings;
+import java.util.List;
 
 /**
  * How the load is sent.
  *
- * @param libraryResends resend by the client library's policy instead of the workload's
+ * @param httpNodes {@code host:port} of each node's HTTP port
+ * @param libraryResends resend by the Java client's policy instead of the workload's
  * @param shareConnections the callers of a lane use one set of connections and routes
  */
 public record LoadSettings(
-    ClientSettings client, int lanes, boolean libraryResends, boolean shareConnections) {}
+    ClientSettings client,
+    List<String> httpNodes,
+    int lanes,
+    boolean libraryResends,
+    boolean shareConnections) {}

@@ -6,6 +6,8 @@ import io.tallyhall.bench.stats.CallStats;
 import io.tallyhall.bench.stats.GroupStats;
 import io.tallyhall.bench.stats.Waits;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
@@ -27,9 +29,12 @@ public record GroupReport(
     long busy,
     long timeouts,
     Storm storm,
+    Goodput goodput,
+    List<Recovery> recoveries,
     Other reads,
     Other resends,
     Other settlements,
+    Other newLimits,
     List<Double> p99MsBySecond,
     BySecond bySecond,
     ByTenth byTenthOfSecond) {
@@ -40,6 +45,7 @@ public record GroupReport(
   /** Calls that are not first-time decisions. */
   public record Other(
       long answered,
+      long perS,
       long unanswered,
       long refusals,
       double p50Ms,
@@ -71,6 +77,7 @@ public record GroupReport(
       GroupStats stats,
       Findings.Tally tally,
       List<PartResult.Spread> spread,
+      List<Recovery> recoveries,
       PartResult.Setting setting) {
     CallStats all = stats.total(CallKind.DECISIONS);
     Waits timed = timed(stats, CallKind.DECISIONS, setting);
@@ -95,9 +102,12 @@ public record GroupReport(
         all.busy,
         all.timeouts,
         new Storm(refused, ratio(further, refused), rounded(stats.lastRefusedDecidedAt / 1e9)),
+        Goodput.of(stats),
+        recoveries,
         other(stats, CallKind.READS, setting),
         other(stats, CallKind.RESENDS, setting),
         other(stats, CallKind.SETTLEMENTS, setting),
+        other(stats, CallKind.NEW_LIMITS, setting),
         percentiles(seconds, 99),
         new BySecond(
             counts(seconds, it -> it.waits.decided()),
@@ -114,6 +124,20 @@ public record GroupReport(
         new ByTenth(stats.decisions.counts, stats.refusals.counts, stats.retries.counts));
   }
 
+  /** The calls that are not first-time decisions, by their name in the summary. */
+  Map<String, Other> others() {
+    return new TreeMap<>(
+        Map.of(
+            "reads",
+            reads,
+            "resends",
+            resends,
+            "settlements",
+            settlements,
+            "new limits",
+            newLimits));
+  }
+
   static double rounded(double value) {
     return Math.round(value * 1_000) / 1e3;
   }
@@ -123,6 +147,7 @@ public record GroupReport(
     Waits timed = timed(stats, kind, setting);
     return new Other(
         all.waits.decided(),
+        Math.round(timed.decided() / (setting.durationS() - setting.warmupS())),
         all.waits.undecided(),
         all.moving + all.busy,
         timed.percentileMs(50),

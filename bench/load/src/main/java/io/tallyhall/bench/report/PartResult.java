@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that one generator process has to say: histograms and counts, its own findings, and its
@@ -37,11 +38,12 @@ public record PartResult(
     List<String> skipped,
     Findings findings,
     List<LimitEvidence> shared) {
-  public static final int FORMAT = 1;
+  public static final int FORMAT = 2;
 
   /** What all parts of a run have in common. */
   public record Setting(
       String workload,
+      List<String> changes,
       double scale,
       double durationS,
       double warmupS,
@@ -54,7 +56,10 @@ public record PartResult(
   /** A workspace's ranges, the nodes that lead them, and the nodes that have replicas of them. */
   public record Spread(int ranges, long leaders, long nodes) {}
 
-  public record PerformedEvent(double atS, String what, double tookS) {}
+  /**
+   * @param faultS how long its harm lasted; null if the report should time no recovery from it
+   */
+  public record PerformedEvent(double atS, String what, double tookS, @Nullable Double faultS) {}
 
   public PartResult {
     if (format != FORMAT) {

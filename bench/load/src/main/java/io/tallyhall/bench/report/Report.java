@@ -3,6 +3,7 @@ package io.tallyhall.bench.report;
 import io.tallyhall.bench.audit.Violation;
 import io.tallyhall.bench.stats.Waits;
 import java.io.PrintStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -10,11 +11,13 @@ import java.util.Map;
 /** The report of a run; docs/bench.md explains each field. */
 public record Report(
     String workload,
+    List<String> changes,
     double scale,
     boolean complete,
     long violations,
     long decisionsPerS,
     double cpuUsPerDecision,
+    double cpuUsPerCall,
     double nodeCoresBusy,
     int nodes,
     double durationS,
@@ -52,9 +55,9 @@ public record Report(
         .mapToLong(
             group ->
                 group.undecided()
-                    + group.reads().unanswered()
-                    + group.resends().unanswered()
-                    + group.settlements().unanswered())
+                    + group.others().values().stream()
+                        .mapToLong(GroupReport.Other::unanswered)
+                        .sum())
         .sum();
   }
 
@@ -84,16 +87,44 @@ public record Report(
                 millis(group.p99Ms()),
                 millis(group.p999Ms()),
                 millis(group.worstSecondP99Ms())));
+    groups.forEach(
+        (name, group) -> details(group).forEach(line -> out.println(name + ": " + line)));
     out.printf(
         Locale.ROOT,
-        "%,d decisions/s on %d nodes, %.1f us of CPU each; generator lag p99 %.2f ms%n",
+        "%,d decisions/s on %d nodes, %.1f us of CPU each, or %.1f us a call of any kind; generator lag p99 %.2f ms%n",
         decisionsPerS,
         nodes,
         cpuUsPerDecision,
+        cpuUsPerCall,
         generator.lagP99Ms());
     audit.examples().forEach(violation -> out.println("VIOLATION " + violation));
     skipped.forEach(why -> out.println("SKIPPED " + why));
     out.println(verdict());
+  }
+
+  private static List<String> details(GroupReport group) {
+    List<String> lines = new ArrayList<>();
+    group
+        .others()
+        .forEach(
+            (kind, calls) -> {
+              if (calls.perS() > 0 || calls.unanswered() > 0) {
+                lines.add(
+                    String.format(
+                        Locale.ROOT,
+                        "%,d %s/s, p50 %s ms, p99 %s ms, %,d unanswered",
+                        calls.perS(),
+                        kind,
+                        millis(calls.p50Ms()),
+                        millis(calls.p99Ms()),
+                        calls.unanswered()));
+              }
+            });
+    if (group.goodput().showsOverload()) {
+      lines.add(group.goodput().describe());
+    }
+    group.recoveries().forEach(recovery -> lines.add(recovery.describe()));
+    return lines;
   }
 
   public String verdict() {

@@ -1,5 +1,7 @@
 package io.tallyhall.bench.report;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.bench.audit.Findings;
 import io.tallyhall.bench.audit.LimitEvidence;
 import io.tallyhall.bench.stats.CallKind;
@@ -82,31 +84,45 @@ public final class ReportMerger {
     if (findings.keysInDoubt > 0) {
       skipped.add("the outcome of " + findings.keysInDoubt + " keys was never learned");
     }
+    events.sort(Comparator.comparingDouble(PartResult.PerformedEvent::atS));
+    Map<String, List<Recovery>> recoveries = recoveries(setting);
     Map<String, GroupReport> reports = new LinkedHashMap<>();
     groups.forEach(
         (name, stats) -> {
           reports.put(
               name,
               GroupReport.of(
-                  stats, findings.tally(name), spreads.getOrDefault(name, List.of()), setting));
+                  stats,
+                  findings.tally(name),
+                  spreads.getOrDefault(name, List.of()),
+                  requireNonNull(recoveries.get(name)),
+                  setting));
           if (!stats.unexpected.isEmpty()) {
             skipped.add(name + " got answers that decide nothing: " + stats.unexpected);
           }
         });
     long decisions = groups.values().stream().mapToLong(it -> it.timedDecisions).sum();
     double timedS = setting.durationS() - setting.warmupS();
+    double callsPerS =
+        decisions / timedS
+            + reports.values().stream()
+                .flatMap(group -> group.others().values().stream())
+                .mapToLong(GroupReport.Other::perS)
+                .sum();
     Waits lag = new Waits();
     groups.values().stream()
         .flatMap(stats -> stats.afterWarmup(CallKind.DECISIONS, setting.warmupS()).stream())
         .forEach(calls -> lag.add(calls.lag));
-    events.sort(Comparator.comparingDouble(PartResult.PerformedEvent::atS));
+
     return new Report(
         setting.workload(),
+        setting.changes(),
         setting.scale(),
         skipped.isEmpty(),
         findings.violations(),
         Math.round(decisions / timedS),
         decisions == 0 ? 0 : GroupReport.rounded(nodeCpuS * 1e6 / decisions),
+        callsPerS == 0 ? 0 : GroupReport.rounded(nodeCpuS * 1e6 / timedS / callsPerS),
         GroupReport.rounded(nodeCpuS / timedS),
         first.nodes(),
         setting.durationS(),
@@ -125,5 +141,22 @@ public final class ReportMerger {
             lag.percentileMs(100)),
         events,
         reports);
+  }
+
+  /** A group that was idle before the first fault is held to the slowest other group's p99. */
+  private Map<String, List<Recovery>> recoveries(PartResult.Setting setting) {
+    Map<String, RecoveryTimer> timers = new HashMap<>();
+    groups.forEach(
+        (name, stats) ->
+            timers.put(
+                name, new RecoveryTimer(stats, events, setting.durationS(), setting.warmupS())));
+    double slowest =
+        timers.values().stream().mapToDouble(RecoveryTimer::usualP99Ms).reduce(0, Math::max);
+    Map<String, List<Recovery>> recoveries = new HashMap<>();
+    timers.forEach(
+        (name, timer) ->
+            recoveries.put(
+                name, timer.recoveries(timer.usualP99Ms() > 0 ? timer.usualP99Ms() : slowest)));
+    return recoveries;
   }
 }

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.DoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What was done to the cluster during a run, from any thread. */
 public final class EventLog {
@@ -29,14 +31,32 @@ public final class EventLog {
     this.out = out;
   }
 
-  public void perform(String what, Action action) {
+  /** An event that does no harm. Each of these three says whether its action succeeded. */
+  boolean note(String what, Action action) {
+    return perform(what, action, _ -> null);
+  }
+
+  /** A fault that lasts as long as its action. */
+  boolean perform(String what, Action action) {
+    return perform(what, action, tookS -> tookS);
+  }
+
+  /** A change whose harm is the stall at its start. */
+  boolean performStalling(String what, double stallS, Action action) {
+    return perform(what, action, _ -> stallS);
+  }
+
+  private boolean perform(String what, Action action, DoubleFunction<@Nullable Double> faultS) {
     double atS = generator.now() / 1e9;
     out.printf(Locale.ROOT, "%6.1f  -> %s%n", atS, what);
     try {
       action.run();
-      done.add(new PartResult.PerformedEvent(atS, what, generator.now() / 1e9 - atS));
+      double tookS = generator.now() / 1e9 - atS;
+      done.add(new PartResult.PerformedEvent(atS, what, tookS, faultS.apply(tookS)));
+      return true;
     } catch (IOException | InterruptedException | RuntimeException e) {
       skip(what + ": " + Objects.requireNonNullElse(e.getMessage(), "it did not end in time"));
+      return false;
     }
   }
 

@@ -70,9 +70,12 @@ final class EventRunner {
         }
         GroupPlan group = plan.group(split.group());
         if (group.tenants.stream().anyMatch(group::keeps)) {
-          begin(
-              "split " + split.group() + " " + split.ways() + " ways",
-              () -> SetUp.split(cluster, group, split.ways(), split.stallS()));
+          threads.execute(
+              () ->
+                  eventLog.performStalling(
+                      "split " + split.group() + " " + split.ways() + " ways",
+                      split.stallS(),
+                      () -> SetUp.split(cluster, group, split.ways(), split.stallS())));
         }
       }
       case Event.SetLimit set ->
@@ -82,11 +85,19 @@ final class EventRunner {
       case Event.Move move when plan.part.first() -> move(move);
       case Event.Rollover rollover when plan.part.first() -> rollOver(rollover);
       case Event.Replay replay when plan.part.first() ->
-          begin(
-              "replay history of " + replay.group(),
+          threads.execute(
               () ->
-                  generator.sleepUntil(
-                      Math.min(plan.workload.durationS(), replay.atS() + replay.forS())));
+                  eventLog.note(
+                      "replay history of " + replay.group(), lasting(replay, replay.forS())));
+      case Event.RateChange change when plan.part.first() ->
+          begin(
+              (change instanceof Event.Flood ? "flood " : "surge ")
+                  + change.group()
+                  + " "
+                  + change.factor()
+                  + " times",
+              lasting(change, change.forS()));
+      case Event.Mark mark when plan.part.first() -> begin(mark.what(), lasting(mark, mark.forS()));
       case Event.OnServer fault when plan.part.first() ->
           inflict(fault, shards.choose(fault.server(), fault.atS()));
       default -> {}
@@ -114,7 +125,14 @@ final class EventRunner {
 
   private void move(Event.Move event) throws IOException, InterruptedException {
     ShardMove move = shards.move(event);
-    begin("move " + event.group() + " to " + move.destination(), move::run);
+    threads.execute(
+        () ->
+            eventLog.performStalling(
+                "move " + event.group() + " to " + move.destination(), event.stallS(), move::run));
+  }
+
+  private EventLog.Action lasting(Event event, double forS) {
+    return () -> generator.sleepUntil(Math.min(plan.workload.durationS(), event.atS() + forS));
   }
 
   private void rollOver(Event.Rollover rollover) throws IOException {

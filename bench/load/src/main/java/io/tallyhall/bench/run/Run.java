@@ -8,12 +8,13 @@ import io.tallyhall.bench.load.LoadSettings;
 import io.tallyhall.bench.plan.Part;
 import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.report.PartResult;
-import io.tallyhall.bench.workload.Event;
+import io.tallyhall.bench.workload.Client;
 import io.tallyhall.bench.workload.Group;
 import io.tallyhall.bench.workload.Workload;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -56,17 +57,18 @@ public final class Run {
     this.cluster = cluster;
     this.out = out;
     part = Part.parse(options.part);
+    List<Client.Protocol> protocols =
+        workload.groups().stream().map(it -> it.client().protocolUsed()).toList();
+    if (options.libraryResends && protocols.stream().anyMatch(it -> it != Client.Protocol.JAVA)) {
+      throw new IllegalArgumentException(
+          "--library-resends needs the java protocol in every group");
+    }
     auditSettings =
         new AuditSettings(
-            !options.libraryResends,
+            !options.libraryResends && protocols.stream().noneMatch(Client.Protocol::isHttp),
             EXPIRY_SLACK_NANOS,
             TICK_NANOS,
             Math.round(options.clockErrorMs * 1e6));
-  }
-
-  /** A move takes a shard to other servers, so there must be some. */
-  public static int nodesFor(Workload workload) {
-    return workload.events().stream().anyMatch(Event.Move.class::isInstance) ? 6 : 3;
   }
 
   /** Where limits are anchored to time zero and set-up overruns it, all starts again, later. */
@@ -134,7 +136,11 @@ public final class Run {
     return new Generator(
         plan,
         new LoadSettings(
-            cluster.clientSettings(), lanes(), options.libraryResends, options.shareConnections));
+            cluster.clientSettings(),
+            cluster.servers.stream().map(it -> it.http.getAuthority()).toList(),
+            lanes(),
+            options.libraryResends,
+            options.shareConnections));
   }
 
   private PartResult load(RunPlan plan, Generator generator, long zeroMs, Script script)
@@ -171,6 +177,7 @@ public final class Run {
     PartResult.Setting setting =
         new PartResult.Setting(
             workload.name(),
+            options.changes,
             options.scale,
             workload.durationS(),
             workload.warmupS(),

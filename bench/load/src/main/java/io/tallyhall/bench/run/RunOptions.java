@@ -4,6 +4,7 @@ import io.tallyhall.bench.cluster.ClusterOptions;
 import io.tallyhall.bench.load.Generator;
 import io.tallyhall.bench.plan.Part;
 import java.time.Instant;
+import java.util.List;
 import picocli.CommandLine.Option;
 
 /** The flags that say how hard, and as which part, a workload is run. */
@@ -17,6 +18,9 @@ public final class RunOptions {
       names = "--threads",
       description = "Generator threads (default: by rate, up to a third of the cores).")
   public int threads;
+
+  /** How the workload differs from its file, for the report. */
+  public List<String> changes = List.of();
 
   @Option(
       names = "--library-resends",
@@ -65,6 +69,9 @@ public final class RunOptions {
     require(rehearsalS >= 0 && rehearsalS <= 600, "--rehearse must be from 0 to 600");
     require(cluster.nodes == null || cluster.nodes >= 1, "--nodes must be at least 1");
     require(cluster.nodes == null || cluster.cluster == null, "--nodes does not go with --cluster");
+    require(
+        !cluster.tls || (cluster.cluster == null && cluster.ca == null),
+        "--tls does not go with --cluster or --ca");
     require(
         Part.parse(part).of() == 1 || (startAt != 0 && cluster.cluster != null),
         "--part needs --start-at and --cluster");

@@ -9,5 +9,12 @@ public enum CallKind {
   /** Resends of every kind, and replays of history. */
   RESENDS,
   /** Commits and releases. */
-  SETTLEMENTS
+  SETTLEMENTS,
+  /** Limits put on new workspaces. */
+  NEW_LIMITS;
+
+  /** Whether the group's rate and mix start it, rather than an earlier call or an event. */
+  public boolean isArrival() {
+    return this != RESENDS && this != SETTLEMENTS;
+  }
 }

@@ -14,11 +14,17 @@ public final class GroupStats {
   /** Calls from the second in which the warm-up ends, but from before its end. */
   public final Map<CallKind, CallStats> lastOfWarmup = new EnumMap<>(CallKind.class);
 
-  /** These three are by when they happened, not by intended start. */
+  /** These are by when they happened, not by intended start. */
   public Series decisions = new Series();
 
   public Series refusals = new Series();
   public Series retries = new Series();
+
+  /** Of first-time requests: their intended starts, first sends, and decisions or deadlines. */
+  public Series arrivals = new Series();
+
+  public Series firstSends = new Series();
+  public Series endings = new Series();
 
   /** First-time decisions heard between the end of the warm-up and the end of arrivals. */
   public long timedDecisions;
@@ -76,6 +82,9 @@ public final class GroupStats {
     decisions.add(other.decisions);
     refusals.add(other.refusals);
     retries.add(other.retries);
+    arrivals.add(other.arrivals);
+    firstSends.add(other.firstSends);
+    endings.add(other.endings);
     timedDecisions += other.timedDecisions;
     libraryTurnedAway += other.libraryTurnedAway;
     libraryResends += other.libraryResends;

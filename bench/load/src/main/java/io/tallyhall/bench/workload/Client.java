@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** How a group's callers behave. */
 public record Client(
     @Nullable Integer callers,
+    @Nullable Protocol protocol,
+    @Nullable Integer inFlight,
     @JsonProperty(required = true) double timeoutMs,
     @JsonProperty(required = true) double deadlineMs,
     @JsonProperty(required = true) Retry retry,
@@ -18,7 +20,25 @@ public record Client(
     @Nullable List<Resend> resends) {
   private static final int DEFAULT_CALLERS = 64;
 
+  /** How the callers reach the cluster. */
+  public enum Protocol {
+    JAVA,
+    UNPACED,
+    HTTP,
+    HTTP_BATCH;
+
+    /** A node that is called over HTTP may itself resend a request. */
+    public boolean isHttp() {
+      return this == HTTP || this == HTTP_BATCH;
+    }
+
+    public boolean hearsRetryAfter() {
+      return this == JAVA || this == HTTP_BATCH;
+    }
+  }
+
   public Client {
+    Checks.within("in_flight", inFlight == null ? 1 : inFlight, 1, 1_000_000);
     Checks.within("callers", callers == null ? 1 : callers, 1, 100_000);
     Checks.within("timeout_ms", timeoutMs, 0.001, Checks.MAX_MILLIS);
     Checks.within("deadline_ms", deadlineMs, 0.001, Checks.MAX_MILLIS);
@@ -27,6 +47,10 @@ public record Client(
 
   public int callerCount() {
     return callers == null ? DEFAULT_CALLERS : callers;
+  }
+
+  public Protocol protocolUsed() {
+    return protocol == null ? Protocol.JAVA : protocol;
   }
 
   public List<Resend> resendList() {

@@ -3,6 +3,7 @@ package io.tallyhall.bench.workload;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.tallyhall.api.Rules;
 
 /** Something done to the cluster or to a group while the load runs. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "do")
@@ -12,6 +13,9 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
   @JsonSubTypes.Type(value = Event.SetLimit.class, name = "set_limit"),
   @JsonSubTypes.Type(value = Event.Rollover.class, name = "rollover"),
   @JsonSubTypes.Type(value = Event.Replay.class, name = "replay"),
+  @JsonSubTypes.Type(value = Event.Surge.class, name = "surge"),
+  @JsonSubTypes.Type(value = Event.Flood.class, name = "flood"),
+  @JsonSubTypes.Type(value = Event.Mark.class, name = "mark"),
   @JsonSubTypes.Type(value = Event.Kill.class, name = "kill"),
   @JsonSubTypes.Type(value = Event.Restart.class, name = "restart"),
   @JsonSubTypes.Type(value = Event.Wipe.class, name = "wipe"),
@@ -83,6 +87,55 @@ public sealed interface Event {
       implements OnGroup {
     public Replay {
       Checks.within("rate", rate, 0, 1e9);
+      Checks.within("for_s", forS, 0, Checks.MAX_SECONDS);
+    }
+  }
+
+  /** Sets a group's rate for a while to {@code factor} times some other rate. */
+  sealed interface RateChange extends OnGroup {
+    double factor();
+
+    double forS();
+
+    default boolean covers(double timeS) {
+      return timeS >= atS() && timeS < atS() + forS();
+    }
+  }
+
+  /** A multiple of the file's rate. */
+  record Surge(
+      @JsonProperty(required = true) double atS,
+      @JsonProperty(required = true) String group,
+      @JsonProperty(required = true) double factor,
+      @JsonProperty(required = true) double forS)
+      implements RateChange {
+    public Surge {
+      Checks.within("factor", factor, 0.001, 1_000);
+      Checks.within("for_s", forS, 0, Checks.MAX_SECONDS);
+    }
+  }
+
+  /** A multiple of the group's highest rate of decisions so far. */
+  record Flood(
+      @JsonProperty(required = true) double atS,
+      @JsonProperty(required = true) String group,
+      @JsonProperty(required = true) double factor,
+      @JsonProperty(required = true) double forS)
+      implements RateChange {
+    public Flood {
+      Checks.within("factor", factor, 0.001, 1_000);
+      Checks.within("for_s", forS, 0, Checks.MAX_SECONDS);
+    }
+  }
+
+  /** Stands for a fault that something else causes, so that the report times the recovery. */
+  record Mark(
+      @JsonProperty(required = true) double atS,
+      @JsonProperty(required = true) String what,
+      double forS)
+      implements Event {
+    public Mark {
+      Rules.checkText("what", what);
       Checks.within("for_s", forS, 0, Checks.MAX_SECONDS);
     }
   }

@@ -35,11 +35,15 @@ public record Group(
     Checks.within("the number of limits", limits.size(), 1, 32);
     Checks.within("history", (double) history, 0, 1e11);
     Checks.that(holds != null || mix.reserve() == 0, "holds is required with reserve");
+    Checks.that(
+        client.protocolUsed() != Client.Protocol.UNPACED || mix.record() == 0,
+        "unpaced callers speak version 1, which has no record");
   }
 
-  public record Mix(double check, double charge, double reserve, double record, double usage) {
+  public record Mix(
+      double check, double charge, double reserve, double record, double usage, double putLimit) {
     public Mix {
-      Checks.shares("the shares of mix", check, charge, reserve, record, usage);
+      Checks.shares("the shares of mix", check, charge, reserve, record, usage, putLimit);
     }
   }
 

@@ -49,6 +49,14 @@ public final class RateCurve {
     return new RateCurve(List.of(new double[] {0, 0}, new double[] {toS, peak()}));
   }
 
+  public double at(double atS) {
+    int segment = 1;
+    while (segment < times.length - 1 && times[segment] <= atS) {
+      segment++;
+    }
+    return rate(segment, atS);
+  }
+
   public double peak() {
     return Arrays.stream(rates).max().orElse(0);
   }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import io.tallyhall.bench.json.StrictJson;
 import io.tallyhall.client.TextFile;
@@ -14,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ public record Workload(
     @JsonProperty(required = true) long seed,
     @JsonProperty(required = true) double durationS,
     @JsonProperty(required = true) double warmupS,
+    @Nullable Integer nodes,
     @JsonProperty(required = true) List<Group> groups,
     @JsonProperty(required = true) List<Event> events) {
   private static final int MAX_MEBIBYTES = 16;
@@ -36,6 +39,7 @@ public record Workload(
     Checks.that(format == 1, "format must be 1");
     Checks.within("duration_s", durationS, 0.001, Checks.MAX_SECONDS);
     Checks.that(warmupS >= 0 && warmupS < durationS, "warmup_s must be from 0 to below duration_s");
+    Checks.within("nodes", nodes == null ? 1 : nodes, 1, 1_000);
     Checks.that(!groups.isEmpty(), "groups must not be empty");
     Map<String, Group> byName = new HashMap<>();
     for (Group group : groups) {
@@ -49,12 +53,19 @@ public record Workload(
   }
 
   /**
+   * @param changes each {@code PATH=VALUE}, made before the workload is checked
    * @throws IllegalArgumentException naming the field that is wrong
    */
-  public static Workload parse(String json) throws IOException {
+  public static Workload parse(String json, String... changes) throws IOException {
     try {
       refuseNulls(json);
-      return StrictJson.MAPPER.readValue(json, Workload.class);
+      JsonNode tree = StrictJson.MAPPER.readTree(json);
+      Checks.that(tree.isObject(), "workload: it must be a JSON object");
+      for (String change : changes) {
+        Overrides.apply(change, tree);
+      }
+      refuseNulls(tree.toString());
+      return StrictJson.MAPPER.treeToValue(tree, Workload.class);
     } catch (JsonMappingException e) {
       String path =
           e.getPath().stream()
@@ -75,14 +86,14 @@ public record Workload(
     }
   }
 
-  public static Workload read(Path file) throws IOException {
-    return parse(TextFile.read(file, MAX_MEBIBYTES));
+  public static Workload read(Path file, String... changes) throws IOException {
+    return parse(TextFile.read(file, MAX_MEBIBYTES), changes);
   }
 
   /** The same traffic and events over another length of time. */
   public Workload lasting(double seconds, double warmupSeconds) {
 
-    return new Workload(format, name, about, seed, seconds, warmupSeconds, groups, events);
+    return new Workload(format, name, about, seed, seconds, warmupSeconds, nodes, groups, events);
   }
 
   /** A gentle run on other workspaces, after which the JVMs have compiled what this one needs. */
@@ -94,8 +105,15 @@ public record Workload(
         seed,
         seconds,
         0,
+        nodes,
         groups.stream().map(it -> it.rehearsal(seconds)).toList(),
         List.of());
+  }
+
+  /** How many nodes to start. A move takes a shard to other servers, so there must be some. */
+  public int nodeCount() {
+    return Objects.requireNonNullElse(
+        nodes, events.stream().anyMatch(Event.Move.class::isInstance) ? 6 : 3);
   }
 
   public int seconds() {
@@ -137,6 +155,9 @@ public record Workload(
         Checks.that(
             !(event instanceof Event.Replay) || group.history() > 0,
             "replay needs a group with history");
+        Checks.that(
+            !(event instanceof Event.RateChange) || group.client().inFlight() == null,
+            "surge and flood need a group without in_flight");
       }
       case Event.OnServer onServer -> {
         var role = ROLE.matcher(onServer.server());
@@ -145,6 +166,7 @@ public record Workload(
           var _ = named(role.group(1), groups);
         }
       }
+      case Event.Mark _ -> {}
     }
   }
 

@@ -27,7 +27,7 @@ import picocli.CommandLine;
 class ReportMergerTest {
   private static final AuditSettings SETTINGS = new AuditSettings(true, 0, 1_000, 5_000);
   private static final PartResult.Setting SETTING =
-      new PartResult.Setting("test", 1, 2, 0, 0, 0, 2, false, SETTINGS);
+      new PartResult.Setting("test", List.of(), 1, 2, 0, 0, 0, 2, false, SETTINGS);
 
   @org.junit.jupiter.api.io.TempDir Path folder;
 

@@ -1,0 +1,224 @@
+package io.tallyhall.bench.caller;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.concurrent.Future;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.client.ClientSettings;
+import io.tallyhall.routing.AttemptListener;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls one node over HTTP/1.1, and goes on to the next if that one fails. A connection carries one
+ * call at a time. What finds no free connection waits here, until its timeout has passed.
+ */
+public final class HttpCaller implements Caller {
+  private static final int MAX_CONNECTIONS = 256;
+  private static final long SWEEP_MS = 50;
+
+  /** A node answers within 2 s, so one that takes longer than this is frozen or cut off. */
+  private static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  record Attempt(Request request, long timeoutAt, AttemptListener listener) {
+    static Attempt of(Request request, long timeoutMs, AttemptListener listener) {
+      return new Attempt(request, System.nanoTime() + timeoutMs * 1_000_000, listener);
+    }
+
+    boolean isOverdue(long now) {
+      return now - timeoutAt > 0;
+    }
+  }
+
+  private final EventLoop loop;
+  private final ClientSettings settings;
+  private final List<String> nodes;
+
+  private final HttpJson json = new HttpJson();
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Deque<Connection> idle = new ArrayDeque<>();
+  private final Deque<List<Attempt>> waiting = new ArrayDeque<>();
+  private final Runnable dispatch = this::dispatch;
+  private final Future<?> sweeper;
+  private int node;
+  private int opening;
+  private boolean dispatchScheduled;
+  private boolean closed;
+
+  /**
+   * @param nodes {@code host:port} of HTTP ports
+   * @param number which of the callers this is, to spread them over the nodes
+   */
+  public HttpCaller(EventLoop loop, ClientSettings settings, List<String> nodes, int number) {
+    this.loop = loop;
+    this.settings = settings;
+    this.nodes = nodes;
+
+    node = number % nodes.size();
+    sweeper = loop.scheduleWithFixedDelay(dispatch, SWEEP_MS, SWEEP_MS, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public void attempt(
+      Request request, Position position, long timeoutMs, AttemptListener listener) {
+    call(List.of(Attempt.of(request, timeoutMs, listener)));
+  }
+
+  /** Several decisions go as one streamed batch. */
+  void call(List<Attempt> attempts) {
+    waiting.add(attempts);
+    dispatchSoon();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    sweeper.cancel(false);
+    List.copyOf(connections).forEach(Link::end);
+  }
+
+  private void dispatchSoon() {
+    if (!dispatchScheduled && !waiting.isEmpty()) {
+      dispatchScheduled = true;
+      loop.execute(dispatch);
+    }
+  }
+
+  private void dispatch() {
+    dispatchScheduled = false;
+    long now = System.nanoTime();
+    while (!waiting.isEmpty() && (closed || waiting.getFirst().getLast().isOverdue(now))) {
+      waiting.removeFirst().forEach(attempt -> attempt.listener().answered(Link.NEVER_SENT));
+    }
+    while (!waiting.isEmpty() && !idle.isEmpty()) {
+      idle.removeLast().send(waiting.removeFirst());
+    }
+    while (waiting.size() > opening && connections.size() < MAX_CONNECTIONS) {
+      opening++;
+      connections.add(new Connection(nodes.get(node)));
+    }
+  }
+
+  private final class Connection extends Link<HttpObject> {
+    private final String address;
+    private final ByteBuf unread = Unpooled.buffer();
+
+    /** The listeners of the call under way, by index, until each has its answer. */
+    private @Nullable AttemptListener[] listeners = new AttemptListener[0];
+
+    private @Nullable Future<?> silence;
+    private boolean opened;
+    private boolean streamed;
+    private boolean keepAlive;
+
+    Connection(String address) {
+      this.address = address;
+      open(loop, address, settings.tls(), new HttpClientCodec());
+    }
+
+    void send(List<Attempt> call) {
+      listeners = call.stream().map(Attempt::listener).toArray(AttemptListener[]::new);
+      FullHttpRequest request =
+          call.size() == 1
+              ? json.single(call.getFirst().request())
+              : json.batch(call.stream().map(it -> (Request.Decide) it.request()).toList());
+      request.headers().set(HttpHeaderNames.HOST, address);
+      if (!settings.token().isEmpty()) {
+        request.headers().set(HttpHeaderNames.AUTHORIZATION, "Bearer " + settings.token());
+      }
+      silence = loop.schedule(this::end, SILENCE_NANOS, TimeUnit.NANOSECONDS);
+      write(request);
+    }
+
+    @Override
+    void connected() {
+      opened = true;
+      opening--;
+      idle.add(this);
+      dispatchSoon();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject message)
+        throws IOException {
+      if (message instanceof HttpResponse head) {
+        keepAlive = HttpUtil.isKeepAlive(head);
+        streamed = head.headers().containsValue(HttpHeaderNames.CONTENT_TYPE, HttpJson.LINES, true);
+      }
+      if (message instanceof HttpContent content && !hasEnded()) {
+        unread.writeBytes(content.content());
+        if (streamed) {
+          readLines();
+        }
+        if (content instanceof LastHttpContent) {
+          callEnded();
+        }
+      }
+    }
+
+    @Override
+    void ended() {
+      opening -= opened ? 0 : 1;
+      connections.remove(this);
+      if (!idle.remove(this) && address.equals(nodes.get(node))) {
+        node = (node + 1) % nodes.size();
+      }
+      answerRest(LOST);
+    }
+
+    private void readLines() throws IOException {
+      for (int length; (length = unread.bytesBefore((byte) '\n')) >= 0; ) {
+        HttpJson.Reply reply = json.read(unread.readSlice(length + 1));
+        answer(reply.index(), json.answer(reply));
+      }
+      unread.discardReadBytes();
+    }
+
+    /** A batch that is refused whole has one answer for all its requests. */
+    private void callEnded() throws IOException {
+      Answer rest = streamed ? LOST : json.answer(json.read(unread));
+      unread.clear();
+      answerRest(rest);
+      idle.add(this);
+      if (!keepAlive) {
+        end();
+      }
+      dispatchSoon();
+    }
+
+    private void answerRest(Answer answer) {
+      if (silence != null) {
+        silence.cancel(false);
+      }
+      for (int index = 0; index < listeners.length; index++) {
+        answer(index, answer);
+      }
+    }
+
+    private void answer(int index, Answer answer) {
+      AttemptListener listener = listeners[index];
+      listeners[index] = null;
+      if (listener != null) {
+        listener.answered(answer);
+      }
+    }
+  }
+}
