@@ -35,8 +35,8 @@ final class AdminEndpoints {
 
   static FullHttpResponse response(AdminReply reply) {
     return reply instanceof AdminReply.Failed failed
-        ? Reply.refusal(failed.status(), failed.message())
-        : Reply.ok(reply);
+        ? Responses.refusal(failed.status(), failed.message())
+        : Responses.ok(reply);
   }
 
   private void read(String path, Function<HttpCall, AdminRequest> parse) {
@@ -76,7 +76,7 @@ final class AdminEndpoints {
         body.flag("leader_only"));
   }
 
-  /** Vouching for every node must be said, so that a forgotten field cannot do it. */
+  /** Vouching for every node must be explicit, so that a missing field cannot cause it. */
   private static AdminRequest vouch(JsonFields body) {
     if (body.only("node", "all", "alone", "range").flag("all") == body.has("node")) {
       throw new InvalidRequestException("give either node, or all as true");

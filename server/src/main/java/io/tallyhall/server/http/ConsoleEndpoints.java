@@ -35,7 +35,7 @@ final class ConsoleEndpoints {
 
   private static void redirect(HttpCall call) {
     FullHttpResponse response =
-        Reply.content(
+        Responses.content(
             HttpResponseStatus.FOUND.code(), HttpHeaderValues.TEXT_PLAIN, Unpooled.EMPTY_BUFFER);
     response.headers().set(HttpHeaderNames.LOCATION, "/console/");
     call.reply(response);
@@ -47,13 +47,13 @@ final class ConsoleEndpoints {
             ? ConsoleEndpoints.class.getResourceAsStream("/console/" + name)
             : null) {
       if (file == null) {
-        call.reply(Reply.refusal(Status.NOT_FOUND, "the console has no such file"));
+        call.reply(Responses.refusal(Status.NOT_FOUND, "the console has no such file"));
         return;
       }
       String type =
           Objects.requireNonNullElse(URLConnection.guessContentTypeFromName(name), "text/plain");
       FullHttpResponse response =
-          Reply.content(
+          Responses.content(
               Status.OK.httpCode(),
               type + "; charset=utf-8",
               Unpooled.wrappedBuffer(file.readAllBytes()));

@@ -33,7 +33,7 @@ final class DecisionEndpoints {
   }
 
   /** {@code usage} is the answer to the read that {@code include_usage} asks for. */
-  private record Outcome(Echo echo, Answer answer, @Nullable Answer usage) {
+  private record Outcome(EchoedFields echo, Answer answer, @Nullable Answer usage) {
     void write(JsonGenerator json) throws IOException {
       echo.write(answer, json);
       if (usage != null) {
@@ -75,9 +75,10 @@ final class DecisionEndpoints {
       request = parse(op, body, op == Op.CHECK ? "" : call.key(body));
       includeUsage = body.flag("include_usage");
     } catch (InvalidRequestException e) {
-      Echo echo =
-          Echo.ofReadable(() -> body.text("workspace"), () -> op == Op.CHECK ? "" : call.key(body));
-      call.reply(echo.reply(Echo.refusal(e)));
+      EchoedFields echo =
+          EchoedFields.ofReadable(
+              () -> body.text("workspace"), () -> op == Op.CHECK ? "" : call.key(body));
+      call.reply(echo.reply(EchoedFields.refusal(e)));
       return;
     }
     decide(
@@ -85,7 +86,7 @@ final class DecisionEndpoints {
         request,
         0,
         includeUsage,
-        outcome -> call.reply(Reply.of(outcome.answer(), outcome::write)));
+        outcome -> call.reply(Responses.of(outcome.answer(), outcome::write)));
   }
 
   private static void batch(HttpCall call) {
@@ -110,9 +111,10 @@ final class DecisionEndpoints {
       request = parse(op, body, op == Op.CHECK ? "" : body.text("key"));
       includeUsage = body.flag("include_usage");
     } catch (InvalidRequestException e) {
-      Echo echo =
-          Echo.ofReadable(() -> bodyOf(item).text("workspace"), () -> bodyOf(item).text("key"));
-      done.accept(new Outcome(echo, Echo.refusal(e), null));
+      EchoedFields echo =
+          EchoedFields.ofReadable(
+              () -> bodyOf(item).text("workspace"), () -> bodyOf(item).text("key"));
+      done.accept(new Outcome(echo, EchoedFields.refusal(e), null));
       return;
     }
     decide(call, request, index, includeUsage, done);
@@ -144,7 +146,7 @@ final class DecisionEndpoints {
       int index,
       boolean includeUsage,
       Consumer<Outcome> done) {
-    Echo echo = new Echo(request.workspace(), request.key());
+    EchoedFields echo = new EchoedFields(request.workspace(), request.key());
     call.ask(
         request,
         index,
@@ -180,7 +182,7 @@ final class DecisionEndpoints {
 
     void countDown() {
       if (--missing == 0) {
-        call.reply(Reply.json(Status.OK.httpCode(), this::write));
+        call.reply(Responses.json(Status.OK.httpCode(), this::write));
       }
     }
 

@@ -4,8 +4,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.tallyhall.server.metrics.Metrics;
+import io.tallyhall.server.net.BoundedCounter;
 import io.tallyhall.server.net.CallerMemory;
-import io.tallyhall.server.net.Quota;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.security.Tokens;
 import java.util.concurrent.atomic.LongAdder;
@@ -16,7 +16,7 @@ public final class HttpApi {
   private static final long MAX_BUFFERED_BYTES = 32 << 20;
 
   final Routes routes = new Routes();
-  final Quota bufferedBytes = new Quota(MAX_BUFFERED_BYTES);
+  final BoundedCounter bufferedBytes = new BoundedCounter(MAX_BUFFERED_BYTES);
   final LongAdder underWay = new LongAdder();
   final RunningNode node;
   final Tokens tokens;

@@ -91,7 +91,7 @@ record HttpCall(
   }
 
   void relay(Request request) {
-    ask(request, answer -> reply(Reply.of(answer)));
+    ask(request, answer -> reply(Responses.of(answer)));
   }
 
   /** Once, on {@link #thread}. */

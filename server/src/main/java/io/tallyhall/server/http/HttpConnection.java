@@ -105,7 +105,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (part.decoderResult().isFailure()) {
       endRequests(
-          Reply.refusal(
+          Responses.refusal(
               Status.INVALID,
               "the request must be HTTP/1.1, with at most 4 KiB of URL and 8 KiB of headers"));
     } else if (part instanceof HttpContent content) {
@@ -132,7 +132,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (hasNothingToSend) {
         channel.close();
       } else {
-        endRequests(Reply.refusal(Status.INVALID, "the body ended early"));
+        endRequests(Responses.refusal(Status.INVALID, "the body ended early"));
       }
     }
   }
@@ -160,7 +160,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     api.underWay.increment();
     readIfThereIsRoom();
     if (!admitted) {
-      endRequests(Reply.busy("this node has too many connections"));
+      endRequests(Responses.busy("this node has too many connections"));
     } else if (head.decoderResult().isSuccess()) {
       exchange.admit(access(head));
       if (exchange.awaitsContinue()) {
@@ -264,7 +264,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         arriving == null ? headBegun && unanswered.isEmpty() : unanswered.size() <= 1;
     if (isSending && !closing && channel.isWritable() && waitedSeconds > MAX_SENDING_SECONDS) {
       FullHttpResponse refusal =
-          Reply.invalid(
+          Responses.invalid(
               HttpResponseStatus.REQUEST_TIMEOUT,
               "headers and body must each arrive within " + MAX_SENDING_SECONDS + " s");
       if (arriving == null) {

@@ -126,7 +126,7 @@ final class HttpExchange {
     body = null;
     if (content.length > SMALL_BODY_BYTES) {
       if (!api.bufferedBytes.tryTake(content.length)) {
-        respond(Reply.busy("this node has too many large requests under way"));
+        respond(Responses.busy("this node has too many large requests under way"));
         return;
       }
       quotaTaken = content.length;
@@ -186,7 +186,7 @@ final class HttpExchange {
   private @Nullable FullHttpResponse judge(Access caller) {
     Answer refusal = api.tokens.areRequired() ? null : BrowserGuard.refuse(head.headers());
     if (refusal != null) {
-      return Reply.of(refusal);
+      return Responses.of(refusal);
     }
     return switch (api.routes.match(head.method(), head.uri())) {
       case Routes.Missing missing -> noRoute(missing.allowed());
@@ -194,7 +194,7 @@ final class HttpExchange {
         route = found;
         refusal = found.endpoint().guard().refuse(caller);
         if (refusal != null) {
-          yield Reply.of(refusal);
+          yield Responses.of(refusal);
         }
         yield HttpUtil.getContentLength(head, 0L) > MAX_BODY_BYTES ? tooLarge() : null;
       }
@@ -244,27 +244,27 @@ final class HttpExchange {
     if (cause instanceof OutOfMemoryError) {
       channel.close();
     } else {
-      respond(Reply.refusal(Status.UNKNOWN, "the node failed to serve this call; see its log"));
+      respond(Responses.refusal(Status.UNKNOWN, "the node failed to serve this call; see its log"));
     }
   }
 
   private static FullHttpResponse noRoute(List<String> allowed) {
     if (allowed.isEmpty()) {
-      return Reply.refusal(Status.NOT_FOUND, "no such endpoint");
+      return Responses.refusal(Status.NOT_FOUND, "no such endpoint");
     }
     String methods = String.join(", ", allowed);
     FullHttpResponse refusal =
-        Reply.invalid(HttpResponseStatus.METHOD_NOT_ALLOWED, "the method must be " + methods);
+        Responses.invalid(HttpResponseStatus.METHOD_NOT_ALLOWED, "the method must be " + methods);
     refusal.headers().set(HttpHeaderNames.ALLOW, methods);
     return refusal;
   }
 
   private static FullHttpResponse invalid(InvalidRequestException cause) {
-    return Reply.refusal(Status.INVALID, String.valueOf(cause.getMessage()));
+    return Responses.refusal(Status.INVALID, String.valueOf(cause.getMessage()));
   }
 
   private static FullHttpResponse tooLarge() {
-    return Reply.invalid(
+    return Responses.invalid(
         HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "the body must be at most 1 MiB");
   }
 }

@@ -16,7 +16,7 @@ final class ProbeEndpoints {
   static void addTo(Routes routes, RunningNode node, Metrics metrics) {
     // Both go through the decision thread, so a node that is stuck fails them.
     Consumer<HttpCall> live =
-        call -> node.readState(call.thread(), _ -> call.reply(Reply.ok(Map.of())));
+        call -> node.readState(call.thread(), _ -> call.reply(Responses.ok(Map.of())));
     Consumer<HttpCall> ready =
         call ->
             node.readState(
@@ -24,8 +24,8 @@ final class ProbeEndpoints {
                 state ->
                     call.reply(
                         state.ready()
-                            ? Reply.ok(Map.of())
-                            : Reply.busy("this node is joining, catching up or stopping")));
+                            ? Responses.ok(Map.of())
+                            : Responses.busy("this node is joining, catching up or stopping")));
     // Unless told otherwise, HAProxy checks with OPTIONS, and asks for the root.
     for (String method : List.of("GET", "OPTIONS")) {
       routes.add(method + " /health/live", Routes.Guard.PUBLIC, live);
@@ -41,7 +41,7 @@ final class ProbeEndpoints {
                 call.thread(),
                 state ->
                     call.reply(
-                        Reply.content(
+                        Responses.content(
                             Status.OK.httpCode(),
                             Metrics.CONTENT_TYPE,
                             Unpooled.wrappedBuffer(metrics.scrape(state))))));

@@ -26,16 +26,16 @@ final class RequestHead {
   /** The answer to a request after which the connection cannot be trusted, or else null. */
   static @Nullable FullHttpResponse refuse(HttpRequest head) {
     if (head.protocolVersion().majorVersion() != 1) {
-      return Reply.invalid(
+      return Responses.invalid(
           HttpResponseStatus.HTTP_VERSION_NOT_SUPPORTED, "the request must be HTTP/1.1");
     }
     // A missing Host is served: hand-written health checks omit it, and nothing depends on it.
     if (head.headers().getAll(HttpHeaderNames.HOST).size() > 1) {
-      return Reply.refusal(Status.INVALID, "Host must be given only once");
+      return Responses.refusal(Status.INVALID, "Host must be given only once");
     }
     List<String> codings = head.headers().getAll(HttpHeaderNames.TRANSFER_ENCODING);
     if (!codings.isEmpty() && !String.join(",", codings).equalsIgnoreCase("chunked")) {
-      return Reply.refusal(Status.INVALID, "Transfer-Encoding must be chunked, or left out");
+      return Responses.refusal(Status.INVALID, "Transfer-Encoding must be chunked, or left out");
     }
     return null;
   }

@@ -56,7 +56,7 @@ public final class TestingEndpoints {
                 }
               };
           call.thread().schedule(heal, forMs, TimeUnit.MILLISECONDS);
-          call.reply(Reply.ok(Map.of()));
+          call.reply(Responses.ok(Map.of()));
         });
   }
 }

@@ -56,9 +56,10 @@ final class TokenEndpoints {
     Access.Granted access = access(body);
     if (exists(name)) {
       call.reply(
-          Reply.refusal(Status.CONFLICT, "a token named " + name + " exists; revoke it first"));
+          Responses.refusal(Status.CONFLICT, "a token named " + name + " exists; revoke it first"));
     } else if (tokens.list().size() >= MAX_TOKENS) {
-      call.reply(Reply.refusal(Status.CONFLICT, "a cluster has at most " + MAX_TOKENS + " tokens"));
+      call.reply(
+          Responses.refusal(Status.CONFLICT, "a cluster has at most " + MAX_TOKENS + " tokens"));
     } else {
       String secret = StoredToken.newSecret();
       String value = new StoredToken(name, StoredToken.hash(secret), access).settingValue();
@@ -67,7 +68,7 @@ final class TokenEndpoints {
   }
 
   private void list(HttpCall call) {
-    call.reply(Reply.ok(Map.of("tokens", tokens.list().stream().map(Listed::new).toList())));
+    call.reply(Responses.ok(Map.of("tokens", tokens.list().stream().map(Listed::new).toList())));
   }
 
   /** Deletes even a token that this node has not heard of, since its copy may be behind. */
@@ -93,7 +94,7 @@ final class TokenEndpoints {
             call.reply(
                 reply instanceof AdminReply.Failed
                     ? AdminEndpoints.response(reply)
-                    : Reply.ok(success)));
+                    : Responses.ok(success)));
   }
 
   private static Access.Granted access(JsonFields body) {

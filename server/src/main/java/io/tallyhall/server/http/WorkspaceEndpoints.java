@@ -101,14 +101,14 @@ final class WorkspaceEndpoints {
 
   private static void grant(HttpCall call) {
     JsonFields body = call.body();
-    Echo echo = Echo.ofReadable(() -> workspace(call), () -> call.key(body));
+    EchoedFields echo = EchoedFields.ofReadable(() -> workspace(call), () -> call.key(body));
     Request grant;
     try {
       body.only("key", "amount");
       grant =
           new Request.Grant(workspace(call), limitName(call), call.key(body), body.whole("amount"));
     } catch (InvalidRequestException e) {
-      call.reply(echo.reply(Echo.refusal(e)));
+      call.reply(echo.reply(EchoedFields.refusal(e)));
       return;
     }
     call.ask(grant, answer -> call.reply(echo.reply(answer)));
@@ -151,7 +151,8 @@ final class WorkspaceEndpoints {
     call.ask(
         new Request.ListLimits(workspace(call)),
         answer ->
-            call.reply(Reply.of(answer instanceof Answer.Limits all ? pick(all, name) : answer)));
+            call.reply(
+                Responses.of(answer instanceof Answer.Limits all ? pick(all, name) : answer)));
   }
 
   private static Answer pick(Answer.Limits all, String name) {
@@ -173,12 +174,12 @@ final class WorkspaceEndpoints {
         new Request.ListWorkspaces(from, size - names.size()),
         answer -> {
           if (!(answer instanceof Answer.Workspaces(List<String> found, Position next))) {
-            call.reply(Reply.of(answer));
+            call.reply(Responses.of(answer));
             return;
           }
           names.addAll(found);
           if (next == null || names.size() >= size) {
-            call.reply(Reply.of(new Answer.Workspaces(names, next)));
+            call.reply(Responses.of(new Answer.Workspaces(names, next)));
           } else {
             fillWorkspaces(call, names, next, size);
           }
@@ -196,12 +197,12 @@ final class WorkspaceEndpoints {
         new Request.ListHolds(workspace(call), from, size - holds.size()),
         answer -> {
           if (!(answer instanceof Answer.Holds(List<Answer.OpenHold> found, Position next))) {
-            call.reply(Reply.of(answer));
+            call.reply(Responses.of(answer));
             return;
           }
           holds.addAll(found);
           if (next == null || holds.size() >= size) {
-            call.reply(Reply.of(new Answer.Holds(holds, next)));
+            call.reply(Responses.of(new Answer.Holds(holds, next)));
           } else {
             fillHolds(call, holds, next, size);
           }

@@ -7,11 +7,11 @@ import java.util.function.BiConsumer;
 public final class ConnectionLimit {
   private static final int MAX_BEING_REFUSED = 256;
 
-  private final Quota admitted;
-  private final Quota beingRefused = new Quota(MAX_BEING_REFUSED);
+  private final BoundedCounter admitted;
+  private final BoundedCounter beingRefused = new BoundedCounter(MAX_BEING_REFUSED);
 
   public ConnectionLimit(int max) {
-    admitted = new Quota(max);
+    admitted = new BoundedCounter(max);
   }
 
   /** Tells {@code serve} whether the connection is admitted, unless it is closed at once. */
@@ -30,7 +30,7 @@ public final class ConnectionLimit {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private static boolean enter(Quota quota, Channel channel) {
+  private static boolean enter(BoundedCounter quota, Channel channel) {
     boolean entered = quota.tryTake(1);
     if (entered) {
       channel.closeFuture().addListener(_ -> quota.giveBack(1));

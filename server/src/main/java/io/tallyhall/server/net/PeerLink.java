@@ -37,7 +37,7 @@ final class PeerLink {
   private final @Nullable SslContext tls;
   private final Runnable lost;
   private final Queue<byte[]> outbox = new ArrayDeque<>();
-  private final Quota unsentBytes = new Quota(MAX_UNSENT_BYTES);
+  private final BoundedCounter unsentBytes = new BoundedCounter(MAX_UNSENT_BYTES);
   private @Nullable Connection connection;
   private long nextDialNanos = System.nanoTime();
   private boolean warned;

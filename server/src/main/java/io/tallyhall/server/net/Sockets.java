@@ -38,7 +38,7 @@ public final class Sockets {
   private static final int CONNECT_TIMEOUT_MS = 1_000;
   private static final int LINGER_SECONDS = 2;
 
-  /** TLS handshakes take milliseconds, which no I/O thread can spare. */
+  /** TLS handshakes take milliseconds, which would block an I/O thread. */
   private static final Executor SLOW_WORK =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("connect").factory());
 
@@ -162,7 +162,7 @@ public final class Sockets {
     }
   }
 
-  /** Closes without TLS's farewell, which would wait behind the unsent data. Any thread may. */
+  /** Closes without TLS's close_notify, which would wait behind the unsent data. Any thread may. */
   @SuppressWarnings("FutureReturnValueIgnored")
   public static void abort(Channel channel) {
     ChannelHandlerContext tls = channel.pipeline().context(SslHandler.class);

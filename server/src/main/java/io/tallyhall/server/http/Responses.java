@@ -22,7 +22,7 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 
 /** Makes HTTP responses. */
-final class Reply {
+final class Responses {
   private static final long RETRY_AFTER_MS = 1_000;
 
   /** A lifetime limit never resets, though a grant or a raise may make room. */
@@ -36,7 +36,7 @@ final class Reply {
     void write(JsonGenerator json) throws IOException;
   }
 
-  private Reply() {}
+  private Responses() {}
 
   static FullHttpResponse of(Answer answer) {
     return of(answer, json -> new AnswerJson(json).write(answer));

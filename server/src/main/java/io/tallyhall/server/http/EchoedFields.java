@@ -13,10 +13,10 @@ import java.util.function.Supplier;
  * The workspace and key that an answer repeats, so that a caller can tell that the answer is its
  * own. An empty one is left out.
  */
-record Echo(String workspace, String key) {
+record EchoedFields(String workspace, String key) {
   /** For a request that may be invalid: whichever of the two can be read and is within bounds. */
-  static Echo ofReadable(Supplier<String> workspace, Supplier<String> key) {
-    return new Echo(readable(workspace), readable(key));
+  static EchoedFields ofReadable(Supplier<String> workspace, Supplier<String> key) {
+    return new EchoedFields(readable(workspace), readable(key));
   }
 
   static Answer refusal(InvalidRequestException cause) {
@@ -24,7 +24,7 @@ record Echo(String workspace, String key) {
   }
 
   FullHttpResponse reply(Answer answer) {
-    return Reply.of(answer, json -> write(answer, json));
+    return Responses.of(answer, json -> write(answer, json));
   }
 
   void write(Answer answer, JsonGenerator json) throws IOException {

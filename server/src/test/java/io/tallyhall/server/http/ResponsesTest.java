@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ReplyTest {
+class ResponsesTest {
   @ParameterizedTest
   @CsvSource({"BUSY, true", "UNKNOWN, true", "CONFLICT, false"})
   void aFailedAdminCallSaysWhenToResendIfThatCanHelp(Status status, boolean helps) {

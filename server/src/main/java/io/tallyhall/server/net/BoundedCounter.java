@@ -3,11 +3,11 @@ package io.tallyhall.server.net;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A bound on something that several threads take and give back, such as connections or bytes. */
-public final class Quota {
+public final class BoundedCounter {
   private final long max;
   private final AtomicLong taken = new AtomicLong();
 
-  public Quota(long max) {
+  public BoundedCounter(long max) {
     this.max = max;
   }
 
