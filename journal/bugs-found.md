@@ -96,6 +96,11 @@ All were found by the simulation's demand for progress.
 | A workspace of over 16 MiB could never be copied to a new replica (P9) | An image's pieces were assumed to be small, but one account was one piece. No test had more than a few grants, and the fake networks carry frames of any size |
 | One workspace's holds stopped its neighbours reserving | The bound was by range. Its one test had one workspace, and the simulation never reached it |
 | `drain` or `remove` could answer `conflict` after its own lost try had taken effect | P6 was applied to calls on keys and limits. The directory's retries were thought harmless because each change can be repeated |
+| Raising `retention-hours` let forgotten keys be charged again, and nodes could disagree on it (P1, P3) | `too_old` was tested against the setting, which is the same as what has been forgotten only while the setting never changes. The simulation gave every node the same one for ever; see [retention.md](retention.md) |
+| A grant's key was forgotten with its period, so a resent payment granted twice | At the default retention the period outlasts the key: an hourly limit keeps its periods for two days. No test had a longer retention and a short period together |
+| After all clocks had been a year ahead for 15 s, new keys got `too_old` for a year | The simulation made only one clock wrong, since a majority of clocks was by definition the time. The one test of a jump everywhere asserted that it was followed, and never brought the clocks back |
+| One new field in the internal JSON would have stopped a directory from restarting, and nothing said when a new command might begin | Every test read data that the same build had written, including the one stored folder. With one release there was nothing older to read; see [upgrades.md](upgrades.md) |
+| A keyed PUT from 0.1.0 with an offset in its anchor was taken for a new change after the upgrade (P2) | A change's id is a hash of what its body means, and the fix for anchors changed that meaning. The test of stored ids began from a parsed request. Found by resending all that an old cluster had acknowledged |
 | A jump of all clocks a year back was followed | A range's rising time was taken to guard against it, but an unused range has no time yet |
 
 ## What the pattern says
