@@ -49,7 +49,9 @@ class DurabilityTest {
     a.host().flush();
 
     long before = a.machine.disk().operations();
+    long syncsBefore = a.machine.disk().syncs();
     a.machine.workers().runOne(Workers.Lane.LOG);
+    assertThat(a.machine.disk().syncs() - syncsBefore).isOne();
     // The third is the control file's write, which is not synced.
     assertThat(a.machine.disk().operations() - before).isEqualTo(3);
     assertThat(a.machine.workers().runOne(Workers.Lane.LOG)).isFalse();

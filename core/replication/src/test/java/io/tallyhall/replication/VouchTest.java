@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class VouchTest {
@@ -19,16 +20,18 @@ class VouchTest {
   private final TestNode d = cluster.node(4);
 
   @ParameterizedTest
-  @ValueSource(strings = {"checkpoint", "log-"})
-  void damageOutlastsTimeAndRestarts(String prefix) {
+  @CsvSource({"checkpoint, false", "checkpoint, true", "log-, false", "log-, true"})
+  void damageOutlastsTimeAndRestarts(String prefix, boolean restarts) {
     cluster.isolate(c);
     cluster.add(0, 500);
     a.kill();
     damage(b, prefix);
     cluster.isolate(b);
     b.start();
-    cluster.run(120_000);
-    restart(b);
+    cluster.run(600_000);
+    if (restarts) {
+      restart(b);
+    }
     cluster.heal();
     cluster.run(5_000);
 

@@ -25,7 +25,8 @@ final class ProbeEndpoints {
                     call.reply(
                         state.ready()
                             ? Responses.ok(Map.of())
-                            : Responses.busy("this node is joining, catching up or stopping")));
+                            : Responses.busy(
+                                "this node is joining, catching up, stopping, or sees no leader")));
     // Unless told otherwise, HAProxy checks with OPTIONS, and asks for the root.
     for (String method : List.of("GET", "OPTIONS")) {
       routes.add(method + " /health/live", Routes.Guard.PUBLIC, live);

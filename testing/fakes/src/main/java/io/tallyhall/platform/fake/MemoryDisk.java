@@ -38,6 +38,7 @@ public final class MemoryDisk implements Disk {
   private final List<Consumer<Map<String, MemoryFile>>> unsyncedNames = new ArrayList<>();
   private long capacityBytes = 1L << 40;
   private long operations;
+  private long syncs;
   private long crashAtOperation = NEVER;
   private boolean failNextSync;
   private int process;
@@ -122,6 +123,11 @@ public final class MemoryDisk implements Disk {
     return operations;
   }
 
+  /** Of files and of names, so far. */
+  public long syncs() {
+    return syncs;
+  }
+
   public int openFiles() {
     return openFiles;
   }
@@ -174,6 +180,7 @@ public final class MemoryDisk implements Disk {
   @Override
   public void syncNames() {
     operate();
+    syncs++;
     applyNames();
   }
 
@@ -245,6 +252,7 @@ public final class MemoryDisk implements Disk {
     @Override
     public void sync() throws IOException {
       operate();
+      syncs++;
       if (failNextSync) {
         failNextSync = false;
         throw new SyncFailure();
