@@ -113,7 +113,13 @@ The group's own random test heals every fault before it demands progress, and sh
   asked again those who had answered. Now it does.
 
 It also lost a two-voter range to one damaged disk, since an empty replica never voted. An empty voter
-now asks when a candidate asks it, and votes once every member has answered and no other voter is empty.
+now asks when a candidate asks it, and votes once every member has answered.
+
+At first it also waited for `vouch` if another voter was empty, in case both had lost data. But a voter
+that missed a split is empty too, so one damaged disk stopped the child: 5 seeds of the first 16,000 in
+a long run. With five replicas `status` named the same voter again and again, and two were needed.
+The operator knew no more than the node, so now only a replica on a *damaged* disk abstains beside an
+empty one. Two whole old copies from before a split go unnoticed in the child, as they do in its parent.
 
 A pair that lost one disk for good stayed down, though its survivor had every committed entry. Keeping
 the dead third voter longer only moves the window, so the survivor can now drop the other on an

@@ -114,9 +114,9 @@ public interface Raft {
   RaftStart childStart(Entry split, long firstLeader);
 
   /**
-   * An operator states that these nodes are lost for good, so recovery stops waiting for them, and
-   * an empty replica for other empty ones. It still hears from the rest. So this is safe even on an
-   * old disk, while the lost and the old disks together are a minority.
+   * An operator states that these nodes are lost for good, so recovery stops waiting for them. It
+   * still hears from the rest. So this is safe even on an old disk, while the lost and the old
+   * disks together are a minority.
    */
   VouchOutcome giveUpOn(Collection<Long> gone);
 

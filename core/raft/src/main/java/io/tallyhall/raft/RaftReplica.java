@@ -46,13 +46,13 @@ final class RaftReplica implements Raft {
     // A crash may have come between storing a snapshot and storing its term.
     durability =
         new Durability(host, log, vote.term() < loggedTerm ? new Vote(loggedTerm, node) : vote);
-    recovery = new RestartRecovery(self, log, durability, start.mode() == Mode.RECOVERING);
+    recovery = new RestartRecovery(self, log, durability, start.mode());
     election = new Election(self, log, durability, recovery, random);
     forcedReconfiguration = new ForcedReconfiguration(self, log, durability, random);
     switch (start.mode()) {
       case LEADING -> lead();
       case FOLLOWING -> election.heardFrom(vote.votedFor());
-      case RECOVERING -> {}
+      case RECOVERING, DAMAGED -> {}
     }
   }
 

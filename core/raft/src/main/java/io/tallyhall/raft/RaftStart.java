@@ -20,7 +20,9 @@ public record RaftStart(
     /** New: it cannot have promised anything before. */
     FOLLOWING,
     /** It may have promised things that its disk does not show. */
-    RECOVERING
+    RECOVERING,
+    /** The same, and its disk is known to have lost something. */
+    DAMAGED
   }
 
   /**
@@ -71,6 +73,13 @@ public record RaftStart(
   public RaftStart filling(Vote ofEmpty) {
     Vote kept = ofEmpty.term() > vote.term() ? ofEmpty : vote;
     return new RaftStart(Mode.RECOVERING, kept, base, membership, entries, committed);
+  }
+
+  /** This start, on a disk that was found damaged. */
+  public RaftStart onDamagedDisk() {
+    return mode == Mode.RECOVERING
+        ? new RaftStart(Mode.DAMAGED, vote, base, membership, entries, committed)
+        : this;
   }
 
   static RaftStart first(Mode mode, Membership members, long firstLeader) {

@@ -2,6 +2,7 @@ package io.tallyhall.raft;
 
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Report;
+import io.tallyhall.raft.RaftStart.Mode;
 import io.tallyhall.raft.RecoveryWait.Reason;
 import java.util.Collection;
 import java.util.Collections;
@@ -38,7 +39,7 @@ final class RestartRecovery {
   /** Lost for good, on an operator's word, unless they answer after all. */
   private final Set<Long> givenUp = new TreeSet<>();
 
-  private boolean votesBesideEmptyVoters;
+  private final boolean damaged;
   private long round;
   private Phase phase;
   private Membership newestSettled = Membership.NONE;
@@ -48,10 +49,12 @@ final class RestartRecovery {
   /** No earlier run of this replica can have applied an entry beyond this. */
   private long possiblyAppliedThrough;
 
-  RestartRecovery(ReplicaId self, RaftLog log, Durability durability, boolean recovering) {
+  RestartRecovery(ReplicaId self, RaftLog log, Durability durability, Mode mode) {
     this.self = self;
     this.log = log;
     this.durability = durability;
+    this.damaged = mode == Mode.DAMAGED;
+    boolean recovering = damaged || mode == Mode.RECOVERING;
     this.phase = recovering ? Phase.ASKING : Phase.DONE;
   }
 
@@ -126,8 +129,7 @@ final class RestartRecovery {
   VouchOutcome giveUpOn(Collection<Long> gone) {
     RecoveryWait wait = waitingFor();
     List<Long> awaited = wait == null ? List.of() : wait.nodes();
-    boolean waitsForEmptyVoter = log.isEmpty() && !votesBesideEmptyVoters && hasEmptyVoter();
-    if (Collections.disjoint(awaited, gone) && !waitsForEmptyVoter) {
+    if (Collections.disjoint(awaited, gone)) {
       return awaited.isEmpty() ? VouchOutcome.NOT_WAITING : VouchOutcome.PEER_ANSWERS;
     }
     if (memberships().noneMatch(membership -> hasMajorityWithout(gone, membership))) {
@@ -136,7 +138,6 @@ final class RestartRecovery {
     givenUp.addAll(gone);
     // A lost node may have used a forgotten promise after the others answered.
     startOver();
-    votesBesideEmptyVoters = true;
     return VouchOutcome.ACCEPTED;
   }
 
@@ -180,9 +181,12 @@ final class RestartRecovery {
     nodes.forEach(node -> durability.sendNow(node, new Question(self.incarnation(), round)));
   }
 
-  /** If another voter is empty too, what was committed may be gone; an operator must decide. */
+  /**
+   * An empty voter on a sound disk has most likely missed a split. One on a damaged disk leaves the
+   * vote to such a voter: if all the empty ones are damaged, what was committed may be gone.
+   */
   private boolean mayVoteWhileEmpty() {
-    return newestSettled.isVoter(self.node()) && (votesBesideEmptyVoters || !hasEmptyVoter());
+    return newestSettled.isVoter(self.node()) && !(damaged && hasEmptyVoter());
   }
 
   private boolean hasEmptyVoter() {

@@ -165,15 +165,12 @@ class RestartRecoveryTest {
   }
 
   @Test
-  void oneOfTwoEmptyVotersElectsTheThirdOnAnOperatorsWord() {
+  void anEmptyVoterOnASoundDiskElectsTheThirdBesideADamagedOne() {
     commitOn1And2Only();
-    group.node(1).restartFrom(new TestDisk());
+    group.node(1).restartFromDamagedDisk();
     group.node(3).restartFrom(new TestDisk());
-    group.heal();
-    group.run(5_000);
-    assertThat(group.leader()).isEmpty();
 
-    giveUp(group, 3, VouchOutcome.ACCEPTED);
+    group.heal();
 
     assertThat(group.awaitLeader().applied).containsExactly("acknowledged");
   }
@@ -282,10 +279,10 @@ class RestartRecoveryTest {
   }
 
   @Test
-  void twoEmptyVotersDoNotElectTheThird() {
+  void twoDamagedVotersDoNotElectTheThird() {
     commitOn1And2Only();
-    group.node(1).restartFrom(new TestDisk());
-    group.node(2).restartFrom(new TestDisk());
+    group.node(1).restartFromDamagedDisk();
+    group.node(2).restartFromDamagedDisk();
 
     group.heal();
     group.run(5_000);

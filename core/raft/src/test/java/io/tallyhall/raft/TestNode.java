@@ -84,6 +84,11 @@ final class TestNode implements RaftHost {
     restart();
   }
 
+  void restartFromDamagedDisk() {
+    restartFrom(new TestDisk());
+    open(RaftStart.empty(Vote.NONE, Membership.NONE).onDamagedDisk());
+  }
+
   long propose(String command) {
     long index = raft().propose(Entry.FIRST_HOST_KIND, command.getBytes(StandardCharsets.UTF_8));
     turn();

@@ -10,6 +10,8 @@ import io.tallyhall.replication.snapshot.SnapshotMessage;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SplitTest {
   private final TestCluster cluster = new TestCluster();
@@ -130,6 +132,28 @@ class SplitTest {
     cluster.assertComplete(c);
     cluster.await("recovery", () -> c.host().isCaughtUp());
     assertThat(c.host().views()).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aChildThatIsWholeOnOneVoterGoesOnUnlessBothOthersAreDamaged(boolean bothDamaged) {
+    cluster.isolate(c);
+    long child = cluster.split(RANGE, 100);
+    cluster.add(0, 200);
+    pushTheParentsLogPast(-1);
+    cluster.founders().forEach(TestNode::kill);
+    LyingDiskTest.damage(b, "checkpoint");
+    if (bothDamaged) {
+      LyingDiskTest.damage(c, "log-");
+    }
+    cluster.heal();
+    cluster.founders().forEach(TestNode::start);
+    cluster.run(20_000);
+
+    assertThat(cluster.serving(child).isEmpty()).isEqualTo(bothDamaged);
+    if (!bothDamaged) {
+      cluster.assertFoundersComplete();
+    }
   }
 
   @Test

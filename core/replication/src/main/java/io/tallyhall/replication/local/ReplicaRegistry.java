@@ -194,7 +194,8 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   }
 
   private LocalReplica start(long group, RaftStart start, @Nullable AppliedState state) {
-    LocalReplica replica = new LocalReplica(group, start, state, host, this);
+    RaftStart marked = damage.affects(group) ? start.onDamagedDisk() : start;
+    LocalReplica replica = new LocalReplica(group, marked, state, host, this);
     LocalReplica replaced = byGroup.put(group, replica);
     if (replaced != null) {
       replaced.retire();
