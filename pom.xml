@@ -25,6 +25,7 @@
     <module>core/cluster</module>
     <module>core/node</module>
     <module>server</module>
+    <module>bench/audit</module>
     <module>bench/load</module>
     <module>testing/fuzz</module>
     <module>bench/keystore</module>
@@ -93,6 +94,11 @@
       <dependency>
         <groupId>io.tallyhall</groupId>
         <artifactId>tallyhall-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.tallyhall</groupId>
+        <artifactId>tallyhall-audit</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

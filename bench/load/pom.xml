@@ -12,6 +12,10 @@
   <dependencies>
     <dependency>
       <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-audit</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
       <artifactId>tallyhall-client</artifactId>
     </dependency>
     <dependency>

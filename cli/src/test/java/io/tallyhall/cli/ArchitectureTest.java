@@ -73,7 +73,8 @@ class ArchitectureTest {
     "cluster, api wire routing platform raft storage replication",
     "node, api wire routing platform raft storage ledger replication range cluster",
     "server, api wire routing client platform storage range cluster node",
-    "bench, api wire routing client"
+    "audit, api",
+    "bench, api wire routing client audit"
   })
   void aModuleUsesOnlyThoseInsideIt(String module, String inner) {
     noClasses()

@@ -5,7 +5,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
-import io.tallyhall.bench.audit.KeyStory;
+import io.tallyhall.audit.AuditedKey;
 import io.tallyhall.bench.plan.Tenant;
 import io.tallyhall.bench.stats.CallKind;
 import io.tallyhall.bench.workload.Client;
@@ -24,8 +24,8 @@ final class FirstCall extends KeyedCall {
 
   private List<FollowUp> followUps = List.of();
 
-  private FirstCall(GroupLoad load, Decide request, KeyStory story, long startAt) {
-    super(load, CallKind.DECISIONS, request, request.position(), story, startAt);
+  private FirstCall(GroupLoad load, Decide request, AuditedKey auditedKey, long startAt) {
+    super(load, CallKind.DECISIONS, request, request.position(), auditedKey, startAt);
   }
 
   /** Makes all the request's draws now, so that they do not depend on the order of answers. */
@@ -35,8 +35,8 @@ final class FirstCall extends KeyedCall {
     long amount = load.plan.group.amount().draw(draws);
     long asked = holds == null ? amount : amount + holds.extra().draw(draws);
     Decide request = load.newRequest(tenant, op, asked, startAt);
-    KeyStory story = load.lane.recorder.newKey(tenant.account, request.key());
-    FirstCall call = new FirstCall(load, request, story, startAt);
+    AuditedKey auditedKey = load.lane.recorder.newKey(tenant.audited);
+    FirstCall call = new FirstCall(load, request, auditedKey, startAt);
     if (holds != null) {
       call.planSettlement(holds, amount);
     }
@@ -106,7 +106,7 @@ final class FirstCall extends KeyedCall {
 
   private void resendAt(long at, Decide request) {
     load.unlessOver(
-        at, () -> new KeyedCall(load, CallKind.RESENDS, request, position, story, at).start());
+        at, () -> new KeyedCall(load, CallKind.RESENDS, request, position, auditedKey, at).start());
   }
 
   private void settleAt(long at, Decide request) {
@@ -114,7 +114,7 @@ final class FirstCall extends KeyedCall {
     load.lane.timers.at(
         at,
         () -> {
-          new KeyedCall(load, CallKind.SETTLEMENTS, request, position, story, at).start();
+          new KeyedCall(load, CallKind.SETTLEMENTS, request, position, auditedKey, at).start();
           load.lane.unfinished--;
         });
   }

@@ -97,7 +97,7 @@ public final class Generator implements AutoCloseable {
     return counts;
   }
 
-  /** A hedge needs another caller on the same lane, since a key's story has one thread. */
+  /** A hedge needs another caller on the same lane, since a key's audit has one thread. */
   private int mostLanes(GroupPlan group) {
     int byCallers = callers(group) / (group.group.client().hedge() == null ? 1 : 2);
     double peak = group.group.rate().peak() * plan.scale / plan.part.of();

@@ -7,9 +7,9 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
-import io.tallyhall.bench.audit.KeyStory;
 import io.tallyhall.bench.caller.Caller;
 import io.tallyhall.bench.caller.JavaCaller;
+import io.tallyhall.audit.AuditedKey;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.Tenant;
 import io.tallyhall.bench.stats.CallKind;
@@ -120,7 +120,7 @@ final class GroupLoad {
     new LoadCall(this, CallKind.RESENDS, request, request.position(), startAt) {
       @Override
       void audit(Answer answer, long sentAt, long now) {
-        lane.recorder.replayed(tenant.account, key, answer);
+        lane.recorder.replayed(tenant.audited, key, answer);
       }
     }.start();
   }
@@ -145,8 +145,8 @@ final class GroupLoad {
   }
 
   void sendOrphan(Tenant tenant, Decide request, long startAt) {
-    KeyStory story = lane.recorder.newKey(tenant.account, request.key());
-    new KeyedCall(this, CallKind.RESENDS, request, request.position(), story, startAt).start();
+    AuditedKey auditedKey = lane.recorder.newKey(tenant.audited);
+    new KeyedCall(this, CallKind.RESENDS, request, request.position(), auditedKey, startAt).start();
   }
 
   SecondSample sample(int second) {
@@ -181,7 +181,7 @@ final class GroupLoad {
     new LoadCall(this, CallKind.READS, request, request.position(), startAt) {
       @Override
       void audit(Answer answer, long sentAt, long now) {
-        lane.recorder.checked(tenant.account, amounts, answer, sentAt, now);
+        lane.recorder.checked(tenant.audited, amounts, answer, sentAt, now);
       }
     }.start();
   }
@@ -209,7 +209,7 @@ final class GroupLoad {
       @Override
       void audit(Answer answer, long sentAt, long now) {
         if (answer instanceof Answer.Usage usage) {
-          lane.recorder.read(tenant.account, usage, true, sentAt, now);
+          lane.recorder.read(tenant.audited, request, usage, sentAt, now);
         }
       }
     }.start();

@@ -2,12 +2,12 @@ package io.tallyhall.bench.load;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.tallyhall.bench.audit.HistoryRecorder;
 import io.tallyhall.bench.caller.BatchingCaller;
 import io.tallyhall.bench.caller.Caller;
 import io.tallyhall.bench.caller.HttpCaller;
 import io.tallyhall.bench.caller.JavaCaller;
 import io.tallyhall.bench.caller.UnpacedCaller;
+import io.tallyhall.audit.HistoryRecorder;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.workload.Client;
@@ -71,7 +71,7 @@ public final class Lane {
         new SplittableRandom(new SplittableRandom(plan.workload.seed()).nextLong() + stream)
             .split();
     jitter = seeds.split();
-    recorder = plan.audit.witness();
+    recorder = plan.audit.newRecorder();
     unmeasuredClient = newClient();
     warmupNanos = nanos(plan.workload.warmupS() * 1_000);
     endNanos = nanos(plan.workload.durationS() * 1_000);

@@ -6,7 +6,7 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Rules;
-import io.tallyhall.bench.audit.Account;
+import io.tallyhall.audit.limits.AuditedWorkspace;
 import io.tallyhall.bench.workload.Group;
 import io.tallyhall.bench.workload.KeyShapes;
 import io.tallyhall.bench.workload.Weights;
@@ -175,10 +175,10 @@ public final class GroupPlan {
         sizes[j] = Math.min(grown, Rules.MAX_AMOUNT);
       }
       String workspace = "%s-%s-%d".formatted(plan.runName, group.name(), i);
-      Account account =
-          plan.audit.account(workspace, group.name(), senders[i] == Tenant.Sender.ALL_PARTS);
+      AuditedWorkspace audited =
+          plan.audit.workspace(workspace, group.name(), senders[i] == Tenant.Sender.ALL_PARTS);
       tenants.add(
-          new Tenant(account, senders[i], through - historySoFar, sizes, spent, seeds.nextLong()));
+          new Tenant(audited, senders[i], through - historySoFar, sizes, spent, seeds.nextLong()));
       historySoFar = through;
     }
   }

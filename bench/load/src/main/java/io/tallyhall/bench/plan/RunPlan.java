@@ -1,7 +1,7 @@
 package io.tallyhall.bench.plan;
 
 import io.tallyhall.api.PeriodKind;
-import io.tallyhall.bench.audit.Audit;
+import io.tallyhall.audit.Audit;
 import io.tallyhall.bench.workload.Event;
 import io.tallyhall.bench.workload.Group;
 import io.tallyhall.bench.workload.Workload;

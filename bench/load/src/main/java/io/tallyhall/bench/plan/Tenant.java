@@ -1,6 +1,6 @@
 package io.tallyhall.bench.plan;
 
-import io.tallyhall.bench.audit.Account;
+import io.tallyhall.audit.limits.AuditedWorkspace;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** One workspace of the run. */
@@ -12,7 +12,7 @@ public final class Tenant {
     ANOTHER_PART
   }
 
-  public final Account account;
+  public final AuditedWorkspace audited;
   public final Sender sender;
 
   /** Keys 0 up to this were charged beforehand. */
@@ -26,8 +26,14 @@ public final class Tenant {
   final long keySeed;
   final AtomicLong sequence = new AtomicLong();
 
-  Tenant(Account account, Sender sender, long history, long[] sizes, long[] spent, long keySeed) {
-    this.account = account;
+  Tenant(
+      AuditedWorkspace audited,
+      Sender sender,
+      long history,
+      long[] sizes,
+      long[] spent,
+      long keySeed) {
+    this.audited = audited;
     this.sender = sender;
     this.history = history;
     this.sizes = sizes;
@@ -36,6 +42,6 @@ public final class Tenant {
   }
 
   public String workspace() {
-    return account.workspace();
+    return audited.name();
   }
 }

@@ -1,6 +1,6 @@
 package io.tallyhall.bench.report;
 
-import io.tallyhall.bench.audit.Findings;
+import io.tallyhall.audit.history.Findings;
 import io.tallyhall.bench.stats.CallKind;
 import io.tallyhall.bench.stats.CallStats;
 import io.tallyhall.bench.stats.GroupStats;

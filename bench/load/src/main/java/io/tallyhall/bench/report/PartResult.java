@@ -1,8 +1,8 @@
 package io.tallyhall.bench.report;
 
-import io.tallyhall.bench.audit.AuditSettings;
-import io.tallyhall.bench.audit.Findings;
-import io.tallyhall.bench.audit.LimitEvidence;
+import io.tallyhall.audit.history.AuditSettings;
+import io.tallyhall.audit.history.Findings;
+import io.tallyhall.audit.limits.WorkspaceEvidence;
 import io.tallyhall.bench.json.StrictJson;
 import io.tallyhall.bench.stats.CallKind;
 import io.tallyhall.bench.stats.GroupStats;
@@ -37,7 +37,7 @@ public record PartResult(
     List<PerformedEvent> events,
     List<String> skipped,
     Findings findings,
-    List<LimitEvidence> shared) {
+    List<WorkspaceEvidence> shared) {
   public static final int FORMAT = 2;
 
   /** What all parts of a run have in common. */

@@ -1,6 +1,7 @@
 package io.tallyhall.bench.report;
 
-import io.tallyhall.bench.audit.Violation;
+import io.tallyhall.audit.history.Finding;
+import io.tallyhall.audit.history.Promise;
 import io.tallyhall.bench.stats.Waits;
 import java.io.PrintStream;
 import java.util.ArrayList;
@@ -31,10 +32,7 @@ public record Report(
     Map<String, GroupReport> groups) {
 
   public record AuditSummary(
-      long keys,
-      long keysInDoubt,
-      Map<Violation.Promise, Long> byPromise,
-      List<Violation> examples) {}
+      long keys, long keysInDoubt, Map<Promise, Long> byPromise, List<Finding> examples) {}
 
   /** Lag runs from intended start to first send, and is part of every wait. */
   public record GeneratorSummary(

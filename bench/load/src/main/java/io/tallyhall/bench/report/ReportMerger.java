@@ -2,8 +2,8 @@ package io.tallyhall.bench.report;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.bench.audit.Findings;
-import io.tallyhall.bench.audit.LimitEvidence;
+import io.tallyhall.audit.history.Findings;
+import io.tallyhall.audit.limits.WorkspaceEvidence;
 import io.tallyhall.bench.stats.CallKind;
 import io.tallyhall.bench.stats.GroupStats;
 import io.tallyhall.bench.stats.Waits;
@@ -18,11 +18,11 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 
-/** Adds up the parts of a run one at a time, then judges the limits that they shared. */
+/** Adds up the parts of a run one at a time, then judges the workspaces that they shared. */
 public final class ReportMerger {
   private final PartResult first;
   private final Set<Integer> seen = new TreeSet<>();
-  private final Map<List<String>, LimitEvidence> shared = new LinkedHashMap<>();
+  private final Map<String, WorkspaceEvidence> shared = new LinkedHashMap<>();
   private final Map<String, GroupStats> groups = new LinkedHashMap<>();
   private final Map<String, List<PartResult.Spread>> spreads = new HashMap<>();
   private final List<PartResult.PerformedEvent> events = new ArrayList<>();
@@ -45,10 +45,10 @@ public final class ReportMerger {
     if (!seen.add(part.part())) {
       throw new IllegalArgumentException("part " + part.part() + " is given twice");
     }
-    for (LimitEvidence limit : part.shared()) {
-      LimitEvidence known = shared.putIfAbsent(List.of(limit.workspace, limit.name), limit);
+    for (WorkspaceEvidence evidence : part.shared()) {
+      WorkspaceEvidence known = shared.putIfAbsent(evidence.workspace, evidence);
       if (known != null) {
-        known.add(limit);
+        known.add(evidence);
       }
     }
     part.groups()
@@ -77,7 +77,7 @@ public final class ReportMerger {
     List<Integer> missing =
         IntStream.rangeClosed(1, setting.parts()).boxed().filter(it -> !seen.contains(it)).toList();
     if (missing.isEmpty()) {
-      shared.values().forEach(limit -> limit.judge(setting.audit(), seconds, findings));
+      shared.values().forEach(evidence -> evidence.judge(setting.audit(), seconds, findings));
     } else {
       skipped.add("parts " + missing + " are missing, so shared workspaces were not audited");
     }

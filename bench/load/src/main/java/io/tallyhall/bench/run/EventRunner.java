@@ -7,7 +7,7 @@ import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
-import io.tallyhall.bench.audit.Account;
+import io.tallyhall.audit.limits.SentChange;
 import io.tallyhall.bench.cluster.TargetCluster;
 import io.tallyhall.bench.cluster.TargetNode;
 import io.tallyhall.bench.load.Generator;
@@ -157,7 +157,7 @@ final class EventRunner {
       Lane lane, LimitSpec spec, Tenant tenant, Event.SetLimit set) {
     long size = Math.min(Rules.MAX_AMOUNT, Math.round(tenant.sizes[set.limit()] * set.factor()));
     tenant.sizes[set.limit()] = size;
-    Account.Change change = tenant.account.put(spec.meter(), spec, size, lane.now());
+    SentChange change = tenant.audited.put(spec.meter(), spec, size, lane.now());
     long changeId = ThreadLocalRandom.current().nextLong();
     return UnmeasuredCall.expecting(
         Status.OK,

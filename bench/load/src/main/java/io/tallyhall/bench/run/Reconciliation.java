@@ -7,7 +7,7 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
-import io.tallyhall.bench.audit.KeyStory;
+import io.tallyhall.audit.AuditedKey;
 import io.tallyhall.bench.load.Generator;
 import io.tallyhall.bench.load.Lane;
 import io.tallyhall.bench.load.UnmeasuredCall;
@@ -45,13 +45,16 @@ final class Reconciliation {
         generator.onLanes(
             lane ->
                 lane.recorder.openKeys().stream()
-                    .mapToLong(KeyStory::expiresBy)
+                    .mapToLong(AuditedKey::expiresBy)
                     .filter(at -> at <= latest)
                     .reduce(0, Math::max));
     generator.sleepUntil(Collections.max(expiries) / 1e9);
     for (int round = 0; round < ROUNDS_OF_QUESTIONS; round++) {
       generator.run(
-          lane -> lane.recorder.openKeys().stream().flatMap(story -> ask(lane, story)).iterator());
+          lane ->
+              lane.recorder.openKeys().stream()
+                  .flatMap(auditedKey -> ask(lane, auditedKey))
+                  .iterator());
     }
   }
 
@@ -60,17 +63,17 @@ final class Reconciliation {
     generator.runForTenants(this::reads);
   }
 
-  private static Stream<UnmeasuredCall> ask(Lane lane, KeyStory story) {
-    Request.Decide question = story.question();
+  private static Stream<UnmeasuredCall> ask(Lane lane, AuditedKey auditedKey) {
+    Request.Decide question = auditedKey.question();
     if (question == null) {
       return Stream.of();
     }
-    story.sent(question, lane.now());
+    auditedKey.sent(question, lane.now());
     return Stream.of(
         new UnmeasuredCall(
             question,
             (answer, sentAt, now) -> {
-              story.answered(question, answer, sentAt, now);
+              auditedKey.answered(question, answer, sentAt, now);
               if (answer instanceof Answer.Retry) {
                 throw UnmeasuredCall.failure(question, answer);
               }
@@ -98,11 +101,11 @@ final class Reconciliation {
   }
 
   private static UnmeasuredCall read(Lane lane, Tenant tenant, @Nullable Long atMs) {
+    Request read = new Request.ReadUsage(tenant.workspace(), atMs);
     return UnmeasuredCall.expecting(
         Status.OK,
-        new Request.ReadUsage(tenant.workspace(), atMs),
+        read,
         (answer, sentAt, now) ->
-            lane.recorder.readAtEnd(
-                tenant.account, (Answer.Usage) answer, atMs == null, sentAt, now));
+            lane.recorder.readAtEnd(tenant.audited, read, answer, sentAt, now));
   }
 }

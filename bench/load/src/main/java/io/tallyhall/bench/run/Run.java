@@ -1,7 +1,7 @@
 package io.tallyhall.bench.run;
 
-import io.tallyhall.bench.audit.Audit;
-import io.tallyhall.bench.audit.AuditSettings;
+import io.tallyhall.audit.Audit;
+import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.bench.cluster.TargetCluster;
 import io.tallyhall.bench.load.Generator;
 import io.tallyhall.bench.load.LoadSettings;
@@ -68,7 +68,8 @@ public final class Run {
             !options.libraryResends && protocols.stream().noneMatch(Client.Protocol::isHttp),
             EXPIRY_SLACK_NANOS,
             TICK_NANOS,
-            Math.round(options.clockErrorMs * 1e6));
+            Math.round(options.clockErrorMs * 1e6),
+            AuditSettings.NEVER);
   }
 
   /** Where limits are anchored to time zero and set-up overruns it, all starts again, later. */
@@ -173,7 +174,7 @@ public final class Run {
     attempt(eventLog, reconciliation::readUsage);
     generator.close();
     out.println("auditing");
-    Audit.Verdict verdict = plan.audit.finish(workload.seconds());
+    Audit.AuditResult verdict = plan.audit.finish(workload.seconds());
     PartResult.Setting setting =
         new PartResult.Setting(
             workload.name(),

@@ -7,7 +7,7 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
-import io.tallyhall.bench.audit.AuditSettings;
+import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.bench.cluster.TargetCluster;
 import io.tallyhall.bench.load.Generator;
 import io.tallyhall.bench.load.Lane;
@@ -122,7 +122,7 @@ final class SetUp {
             i -> {
               LimitSpec spec = group.specs.get(i);
               tenant
-                  .account
+                  .audited
                   .put(spec.meter(), spec, tenant.sizes[i], -AuditSettings.NEVER)
                   .acknowledge(-AuditSettings.NEVER);
               Request put =
@@ -145,8 +145,8 @@ final class SetUp {
     }
     if (group.keeps(tenant)) {
       // Both fall in the period that is current now; the closing reads hold the cluster to that.
-      lane.recorder.spentBefore(tenant.account, Amounts.of(history), System.currentTimeMillis());
-      lane.recorder.spentBefore(tenant.account, Amounts.of(spent), System.currentTimeMillis());
+      lane.recorder.spentBefore(tenant.audited, Amounts.of(history), System.currentTimeMillis());
+      lane.recorder.spentBefore(tenant.audited, Amounts.of(spent), System.currentTimeMillis());
     }
     if (spent.isEmpty()) {
       return Stream.of();

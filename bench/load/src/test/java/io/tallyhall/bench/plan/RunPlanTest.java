@@ -3,8 +3,8 @@ package io.tallyhall.bench.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.tallyhall.bench.audit.Audit;
-import io.tallyhall.bench.audit.AuditSettings;
+import io.tallyhall.audit.Audit;
+import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -55,6 +55,12 @@ class RunPlanTest {
   private static RunPlan plan(String name, double scale, Part part) throws IOException {
     Workload workload = Workload.read(Path.of("../../workloads", name + ".json"));
     return new RunPlan(
-        workload, scale, part, "run", 0, 0, new Audit(new AuditSettings(true, 0, 1, 0)));
+        workload,
+        scale,
+        part,
+        "run",
+        0,
+        0,
+        new Audit(new AuditSettings(true, 0, 1, 0, AuditSettings.NEVER)));
   }
 }

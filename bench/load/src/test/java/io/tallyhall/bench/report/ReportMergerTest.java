@@ -8,12 +8,12 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
+import io.tallyhall.audit.Audit;
+import io.tallyhall.audit.AuditedKey;
+import io.tallyhall.audit.history.AuditSettings;
+import io.tallyhall.audit.history.Promise;
+import io.tallyhall.audit.limits.AuditedWorkspace;
 import io.tallyhall.bench.BenchCommand;
-import io.tallyhall.bench.audit.Account;
-import io.tallyhall.bench.audit.Audit;
-import io.tallyhall.bench.audit.AuditSettings;
-import io.tallyhall.bench.audit.KeyStory;
-import io.tallyhall.bench.audit.Violation;
 import io.tallyhall.bench.stats.CallKind;
 import io.tallyhall.bench.stats.GroupStats;
 import java.io.IOException;
@@ -25,7 +25,8 @@ import picocli.CommandLine;
 
 /** Two parts that each look fine alone, written to files and merged. */
 class ReportMergerTest {
-  private static final AuditSettings SETTINGS = new AuditSettings(true, 0, 1_000, 5_000);
+  private static final AuditSettings SETTINGS =
+      new AuditSettings(true, 0, 1_000, 5_000, AuditSettings.NEVER);
   private static final PartResult.Setting SETTING =
       new PartResult.Setting("test", List.of(), 1, 2, 0, 0, 0, 2, false, SETTINGS);
 
@@ -36,7 +37,7 @@ class ReportMergerTest {
     ReportMerger merger = new ReportMerger(part(1, 60));
     merger.add(part(2, 41));
     Report report = merger.report();
-    assertThat(report.audit().byPromise()).isEqualTo(Map.of(Violation.Promise.P5, 1L));
+    assertThat(report.audit().byPromise()).isEqualTo(Map.of(Promise.P5, 1L));
     assertThat(report.sound()).isFalse();
   }
 
@@ -79,17 +80,17 @@ class ReportMergerTest {
 
   private PartResult part(int number, long charged) throws IOException {
     Audit audit = new Audit(SETTINGS);
-    Account account = audit.account("hot", "g", true);
-    account.put("tokens", LimitSpec.of("tokens", PeriodKind.LIFETIME), 100, 0).acknowledge(0);
+    AuditedWorkspace audited = audit.workspace("hot", "g", true);
+    audited.put("tokens", LimitSpec.of("tokens", PeriodKind.LIFETIME), 100, 0).acknowledge(0);
     Request.Decide charge =
         Request.Decide.charge("hot", "k" + number, Amounts.of("tokens", charged));
-    KeyStory story = audit.witness().newKey(account, charge.key());
-    story.sent(charge, 1_000_000);
-    story.answered(charge, new Answer.Allowed(1, null, false), 1_000_000, 2_000_000);
+    AuditedKey auditedKey = audit.newRecorder().newKey(audited);
+    auditedKey.sent(charge, 1_000_000);
+    auditedKey.answered(charge, new Answer.Allowed(1, null, false), 1_000_000, 2_000_000);
     GroupStats stats = new GroupStats();
     stats.of(CallKind.DECISIONS, 0, 0).waits.record(number * 1_000_000L);
     stats.of(CallKind.DECISIONS, 1_500_000_000, 0).waits.recordUndecided();
-    Audit.Verdict verdict = audit.finish(2);
+    Audit.AuditResult verdict = audit.finish(2);
     Path file = folder.resolve("part" + number);
     new PartResult(
             PartResult.FORMAT,

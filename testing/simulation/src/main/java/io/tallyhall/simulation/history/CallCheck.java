@@ -4,6 +4,9 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.audit.history.Exchange;
+import io.tallyhall.audit.keys.KeyOutcome;
+import java.util.List;
 
 /** P6 for a call that is resent: "nothing changed" must be true of each of its attempts. */
 final class CallCheck {
@@ -11,7 +14,26 @@ final class CallCheck {
 
   static void check(Exchange call, Exchange attempt) {
     if (writes(call.request()) && saysNothingChanged(call) && !saysNothingChanged(attempt)) {
-      call.require(false, "P6", "a caller was told that nothing changed, despite\n  " + attempt);
+      throw new Violation(
+          "P6", "a caller was told that nothing changed\n  " + call + "\n  despite " + attempt);
+    }
+  }
+
+  /** A router passes on only what a node said, and never hides an attempt in doubt. */
+  static void check(KeyOutcome key, List<Exchange> calls) {
+    boolean inDoubt = calls.isEmpty();
+    for (Exchange call : calls) {
+      Answer answer = call.answer();
+      if (answer != null
+          && !(answer instanceof Answer.Retry)
+          && key.attempts.stream().noneMatch(attempt -> answer.equals(attempt.answer()))) {
+        throw new Violation("router", "no node gave this answer\n  " + call);
+      }
+      inDoubt |=
+          KeyOutcome.usesAKey(call.op()) && call.start() < key.askedAt && !call.wasTurnedAway();
+    }
+    if (!inDoubt && key.decision == Status.ALLOWED) {
+      throw new Violation("P6", "charged, though every caller was told moving or busy" + key);
     }
   }
 

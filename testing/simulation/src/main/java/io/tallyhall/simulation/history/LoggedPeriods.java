@@ -1,11 +1,14 @@
 package io.tallyhall.simulation.history;
 
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.audit.limits.AuditedPeriod;
 import io.tallyhall.simulation.world.ZoneTable;
+import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 
 /**
  * The periods that ranges have stored for the limits in disputed zones. Arithmetic can only say
@@ -16,25 +19,26 @@ public final class LoggedPeriods {
 
   private record Name(String workspace, String limit, LimitSpec spec) {}
 
-  private final Map<Name, NavigableMap<Long, Period>> byStart = new HashMap<>();
+  private final Map<Name, NavigableMap<Long, AuditedPeriod>> byStart = new HashMap<>();
 
   /** Takes a period that some range holds, as often as it likes. */
-  public void add(String workspace, String limit, LimitSpec spec, Period period) {
+  public void add(String workspace, String limit, LimitSpec spec, AuditedPeriod period) {
     if (!ZoneTable.isDisputed(spec.timeZone())) {
       return;
     }
     Name name = new Name(workspace, limit, spec);
-    NavigableMap<Long, Period> periods = periodsOf(name);
+    NavigableMap<Long, AuditedPeriod> periods = periodsOf(name);
     if (period.equals(periods.get(period.startMs()))) {
       return;
     }
-    Period usual = Period.of(spec, (period.startMs() + period.endMs()) / 2);
+    AuditedPeriod usual =
+        AuditedPeriod.containing(unshifted(spec), (period.startMs() + period.endMs()) / 2);
     require(
         Math.abs(period.startMs() - usual.startMs()) <= SHIFT_MS
             && Math.abs(period.endMs() - usual.endMs()) <= SHIFT_MS,
         name,
         period + " follows no node's zone rules");
-    for (Period other : periods.values()) {
+    for (AuditedPeriod other : periods.values()) {
       long gapMs = Math.max(period.startMs() - other.endMs(), other.startMs() - period.endMs());
       require(gapMs >= 0, name, period + " overlaps " + other);
       require(gapMs == 0 || gapMs > 2 * SHIFT_MS, name, period + " does not meet " + other);
@@ -42,18 +46,28 @@ public final class LoggedPeriods {
     periods.put(period.startMs(), period);
   }
 
-  /** Where none was stored, a period that no answer names and in which nothing can be found. */
-  Period at(String workspace, String limit, LimitSpec spec, long atMs) {
-    if (!ZoneTable.isDisputed(spec.timeZone())) {
-      return Period.of(spec, atMs);
-    }
-    Map.Entry<Long, Period> before = periodsOf(new Name(workspace, limit, spec)).floorEntry(atMs);
-    return before != null && atMs < before.getValue().endMs()
-        ? before.getValue()
-        : new Period(atMs - 1, atMs + 2);
+  LongFunction<AuditedPeriod> calendar(String workspace, String limit, LimitSpec spec) {
+    return ZoneTable.isDisputed(spec.timeZone())
+        ? atMs -> at(workspace, limit, spec, atMs)
+        : AuditedPeriod.calendar(spec);
   }
 
-  private NavigableMap<Long, Period> periodsOf(Name name) {
+  /** Where none was stored, a period that no answer names and in which nothing can be found. */
+  AuditedPeriod at(String workspace, String limit, LimitSpec spec, long atMs) {
+
+    Map.Entry<Long, AuditedPeriod> before =
+        periodsOf(new Name(workspace, limit, spec)).floorEntry(atMs);
+    return before != null && atMs < before.getValue().endMs()
+        ? before.getValue()
+        : new AuditedPeriod(atMs - 1, atMs + 2);
+  }
+
+  private static LimitSpec unshifted(LimitSpec spec) {
+    String zone = ZoneOffset.ofTotalSeconds(ZoneTable.offsetSeconds(spec.timeZone())).getId();
+    return new LimitSpec(spec.meter(), spec.period(), zone, spec.anchorMs());
+  }
+
+  private NavigableMap<Long, AuditedPeriod> periodsOf(Name name) {
     return byStart.computeIfAbsent(name, _ -> new TreeMap<>());
   }
 

@@ -1,4 +1,6 @@
-/** Judges what was asked and answered against the promises. It sees only the API types. */
+/**
+ * Collects what a run asked and answered for the audit, and checks the router against the nodes.
+ */
 @NullMarked
 package io.tallyhall.simulation.history;
 

@@ -2,10 +2,10 @@ package io.tallyhall.simulation.watch;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.audit.limits.AuditedPeriod;
 import io.tallyhall.range.RangeMachine.Balance;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.simulation.history.LoggedPeriods;
-import io.tallyhall.simulation.history.Period;
 import io.tallyhall.simulation.history.Violation;
 import io.tallyhall.simulation.world.FaultPoint;
 import io.tallyhall.simulation.world.Machine;
@@ -98,7 +98,7 @@ public final class ReplicaWatch {
         balance.workspace(),
         limit,
         balance.spec(),
-        new Period(balance.periodStartMs(), balance.periodEndMs()));
+        new AuditedPeriod(balance.periodStartMs(), balance.periodEndMs()));
   }
 
   private Lineage lineage(String name) {

@@ -7,6 +7,7 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.audit.history.Exchange;
 import org.junit.jupiter.api.Test;
 
 class CallCheckTest {

@@ -11,6 +11,8 @@ import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.audit.history.AuditSettings;
+import io.tallyhall.audit.history.Exchange;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -88,7 +90,7 @@ class HistoryTest {
   @Test
   void catchesAFinishOnlyResendThatCharges() {
     answer(charge("a", 1).asFinishOnly(), allowed());
-    assertBroken("P4 or P6");
+    assertBroken("P4");
   }
 
   @Test
@@ -110,7 +112,7 @@ class HistoryTest {
   void catchesABusyAttemptThatCharged() {
     answer(charge("a", 1), BUSY);
     answer(charge("a", 1).asFinishOnly(), new Answer.Allowed(nowMs, null, true));
-    assertBroken("P4 or P6");
+    assertBroken("P6");
   }
 
   @Test
@@ -154,7 +156,7 @@ class HistoryTest {
   void catchesAHoldThatExpiresEarly() {
     answer(reserve("a", 2), held());
     answer(Request.Decide.commit("w", "a", tokens(2)), new Answer.Closed(Status.EXPIRED, false));
-    assertBroken("P9");
+    assertBroken("P2");
   }
 
   @Test
@@ -191,7 +193,7 @@ class HistoryTest {
     answer(
         reserve("a", 2).ownedBy("two"),
         new Answer.Allowed(first.decidedAtMs(), first.hold(), true));
-    assertBroken("owner");
+    assertBroken("API");
   }
 
   @Test
@@ -256,7 +258,7 @@ class HistoryTest {
   }
 
   private long tick() {
-    return Exchange.nanos(++nowMs);
+    return ++nowMs * AuditSettings.MILLI;
   }
 
   private Answer.Allowed allowed() {

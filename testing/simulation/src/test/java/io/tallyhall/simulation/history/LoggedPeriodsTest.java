@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.audit.limits.AuditedPeriod;
 import io.tallyhall.simulation.world.ZoneTable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,14 +20,14 @@ class LoggedPeriodsTest {
 
   @BeforeEach
   void addOne() {
-    periods.add("w", "l", SPEC, new Period(10_000, 72_000));
+    periods.add("w", "l", SPEC, new AuditedPeriod(10_000, 72_000));
   }
 
   @Test
   void answersAreJudgedByTheStoredBoundary() {
-    periods.add("w", "l", SPEC, new Period(72_000, 128_000));
-    periods.add("w", "l", SPEC, new Period(190_000, 250_000));
-    assertThat(periods.at("w", "l", SPEC, 71_000)).isEqualTo(new Period(10_000, 72_000));
+    periods.add("w", "l", SPEC, new AuditedPeriod(72_000, 128_000));
+    periods.add("w", "l", SPEC, new AuditedPeriod(190_000, 250_000));
+    assertThat(periods.at("w", "l", SPEC, 71_000)).isEqualTo(new AuditedPeriod(10_000, 72_000));
   }
 
   @ParameterizedTest
@@ -38,7 +39,7 @@ class LoggedPeriodsTest {
     "72000, 190000, follows no node"
   })
   void periodsThatDoNotTileAreCaught(long startMs, long endMs, String problem) {
-    assertThatThrownBy(() -> periods.add("w", "l", SPEC, new Period(startMs, endMs)))
+    assertThatThrownBy(() -> periods.add("w", "l", SPEC, new AuditedPeriod(startMs, endMs)))
         .isInstanceOf(Violation.class)
         .hasMessageContaining(problem);
   }

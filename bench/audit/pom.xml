@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.tallyhall</groupId>
+    <artifactId>tallyhall</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>tallyhall-audit</artifactId>
+  <description>Checks requests and answers against the promises, for bench and the simulation</description>
+  <dependencies>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-api</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,104 @@
+package io.tallyhall.audit;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
+import io.tallyhall.audit.history.AuditSettings;
+import io.tallyhall.audit.history.Exchange;
+import io.tallyhall.audit.history.Finding;
+import io.tallyhall.audit.history.Findings;
+import io.tallyhall.audit.keys.KeyRules;
+import io.tallyhall.audit.limits.AuditedWorkspace;
+import io.tallyhall.audit.limits.BudgetEffects;
+import io.tallyhall.audit.limits.WorkspaceRead;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Takes down what one thread's clients sent and got. All of a key's calls go to one recorder. */
+public final class HistoryRecorder {
+  final AuditSettings settings;
+  final Findings findings = new Findings();
+  final BudgetEffects effects;
+  final List<WorkspaceRead> reads = new ArrayList<>();
+
+  /** The keys whose outcome is not yet known, linked through the keys themselves. */
+  private @Nullable AuditedKey newestOpen;
+
+  HistoryRecorder(AuditSettings settings) {
+    this.settings = settings;
+    effects = new BudgetEffects(settings, findings);
+  }
+
+  /** Starts to follow a key that has never been sent. */
+  public AuditedKey newKey(AuditedWorkspace workspace) {
+    AuditedKey key = new AuditedKey(this, workspace);
+    key.older = newestOpen;
+    if (newestOpen != null) {
+      newestOpen.newer = key;
+    }
+    newestOpen = key;
+    findings.keys++;
+    return key;
+  }
+
+  /** Notes usage that was acknowledged before the audit began. */
+  public void spentBefore(AuditedWorkspace workspace, Amounts amounts, long decidedAtMs) {
+    effects.spentBefore(workspace, amounts, decidedAtMs);
+  }
+
+  /** Judges the answer to a resend of a charge that was allowed before the audit began. */
+  public void replayed(AuditedWorkspace workspace, String key, Answer answer) {
+    report(KeyRules.checkOldCharge(workspace.name(), key, answer));
+  }
+
+  /** Notes the answer to a check. */
+  public void checked(
+      AuditedWorkspace workspace, Amounts amounts, Answer answer, long sentAt, long now) {
+    effects.checked(workspace, amounts, answer, sentAt, now);
+  }
+
+  /** Notes a read of usage or of the limits. */
+  public void read(
+      AuditedWorkspace workspace, Request request, Answer answer, long sentAt, long now) {
+    reads.add(
+        new WorkspaceRead(workspace, new Exchange(request, sentAt).finish(answer, now), false));
+  }
+
+  /** Notes a usage read that began after every key was answered. */
+  public void readAtEnd(
+      AuditedWorkspace workspace, Request request, Answer answer, long sentAt, long now) {
+    reads.add(
+        new WorkspaceRead(workspace, new Exchange(request, sentAt).finish(answer, now), true));
+  }
+
+  /** The keys whose outcome is not yet known in full, oldest first. */
+  public List<AuditedKey> openKeys() {
+    List<AuditedKey> open = new ArrayList<>();
+    for (AuditedKey key = newestOpen; key != null; key = key.older) {
+      open.add(key);
+    }
+    return open.reversed();
+  }
+
+  void close(AuditedKey key) {
+    if (key.older != null) {
+      key.older.newer = key.newer;
+    }
+    if (key.newer != null) {
+      key.newer.older = key.older;
+    } else {
+      newestOpen = key.older;
+    }
+    key.older = null;
+    key.newer = null;
+  }
+
+  /** Returns whether there was something to report. */
+  boolean report(@Nullable Finding finding) {
+    if (finding != null) {
+      findings.report(finding.promise(), finding.workspace(), finding.detail());
+    }
+    return finding != null;
+  }
+}

@@ -1,0 +1,75 @@
+package io.tallyhall.audit.keys;
+
+import static io.tallyhall.audit.history.AuditSettings.MILLI;
+import static io.tallyhall.audit.history.AuditSettings.NEVER;
+
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Status;
+import io.tallyhall.audit.history.Exchange;
+import io.tallyhall.audit.history.Promise;
+
+/** A hold has one owner, lasts as long as promised and no longer, and ends once, for a reason. */
+public final class HoldRules {
+  private HoldRules() {}
+
+  /** Whether a listing that began at that instant may show the key as an open hold. */
+  public static boolean mayBeListed(KeyOutcome key, long listedFrom) {
+    return key.isHold() && listedFrom < key.possiblyOpenUntil();
+  }
+
+  static void check(KeyOutcome key) {
+    endingHasACause(key);
+    for (Exchange attempt : key.attempts) {
+      isShownAsItWas(key, attempt);
+      if (reservesOpenHold(attempt) && attempt.status() == Status.ALLOWED) {
+        hasNoOtherOwner(key, attempt.decide().owner());
+      }
+    }
+  }
+
+  /** One owner is told to go ahead, and that owner is never told otherwise. */
+  private static void hasNoOtherOwner(KeyOutcome key, String owner) {
+    for (Exchange other : key.attempts) {
+      key.require(
+          !reservesOpenHold(other)
+              || (other.status() == Status.ALLOWED) == other.decide().owner().equals(owner),
+          Promise.API,
+          "an open hold does not have one owner");
+    }
+  }
+
+  private static boolean reservesOpenHold(Exchange attempt) {
+    return attempt.op() == Op.RESERVE && Revealed.hold(attempt) == HoldState.OPEN;
+  }
+
+  private static void endingHasACause(KeyOutcome key) {
+    if (key.ending == HoldState.EXPIRED) {
+      key.require(key.earliestExpiry() <= key.endingSeenAt, Promise.P2, "the hold expired early");
+    } else if (key.ending != null) {
+      Op cause = key.ending == HoldState.COMMITTED ? Op.COMMIT : Op.RELEASE;
+      long askedAt = key.firstStart(attempt -> attempt.op() == cause);
+      key.require(askedAt <= key.endingSeenAt, Promise.P6, "no attempt can have ended the hold");
+      key.require(
+          askedAt <= key.latestExpiry(cause == Op.COMMIT ? askedAt : NEVER),
+          Promise.API,
+          "an expired hold was settled");
+    }
+  }
+
+  private static void isShownAsItWas(KeyOutcome key, Exchange attempt) {
+    if (Revealed.hold(attempt) == HoldState.OPEN) {
+      key.require(attempt.start() <= key.endingSeenAt, Promise.P2, attempt);
+      key.require(attempt.start() <= key.latestExpiry(NEVER), Promise.API, attempt);
+    }
+    Long expiresAtMs = Revealed.expiresAtMs(attempt);
+    if (expiresAtMs != null) {
+      key.require(expiresAtMs >= key.promisedExpiryMs(attempt.start()), Promise.P2, attempt);
+      long askedUntil = attempt.start() + attempt.decide().ttlMs() * MILLI;
+      key.require(
+          attempt.op() != Op.EXTEND || key.settings.latestAt(expiresAtMs) >= askedUntil,
+          Promise.P2,
+          attempt);
+    }
+  }
+}

@@ -1,0 +1,240 @@
+package io.tallyhall.audit.keys;
+
+import static io.tallyhall.audit.history.AuditSettings.MILLI;
+import static io.tallyhall.audit.history.AuditSettings.NEVER;
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.audit.history.AuditSettings;
+import io.tallyhall.audit.history.Exchange;
+import io.tallyhall.audit.history.Promise;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of one key, and between which instants, worked out from its attempts. Where answers
+ * disagree it takes the first, and {@link KeyRules} reports that.
+ */
+public final class KeyOutcome {
+  /** An expired hold's budget is free again within this. */
+  private static final long EXPIRY_DELAY = 1_000 * MILLI;
+
+  public final List<Exchange> attempts;
+
+  /** The key's first charge, reservation or record. Any other one is a deliberate mismatch. */
+  public final Request.@Nullable Decide admission;
+
+  /** The key's first commit. */
+  public final Request.@Nullable Decide commit;
+
+  public final @Nullable Status decision;
+  public final @Nullable Long decidedAtMs;
+
+  /** How the hold ended, if an answer said so. */
+  public final @Nullable HoldState ending;
+
+  public final @Nullable Amounts committed;
+
+  /** The decision was made between this and {@link #decisionSeenAt}. */
+  public final long askedAt;
+
+  public final long decisionSeenAt;
+
+  /** A commit, if there was one, was made between this and {@link #endingSeenAt}. */
+  public final long commitAskedAt;
+
+  public final long endingSeenAt;
+
+  final AuditSettings settings;
+
+  public KeyOutcome(List<Exchange> attempts, AuditSettings settings) {
+    this.attempts = attempts;
+    this.settings = settings;
+    admission = first(a -> usesAKey(a.op()) ? a.decide() : null);
+    commit = first(a -> a.op() == Op.COMMIT ? a.decide() : null);
+    decision = first(Revealed::decision);
+    decidedAtMs = first(Revealed::decidedAtMs);
+    ending = first(Revealed::ending);
+    committed = first(Revealed::committed);
+    askedAt = firstStart(decision == Status.VOIDED ? KeyOutcome::voids : KeyOutcome::isPlain);
+    commitAskedAt = firstStart(a -> a.op() == Op.COMMIT);
+    decisionSeenAt = firstEnd(a -> Revealed.decision(a) != null || a.status() == Status.RELEASED);
+    endingSeenAt = firstEnd(a -> Revealed.ending(a) != null || a.status() == Status.RELEASED);
+  }
+
+  /** Whether the call can be the first under a key, and take budget. */
+  public static boolean usesAKey(Op op) {
+    return op.admits() || op == Op.RECORD;
+  }
+
+  public boolean isRecord() {
+    return admission != null && admission.op() == Op.RECORD;
+  }
+
+  public boolean isHold() {
+    return decision == Status.ALLOWED && admission != null && admission.op() == Op.RESERVE;
+  }
+
+  /** Whether no further answer could add to what the key took. */
+  public boolean isKnown() {
+    if (decision != Status.ALLOWED) {
+      return decision != null;
+    }
+    return decidedAtMs != null && (!isHold() || committed != null || wasGivenBack());
+  }
+
+  public boolean wasGivenBack() {
+    return endingSeenAt != NEVER && ending != HoldState.COMMITTED;
+  }
+
+  /** The work that its commit or record reports. */
+  public Amounts reported() {
+    return isRecord() || commit == null || commit.amounts().isEmpty()
+        ? requireNonNull(admission).amounts()
+        : commit.amounts();
+  }
+
+  /** Until then nothing can have ended the hold. */
+  public long surelyOpenUntil() {
+    if (committed != null) {
+      return commitAskedAt;
+    }
+    return Math.min(firstStart(a -> a.op() == Op.COMMIT || a.op() == Op.RELEASE), earliestExpiry());
+  }
+
+  /** From then on the hold no longer counts against a request that starts. */
+  public long possiblyOpenUntil() {
+    if (ending == HoldState.COMMITTED) {
+      return endingSeenAt;
+    }
+    return Math.min(endingSeenAt, latestExpiry(NEVER));
+  }
+
+  /** When the hold stops counting at the latest, given the commits sent before that instant. */
+  public long latestExpiry(long commitsBefore) {
+    long byTtl = decisionSeenAt + ttl(requireNonNull(admission));
+    // A node's clock may be slow or the sweep late, but together by no more than the stamps' error.
+    long byStamps = decidedAtMs == null ? NEVER : settings.latestAt(promisedExpiryMs(NEVER));
+    boolean lastExpiryShown =
+        firstEnd(a -> Revealed.ending(a) != null && Revealed.view(a) != null) != NEVER;
+    long commitWaitedUntil = -NEVER;
+    for (Exchange attempt : attempts) {
+      if (attempt.op() == Op.COMMIT && attempt.start() < commitsBefore) {
+        commitWaitedUntil = Math.max(commitWaitedUntil, attempt.end());
+      } else if (attempt.op() == Op.EXTEND && mayHaveActed(attempt)) {
+        // A second delivery could still arrive, and extend from a later time.
+        long until = settings.singleDelivery() ? attempt.end() + ttl(attempt.decide()) : NEVER;
+        byTtl = Math.max(byTtl, until);
+        if (attempt.status() == Status.UNKNOWN && !lastExpiryShown) {
+          byStamps = Math.max(byStamps, until + settings.stampErrorNanos() + EXPIRY_DELAY);
+        }
+      }
+    }
+    long expiry = Math.min(byTtl + settings.expirySlackNanos(), byStamps);
+    return Math.min(Math.max(expiry, commitWaitedUntil + EXPIRY_DELAY), NEVER);
+  }
+
+  long earliestExpiry() {
+    long byTtl = askedAt + ttl(requireNonNull(admission));
+    for (Exchange attempt : attempts) {
+      if (attempt.status() == Status.EXTENDED) {
+        byTtl = Math.max(byTtl, attempt.start() + ttl(attempt.decide()));
+      }
+    }
+    long byStamps = decidedAtMs == null ? -NEVER : settings.earliestAt(promisedExpiryMs(NEVER));
+    return Math.max(byTtl - settings.expirySlackNanos(), byStamps);
+  }
+
+  /** The latest {@code expires_at} that had been acknowledged before {@code instant}. */
+  long promisedExpiryMs(long instant) {
+    long expiryMs = decidedAtMs == null ? 0 : decidedAtMs + requireNonNull(admission).ttlMs();
+    for (Exchange attempt : attempts) {
+      Long shown = Revealed.expiresAtMs(attempt);
+      if (shown != null && attempt.end() < instant) {
+        expiryMs = Math.max(expiryMs, shown);
+      }
+    }
+    return expiryMs;
+  }
+
+  /** When the first attempt of that kind began which may have changed something. */
+  long firstStart(Predicate<Exchange> kind) {
+    long first = NEVER;
+    for (int i = 0; i < attempts.size(); i++) {
+      Exchange attempt = attempts.get(i);
+      if (kind.test(attempt) && mayHaveActed(attempt)) {
+        first = Math.min(first, attempt.start());
+      }
+    }
+    return first;
+  }
+
+  void require(boolean condition, Promise promise, String complaint) {
+    if (!condition) {
+      throw new BrokenKeyRule(promise, complaint + this);
+    }
+  }
+
+  void require(boolean condition, Promise promise, Exchange attempt) {
+    if (!condition) {
+      throw new BrokenKeyRule(
+          promise, "this answer contradicts the key's others\n  " + attempt + this);
+    }
+  }
+
+  static boolean isPlain(Exchange attempt) {
+    return usesAKey(attempt.op()) && !attempt.decide().finishOnly();
+  }
+
+  @Override
+  public String toString() {
+    return attempts.stream()
+        .filter(a -> a.status() != Status.MOVING || attempts.size() < 20)
+        .map(a -> "\n    " + a)
+        .collect(Collectors.joining());
+  }
+
+  private boolean mayHaveActed(Exchange attempt) {
+    boolean changedNothing =
+        attempt.answer() instanceof Answer.Refused
+            || attempt.status() == Status.CONFLICT
+            || Revealed.isReplay(attempt);
+    return !attempt.wasTurnedAway() && !(changedNothing && settings.singleDelivery());
+  }
+
+  private static boolean voids(Exchange attempt) {
+    return attempt.decide().finishOnly() || attempt.op() == Op.RELEASE;
+  }
+
+  private static long ttl(Request.Decide request) {
+    return request.ttlMs() * MILLI;
+  }
+
+  private long firstEnd(Predicate<Exchange> kind) {
+    long first = NEVER;
+    for (int i = 0; i < attempts.size(); i++) {
+      if (kind.test(attempts.get(i))) {
+        first = Math.min(first, attempts.get(i).end());
+      }
+    }
+    return first;
+  }
+
+  private <T> @Nullable T first(Function<Exchange, @Nullable T> fact) {
+    for (int i = 0; i < attempts.size(); i++) {
+      T seen = fact.apply(attempts.get(i));
+      if (seen != null) {
+        return seen;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,135 @@
+package io.tallyhall.audit.limits;
+
+import io.tallyhall.audit.history.AuditSettings;
+import io.tallyhall.audit.limits.FactLog.Kind;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The least and the most that the figures of one period of one limit can have been, by tick. */
+final class PeriodBounds {
+  private static final Flow.Envelope NOTHING = new Flow().envelope();
+
+  final LimitEvidence limit;
+  final long startMs;
+  final PeriodEvidence evidence;
+  final SizeBounds size;
+
+  private final Map<Kind, Flow.Envelope> sure = new EnumMap<>(Kind.class);
+  private final Map<Kind, Flow.Envelope> unsure = new EnumMap<>(Kind.class);
+
+  PeriodBounds(LimitEvidence limit, long startMs, AuditSettings settings) {
+    this.limit = limit;
+    this.startMs = startMs;
+    evidence = limit.period(startMs);
+    evidence.sure.forEach((kind, flow) -> sure.put(kind, flow.envelope()));
+    evidence.unsure.forEach((kind, flow) -> unsure.put(kind, flow.envelope()));
+    size = new SizeBounds(limit, startMs, settings, this::mostTaken);
+  }
+
+  /** What was used plus every hold that may have been open at some moment between the ticks. */
+  long mostTaken(long from, long to) {
+    return mostAdmitted(to) - ended(Kind.FREED, from);
+  }
+
+  /** The least that was used or held at every moment between the ticks. */
+  long leastTaken(long from, long to) {
+    long taken =
+        least(Kind.RESERVED, from) + least(Kind.CHARGED, from) - sure(Kind.FREED).atMost(to);
+    // That subtracts holds which it never added. They are known one by one only at full resolution.
+    LongArrayList holds = evidence.freedHolds;
+    for (int i = 0; i < holds.size(); i += 3) {
+      if (holds.getLong(i) >= from && holds.getLong(i + 1) <= to) {
+        taken += holds.getLong(i + 2);
+      }
+    }
+    return taken;
+  }
+
+  long mostHeld(long from, long to) {
+    return most(Kind.RESERVED, to)
+        - ended(Kind.FREED, from)
+        - ended(Kind.COMMITTED, from)
+        + limit.inDoubt;
+  }
+
+  long leastUsed(long tick) {
+    return least(Kind.CHARGED, tick) + least(Kind.COMMITTED, tick);
+  }
+
+  long mostUsed(long tick) {
+    return most(Kind.CHARGED, tick) + most(Kind.COMMITTED, tick) + undetermined(tick);
+  }
+
+  long leastOverage(long tick) {
+    return least(Kind.OVERAGE, tick);
+  }
+
+  long mostOverage(long tick) {
+    return most(Kind.OVERAGE, tick) + undetermined(tick);
+  }
+
+  /** Work is usage and overage together. */
+  long leastWork(long tick) {
+    return leastUsed(tick) + leastOverage(tick) + least(Kind.USED_OR_OVERAGE, tick);
+  }
+
+  long mostWork(long tick) {
+    return mostUsed(tick) + most(Kind.OVERAGE, tick);
+  }
+
+  /** All that was ever asked of the limit, had no hold been given back. */
+  long mostAsked(long tick) {
+    return mostAdmitted(tick) + most(Kind.OVERAGE, tick);
+  }
+
+  /** What callers knew to be taken before the tick. */
+  long knownTaken(long tick) {
+    return least(Kind.RESERVED, tick) + least(Kind.CHARGED, tick) - least(Kind.FREED, tick);
+  }
+
+  /** The ticks in which {@link #mostTaken} can rise, in order. */
+  long[] ticksOfAsking() {
+    return ticks(Flow.Envelope::upper);
+  }
+
+  /** The ticks after which {@link #leastTaken} can rise, in order. */
+  long[] ticksOfHearing() {
+    return ticks(Flow.Envelope::lower);
+  }
+
+  private long[] ticks(Function<Flow.Envelope, Flow.Steps> side) {
+    return Stream.of(Kind.RESERVED, Kind.CHARGED)
+        .flatMapToLong(kind -> Arrays.stream(side.apply(sure(kind)).ticks()))
+        .sorted()
+        .toArray();
+  }
+
+  private long mostAdmitted(long tick) {
+    return most(Kind.RESERVED, tick) + most(Kind.CHARGED, tick) + undetermined(tick);
+  }
+
+  private long undetermined(long tick) {
+    return most(Kind.USED_OR_OVERAGE, tick) + limit.inDoubt;
+  }
+
+  private long least(Kind kind, long tick) {
+    return sure(kind).atLeast(tick);
+  }
+
+  private long most(Kind kind, long tick) {
+    return sure(kind).atMost(tick) + unsure.getOrDefault(kind, NOTHING).atMost(tick);
+  }
+
+  /** Of the holds that {@link #most} counts, how much had surely ended in that way. */
+  private long ended(Kind kind, long tick) {
+    return least(kind, tick) + unsure.getOrDefault(kind, NOTHING).atLeast(tick);
+  }
+
+  private Flow.Envelope sure(Kind kind) {
+    return sure.getOrDefault(kind, NOTHING);
+  }
+}

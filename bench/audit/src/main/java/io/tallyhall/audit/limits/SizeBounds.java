@@ -1,0 +1,126 @@
+package io.tallyhall.audit.limits;
+
+import io.tallyhall.api.Rules;
+import io.tallyhall.audit.history.AuditSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongBinaryOperator;
+
+/**
+ * The least and the most that a limit can have been in one period, given its changes and grants.
+ */
+final class SizeBounds {
+  /** A size that was put between {@code first} and {@code heard}, and replaced by {@code last}. */
+  private static final class Span {
+    long first;
+    long heard;
+    long last = Long.MAX_VALUE;
+    long size;
+
+    /** Above {@code size} where a cut stopped at what was used or held. */
+    long most;
+
+    boolean mayFollow(Span before) {
+      return before.first <= heard && first <= before.last;
+    }
+  }
+
+  /** A change between two ticks that may have made the limit smaller. */
+  record Cut(long first, long heard) {}
+
+  final List<Cut> cuts = new ArrayList<>();
+
+  private final List<Span> spans = new ArrayList<>();
+  private final Flow.Envelope granted;
+  private final long mayEndAt;
+
+  /** Facts whose times were not kept lie before this, and are held to the first size. */
+  private final long firstPut;
+
+  /** {@code mostTaken} bounds {@code used + held} between two ticks, which is where a cut stops. */
+  SizeBounds(
+      LimitEvidence limit,
+      long periodStartMs,
+      AuditSettings settings,
+      LongBinaryOperator mostTaken) {
+    mayEndAt = limit.period(periodStartMs).mayEndAt;
+    for (SentChange change : limit.changes) {
+      Span span = new Span();
+      span.first = settings.tickNoLaterThan(change.sentAt);
+      span.heard = settings.tickNoEarlierThan(change.acknowledgedAt);
+      span.size = change.amount;
+      span.most = change.amount;
+      spans.add(span);
+    }
+    for (Span span : spans) {
+      spans.stream()
+          .filter(later -> later.first > span.heard)
+          .forEach(later -> span.last = Math.min(span.last, later.heard));
+    }
+    spans.forEach(span -> stopIfCut(span, mostTaken));
+    keepThroughRaises();
+    firstPut = spans.stream().mapToLong(span -> span.first).min().orElse(0);
+    Flow grants = new Flow();
+    for (SentChange grant : limit.grants) {
+      if (grant.periodStartMs == periodStartMs) {
+        grants.add(
+            grant.amount,
+            settings.tickNoLaterThan(grant.sentAt),
+            settings.tickNoEarlierThan(grant.acknowledgedAt));
+      }
+    }
+    granted = grants.envelope();
+  }
+
+  long least(long from, long to) {
+    long least = Rules.MAX_AMOUNT;
+    for (Span span : spans) {
+      if (mayBeInForce(span, from, to)) {
+        least = Math.min(least, span.size);
+      }
+    }
+    return Math.min(least + granted.atLeast(from), Rules.MAX_AMOUNT);
+  }
+
+  long most(long from, long to) {
+    long most = 0;
+    for (Span span : spans) {
+      if (mayBeInForce(span, from, to)) {
+        most = Math.max(most, span.most);
+      }
+    }
+    return most + granted.atMost(to);
+  }
+
+  private boolean mayBeInForce(Span span, long from, long to) {
+    return span.first <= Math.max(to, firstPut) && Math.min(from, mayEndAt) <= span.last;
+  }
+
+  private void stopIfCut(Span span, LongBinaryOperator mostTaken) {
+    if (spans.stream().anyMatch(before -> span.mayFollow(before) && before.size > span.size)) {
+      long largest =
+          spans.stream()
+              .filter(it -> it.first <= span.heard)
+              .mapToLong(it -> it.size)
+              .max()
+              .orElseThrow();
+      span.most = Math.clamp(mostTaken.applyAsLong(span.first, span.heard), span.size, largest);
+      cuts.add(new Cut(span.first, span.heard));
+    }
+  }
+
+  /** A raise or a delete leaves the limit where an earlier cut stopped, if that is higher. */
+  private void keepThroughRaises() {
+    for (boolean grew = true; grew; ) {
+      grew = false;
+      for (Span span : spans) {
+        for (Span before : spans) {
+          if (span.mayFollow(before) && before.size <= span.size && before.most > span.most) {
+            span.most = before.most;
+            grew = true;
+          }
+        }
+      }
+    }
+  }
+}

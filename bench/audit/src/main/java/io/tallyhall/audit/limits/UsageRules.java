@@ -1,0 +1,129 @@
+package io.tallyhall.audit.limits;
+
+import io.tallyhall.api.Rules;
+import io.tallyhall.audit.history.AuditSettings;
+import io.tallyhall.audit.history.Promise;
+import io.tallyhall.audit.limits.PeriodEvidence.Reading;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** P7 for one period of one limit: a read shows what keys explain, and figures do not go back. */
+final class UsageRules {
+  /** Before every tick, with room to count back. */
+  private static final long BEGINNING = Long.MIN_VALUE / 2;
+
+  private final PeriodBounds period;
+  private final PeriodReporter reporter;
+  private final long endOfTime;
+
+  UsageRules(PeriodBounds period, AuditSettings settings, PeriodReporter reporter) {
+    this.period = period;
+    this.reporter = reporter;
+    endOfTime = settings.tick(AuditSettings.NEVER);
+  }
+
+  void check() {
+    for (Reading read : period.evidence.readings) {
+      reporter.tally().readsJudged++;
+      explain(read);
+    }
+    neverFalls(Promise.P7, "used", Reading::used, BEGINNING, endOfTime);
+    neverFalls(Promise.P7, "overage", Reading::overage, BEGINNING, endOfTime);
+    limitFallsOnlyByCuts();
+  }
+
+  /** Reports the first figure that is out of bounds, since one error shows in several. */
+  private void explain(Reading read) {
+    long from = read.from();
+    long to = read.to();
+    long known = read.closed() ? endOfTime : from;
+    long taken = read.used() + read.held();
+    long work = read.used() + read.overage();
+    boolean saturated = read.overage() == Rules.MAX_AMOUNT;
+    boolean _ =
+        atLeast(read, Promise.P7, "used", read.used(), period.leastUsed(known))
+            && atMost(read, Promise.P1, "used", read.used(), period.mostUsed(to))
+            && atLeast(read, Promise.P7, "used + held", taken, period.leastTaken(from, to))
+            && atMost(read, Promise.P8, "used + held", taken, period.mostTaken(from, to))
+            && atMost(read, Promise.P8, "held", read.held(), period.mostHeld(from, to))
+            && (!read.sizeApplies() || hasASizeThatWasPut(read))
+            && atMost(read, Promise.P1, "used + overage", work, period.mostWork(to))
+            && atMost(read, Promise.P1, "overage", read.overage(), period.mostOverage(to))
+            && (saturated
+                || atLeast(read, Promise.P7, "overage", read.overage(), period.leastOverage(known)))
+            && (saturated
+                || atLeast(read, Promise.P7, "used + overage", work, period.leastWork(known)))
+            && (period.mostAsked(to) > period.size.least(BEGINNING, to)
+                || atMost(read, Promise.P8, "overage, though all work fitted,", read.overage(), 0));
+  }
+
+  private boolean hasASizeThatWasPut(Reading read) {
+    return atLeast(
+            read, Promise.P2, "limit", read.limit(), period.size.least(read.from(), read.to()))
+        && atMost(
+            read, Promise.P2, "limit", read.limit(), period.size.most(read.from(), read.to()));
+  }
+
+  private void limitFallsOnlyByCuts() {
+    List<SizeBounds.Cut> cuts = new ArrayList<>(period.size.cuts);
+    cuts.sort(Comparator.comparingLong(SizeBounds.Cut::first));
+    long uncutFrom = BEGINNING;
+    for (SizeBounds.Cut cut : cuts) {
+      neverFalls(Promise.P2, "limit", Reading::limit, uncutFrom, cut.first());
+      uncutFrom = Math.max(uncutFrom, cut.heard());
+    }
+    neverFalls(Promise.P2, "limit", Reading::limit, uncutFrom, endOfTime);
+  }
+
+  /** Compares the reads that lie wholly between two ticks. */
+  private void neverFalls(
+      Promise promise, String what, ToLongFunction<Reading> figure, long after, long before) {
+    List<Reading> reads =
+        period.evidence.readings.stream()
+            .filter(read -> after < read.from() && read.to() < before)
+            .toList();
+    List<Reading> byEnd = sorted(reads, Reading::to);
+    long highest = 0;
+    int ended = 0;
+    for (Reading read : sorted(reads, Reading::from)) {
+      for (; ended < byEnd.size() && byEnd.get(ended).to() < read.from(); ended++) {
+        highest = Math.max(highest, figure.applyAsLong(byEnd.get(ended)));
+      }
+      if (figure.applyAsLong(read) < highest) {
+        reporter.report(
+            promise,
+            read.from(),
+            read.to(),
+            "%s fell from %d in %s".formatted(what, highest, read));
+      }
+    }
+  }
+
+  private boolean atLeast(Reading read, Promise promise, String what, long value, long least) {
+    if (value < least) {
+      reporter.report(
+          promise,
+          read.from(),
+          read.to(),
+          "%s must be at least %d in %s".formatted(what, least, read));
+    }
+    return value >= least;
+  }
+
+  private boolean atMost(Reading read, Promise promise, String what, long value, long most) {
+    if (value > most) {
+      reporter.report(
+          promise,
+          read.from(),
+          read.to(),
+          "%s can be at most %d in %s".formatted(what, most, read));
+    }
+    return value <= most;
+  }
+
+  private static List<Reading> sorted(List<Reading> reads, ToLongFunction<Reading> by) {
+    return reads.stream().sorted(Comparator.comparingLong(by)).toList();
+  }
+}

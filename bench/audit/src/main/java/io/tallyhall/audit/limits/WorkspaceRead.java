@@ -1,0 +1,121 @@
+package io.tallyhall.audit.limits;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Request;
+import io.tallyhall.audit.history.AuditSettings;
+import io.tallyhall.audit.history.Exchange;
+import io.tallyhall.audit.history.Findings;
+import io.tallyhall.audit.history.Promise;
+import java.util.List;
+
+/**
+ * A read of usage or of the limits, and the rules about it that need no sums.
+ *
+ * @param last whether it began after every key was answered
+ */
+public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean last) {
+  /** Checks that it shows the limits that existed, in the right periods. */
+  void check(AuditSettings settings, Findings findings) {
+    for (String name : workspace.limitNames()) {
+      switch (read.answer()) {
+        case Answer.Usage _ -> {
+          checkCount(name, rows(name).stream().filter(row -> !row.deleted()).count(), findings);
+          rows(name).forEach(row -> checkRow(row, settings, findings));
+        }
+        case Answer.Limits listed -> {
+          List<Answer.Limit> found =
+              listed.limits().stream().filter(one -> one.name().equals(name)).toList();
+          checkCount(name, found.size(), findings);
+          require(
+              found.stream().allMatch(this::mayBeAsPut),
+              Promise.P2,
+              name + " is not as it was last put",
+              findings);
+        }
+        case Answer.Refused _ -> checkCount(name, 0, findings);
+        case null, default -> {}
+      }
+    }
+  }
+
+  List<LimitUsage> rows(String name) {
+    return read.answer() instanceof Answer.Usage usage
+        ? usage.limits().stream().filter(row -> row.name().equals(name)).toList()
+        : List.of();
+  }
+
+  AuditedLimit limitOf(LimitUsage row) {
+    return requireNonNull(workspace.named(row.name(), row.periodStartMs()));
+  }
+
+  Request.ReadUsage request() {
+    return (Request.ReadUsage) read.request();
+  }
+
+  private void checkCount(String name, long live, Findings findings) {
+    require(
+        live > 0 || !workspace.nameMustExist(name, read.start(), read.end()),
+        Promise.P2,
+        name + " is missing",
+        findings);
+    require(live <= 1, Promise.P2, name + " is there twice", findings);
+  }
+
+  private boolean mayBeAsPut(Answer.Limit listed) {
+    for (AuditedLimit limit : workspace.named(listed.name())) {
+      for (SentChange change : limit.changes().all) {
+        if (limit.spec().equals(listed.spec())
+            && !change.deletes
+            && change.amount == listed.size()
+            && limit.changes().mayBeInForce(change, read.start(), read.end())) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void checkRow(LimitUsage row, AuditSettings settings, Findings findings) {
+    AuditedLimit limit = limitOf(row);
+    long from = read.start();
+    long to = read.end();
+    require(
+        row.deleted() ? !limit.changes().mustExist(from, to) : limit.changes().mayExist(from, to),
+        Promise.P2,
+        row.name() + (row.deleted() ? " is live" : " was deleted"),
+        findings);
+    require(
+        row.used() >= 0 && row.held() >= 0 && row.overage() >= 0 && row.remaining() >= 0,
+        Promise.P5,
+        "a figure is negative",
+        findings);
+    AuditedPeriod period = limit.periodAt(row.periodStartMs());
+    Long atMs = request().atMs();
+    boolean isAskedFor =
+        atMs != null
+            ? period.contains(atMs)
+            : settings.earliestAt(period.startMs()) <= to
+                && from < settings.latestAt(period.endMs());
+    require(
+        isAskedFor
+            && limit.startsPeriodAt(row.periodStartMs())
+            && row.periodEndMs() == period.endMs(),
+        Promise.P9,
+        "the figures are of another period",
+        findings);
+    require(
+        !row.closed() || settings.earliestAt(period.endMs()) < to,
+        Promise.P9,
+        "a running period is final",
+        findings);
+  }
+
+  private void require(boolean condition, Promise promise, String complaint, Findings findings) {
+    if (!condition) {
+      findings.report(promise, workspace.name(), complaint + "\n  " + read);
+    }
+  }
+}

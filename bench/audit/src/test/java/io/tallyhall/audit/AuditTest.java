@@ -1,0 +1,465 @@
+package io.tallyhall.audit;
+
+import static io.tallyhall.audit.history.Promise.P1;
+import static io.tallyhall.audit.history.Promise.P2;
+import static io.tallyhall.audit.history.Promise.P3;
+import static io.tallyhall.audit.history.Promise.P4;
+import static io.tallyhall.audit.history.Promise.P5;
+import static io.tallyhall.audit.history.Promise.P6;
+import static io.tallyhall.audit.history.Promise.P7;
+import static io.tallyhall.audit.history.Promise.P8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Status;
+import io.tallyhall.audit.history.AuditSettings;
+import io.tallyhall.audit.history.Findings;
+import io.tallyhall.audit.history.Promise;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Scripted histories: each promise broken in the ways it can be, and the near misses that are fine.
+ */
+class AuditTest {
+  private static final long MS = 1_000_000;
+  private static final long NOON = Instant.parse("2027-01-15T12:00:00Z").toEpochMilli();
+  private static final long MINUTE = 60_000;
+  private static final LimitSpec SPEC = LimitSpec.of("tokens", PeriodKind.MINUTE);
+  private static final Answer ALLOWED = new Answer.Allowed(NOON, null, false);
+  private static final Answer REPLAYED = new Answer.Allowed(NOON, null, true);
+  private static final Answer HELD = held(HoldState.OPEN, false);
+  private static final Answer DENIED = new Answer.Denied(NOON, "tokens", NOON + MINUTE, false);
+  private static final Answer MOVING = new Answer.Retry(Status.MOVING, "", 1, null);
+  private static final Answer VOIDED = new Answer.Closed(Status.VOIDED, false);
+  private static final Answer RELEASED = new Answer.Closed(Status.RELEASED, false);
+  private static final Request READ = new Request.ReadUsage("w", null);
+
+  private final ScriptedClient history =
+      new ScriptedClient(new AuditSettings(true, 100 * MS, 1, 0, AuditSettings.NEVER));
+  private long now;
+
+  @BeforeEach
+  void putALimitOf100() {
+    resize(100);
+  }
+
+  @Test
+  void anOrderlyHistoryIsClean() {
+    call(charge("a", 10), MOVING);
+    call(charge("a", 10), ALLOWED);
+    call(charge("a", 10), REPLAYED);
+    call(charge("a", 11), new Answer.Refused(Status.MISMATCH, ""));
+    call(reserve("b", 50), HELD);
+    call(READ, usage(100, 10, 50));
+    call(charge("c", 41), DENIED);
+    call(Decide.commit("w", "b", tokens(20)), committed(20, 0));
+    call(reserve("b", 50), held(HoldState.COMMITTED, true));
+    call(charge("d", 1).asFinishOnly(), VOIDED);
+    call(charge("d", 1), VOIDED);
+    call(READ, usage(100, 30, 0));
+    Findings findings = history.finish();
+    assertThat(findings.examples).isEmpty();
+    assertThat(findings.tally("").unspent).isEqualTo(70);
+  }
+
+  @Test
+  void p1AKeyAllowedAfreshTwice() {
+    call(charge("a", 10), ALLOWED);
+    call(charge("a", 10), ALLOWED);
+    broken(P1);
+  }
+
+  @Test
+  void p1AKeyAllowedForOtherAmounts() {
+    call(charge("a", 10), ALLOWED);
+    call(charge("a", 11), REPLAYED);
+    broken(P1);
+  }
+
+  @Test
+  void p1ADoubleChargeThatOnlyTheUsageShows() {
+    call(charge("a", 10), ALLOWED);
+    call(charge("a", 10), REPLAYED);
+    call(READ, usage(100, 20, 0));
+    broken(P1);
+  }
+
+  @Test
+  void p1AHoldCommittedTwice() {
+    call(reserve("a", 10), HELD);
+    call(Decide.commit("w", "a", tokens(5)), committed(5, 0));
+    call(Decide.commit("w", "a", tokens(5)), committed(5, 0));
+    broken(P1);
+  }
+
+  @Test
+  void p2ACommitThatIsForgotten() {
+    call(reserve("a", 10), HELD);
+    call(Decide.commit("w", "a", tokens(5)), committed(5, 0));
+    call(reserve("a", 10), held(HoldState.OPEN, true));
+    broken(P2);
+  }
+
+  @Test
+  void p2AnExtensionThatIsForgotten() {
+    call(reserve("a", 10), HELD);
+    call(Decide.extend("w", "a", 5_000), new Answer.Extended(NOON + 5_000));
+    now += 2_000 * MS;
+    call(Decide.commit("w", "a", tokens(5)), new Answer.Closed(Status.EXPIRED, false));
+    broken(P2);
+  }
+
+  @Test
+  void p2ALimitChangeThatIsForgotten() {
+    resize(200);
+    call(READ, usage(100, 0, 0));
+    broken(P2);
+  }
+
+  @Test
+  void p3ADenialThatTurnsIntoACharge() {
+    call(charge("a", 101), DENIED);
+    call(charge("a", 101), REPLAYED);
+    broken(P3);
+  }
+
+  @Test
+  void p2ARecordThatIsLost() {
+    call(charge("a", 10), ALLOWED);
+    call(Decide.lookup("w", "a"), new Answer.Refused(Status.NOT_FOUND, ""));
+    broken(P2);
+  }
+
+  @Test
+  void p4AFinishOnlyResendThatCharges() {
+    call(charge("a", 10).asFinishOnly(), ALLOWED);
+    broken(P4);
+  }
+
+  @Test
+  void p4AChargeThatOvertakesItsVoid() {
+    ScriptedClient.Attempt slow = history.sent(charge("a", 10), now);
+    call(charge("a", 10).asFinishOnly(), VOIDED);
+    slow.answered(ALLOWED, now);
+    broken(P4);
+  }
+
+  @Test
+  void p5HoldsThatOverlapBeyondTheLimitThoughTheyEndInReleases() {
+    call(reserve("a", 60), HELD);
+    call(reserve("b", 60), HELD);
+    call(Decide.release("w", "a"), RELEASED);
+    call(Decide.release("w", "b"), RELEASED);
+    broken(P5);
+  }
+
+  @Test
+  void aHoldMayReuseBudgetWhoseReleaseIsUnderWay() {
+    call(reserve("a", 60), HELD);
+    ScriptedClient.Attempt release = history.sent(Decide.release("w", "a"), now);
+    call(reserve("b", 60), HELD);
+    release.answered(RELEASED, now);
+    broken();
+  }
+
+  @Test
+  void p5AChargeThatIgnoresACut() {
+    call(charge("a", 30), ALLOWED);
+    resize(10);
+    call(charge("b", 1), ALLOWED);
+    broken(P5);
+  }
+
+  @Test
+  void aCutStopsAtWhatWasTaken() {
+    call(charge("a", 30), ALLOWED);
+    resize(10);
+    call(charge("b", 1), DENIED);
+    call(READ, usage(30, 30, 0));
+    broken();
+  }
+
+  @Test
+  void aRaiseKeepsTheLimitAtWhichACutStopped() {
+    cutBelowAHoldThatThenEnds();
+    resize(30);
+    call(READ, usage(80, 0, 0));
+    broken();
+  }
+
+  @Test
+  void p5AChargeThatIgnoresACutAfterARaise() {
+    cutBelowAHoldThatThenEnds();
+    resize(30);
+    resize(20);
+    call(charge("b", 21), ALLOWED);
+    broken(P5);
+  }
+
+  private void cutBelowAHoldThatThenEnds() {
+    call(reserve("a", 80), HELD);
+    resize(10);
+    call(Decide.release("w", "a"), RELEASED);
+  }
+
+  @Test
+  void p5ACheckThatAllowsWhatCannotFit() {
+    call(charge("a", 95), ALLOWED);
+    call(Decide.check("w", tokens(6)), ALLOWED);
+    broken(P5);
+  }
+
+  @Test
+  void eachPeriodHasItsOwnBudget() {
+    call(charge("a", 100), ALLOWED);
+    call(charge("b", 100), new Answer.Allowed(NOON + MINUTE, null, false));
+    broken();
+  }
+
+  @Test
+  void p6ARefusedAttemptThatCharged() {
+    call(charge("a", 10), MOVING);
+    call(charge("a", 10), REPLAYED);
+    broken(P6);
+  }
+
+  @Test
+  void p6ARefusalThatArrivesAfterTheReplay() {
+    ScriptedClient.Attempt first = history.sent(charge("a", 10), now);
+    call(charge("a", 10), REPLAYED);
+    first.answered(MOVING, now);
+    broken(P6);
+  }
+
+  @Test
+  void p6ARefusedCommitThatCharged() {
+    call(reserve("a", 10), HELD);
+    call(Decide.commit("w", "a", tokens(5)), MOVING);
+    call(reserve("a", 10), held(HoldState.COMMITTED, true));
+    broken(P6);
+  }
+
+  @Test
+  void anAttemptInDoubtIsSettledByAQuestion() {
+    call(charge("a", 10), new Answer.Retry(Status.UNKNOWN, "", 0, null));
+    assertThat(history.questions()).containsExactly(charge("a", 10).asFinishOnly());
+    call(charge("a", 10).asFinishOnly(), REPLAYED);
+    assertThat(history.questions()).isEmpty();
+    call(READ, usage(100, 10, 0));
+    broken();
+  }
+
+  @Test
+  void aKeyLeftInDoubtWidensTheBoundsByItsAmountAndNoMore() {
+    var _ = history.sent(charge("a", 10), now);
+    call(READ, usage(100, 10, 0));
+    call(READ, usage(100, 11, 0));
+    Findings findings = history.finish();
+    assertThat(findings.keysInDoubt).isEqualTo(1);
+    assertThat(findings.counts).isEqualTo(Map.of(P1, 1L));
+  }
+
+  @Test
+  void p7AReadThatMissesAnAcknowledgedCharge() {
+    call(charge("a", 10), ALLOWED);
+    call(READ, usage(100, 0, 0));
+    broken(P7);
+  }
+
+  @Test
+  void p7AReadThatMissesAnOpenHold() {
+    call(reserve("a", 10), HELD);
+    call(READ, usage(100, 0, 0));
+    broken(P7);
+  }
+
+  @Test
+  void p7UsageThatFallsWhileItsChargeIsUnanswered() {
+    ScriptedClient.Attempt slow = history.sent(charge("a", 10), now);
+    call(READ, usage(100, 10, 0));
+    call(READ, usage(100, 0, 0));
+    slow.answered(ALLOWED, now);
+    broken(P7);
+  }
+
+  @Test
+  void p8ADenialOfTheLastUnits() {
+    call(charge("a", 90), ALLOWED);
+    call(charge("b", 10), DENIED);
+    assertThat(broken(P8).tally("").wrongDenials).isEqualTo(1);
+  }
+
+  @Test
+  void p8ADenialThatCountsAReleasedHold() {
+    call(reserve("a", 90), HELD);
+    call(Decide.release("w", "a"), RELEASED);
+    call(charge("b", 20), DENIED);
+    broken(P8);
+  }
+
+  @Test
+  void p8ADenialThatCountsAHoldLongExpired() {
+    call(reserve("a", 90), HELD);
+    now += 2_000 * MS;
+    call(charge("b", 20), DENIED);
+    call(reserve("a", 90), held(HoldState.EXPIRED, true));
+    broken(P8);
+  }
+
+  @Test
+  void p8ADenialThatIgnoresAGrant() {
+    call(new Request.Grant("w", "tokens", "g", 50), new Answer.Granted(50, NOON, false));
+    call(charge("a", 150), DENIED);
+    broken(P8);
+  }
+
+  @Test
+  void p8AShortfallWithBudgetLeft() {
+    call(reserve("a", 10), HELD);
+    call(Decide.commit("w", "a", tokens(120)), committed(99, 21));
+    broken(P8);
+  }
+
+  @Test
+  void aDenialMayCountHoldsThatNeverOverlappedButIsTallied() {
+    ScriptedClient.Attempt parked = history.sent(charge("c", 30), now);
+    for (String key : List.of("a", "b")) {
+      call(reserve(key, 40), HELD);
+      call(Decide.release("w", key), RELEASED);
+    }
+    parked.answered(DENIED, now);
+    assertThat(broken().tally("").denialsThatAlwaysFitted).isEqualTo(1);
+  }
+
+  @Test
+  void workBeyondTheLimitIsCountedAsOverage() {
+    call(reserve("a", 10), HELD);
+    call(Decide.commit("w", "a", tokens(120)), committed(100, 20));
+    call(Decide.record("w", "b", tokens(5)), recorded(0, 5));
+    call(READ, usageWithOverage("tokens", 100, 100, 25));
+    broken();
+  }
+
+  @Test
+  void p7OverageThatIsLost() {
+    call(Decide.record("w", "a", tokens(120)), recorded(100, 20));
+    call(READ, usageWithOverage("tokens", 100, 100, 19));
+    broken(P7);
+  }
+
+  @Test
+  void p1OverageThatIsCountedTwice() {
+    call(Decide.record("w", "a", tokens(120)), recorded(100, 20));
+    call(READ, usageWithOverage("tokens", 100, 100, 40));
+    broken(P1);
+  }
+
+  @Test
+  void p8ARecordThatFallsShortWithBudgetLeft() {
+    call(Decide.record("w", "a", tokens(120)), recorded(99, 21));
+    broken(P8);
+  }
+
+  @Test
+  void aRoomyLimitTakesWhatATightOneDoesNot() {
+    overshootBesideARoomyLimit();
+    call(READ, usageWithBill(120, 0));
+    broken();
+  }
+
+  @Test
+  void p7ATightLimitThatShrinksARoomyOnesBill() {
+    overshootBesideARoomyLimit();
+    call(READ, usageWithBill(100, 0));
+    broken(P7);
+  }
+
+  @Test
+  void p7OverageOnALimitThatHadRoom() {
+    overshootBesideARoomyLimit();
+    call(READ, usageWithBill(100, 20));
+    broken(P7);
+  }
+
+  private void overshootBesideARoomyLimit() {
+    call(
+        new Request.PutLimit("w", "bill", SPEC, 1_000, null, 1),
+        new Answer.Limit("bill", SPEC, 1_000, 1));
+    call(reserve("a", 10), HELD);
+    call(Decide.commit("w", "a", tokens(120)), committed(100, 20));
+  }
+
+  private static Answer usageWithBill(long used, long overage) {
+    return new Answer.Usage(
+        List.of(row("bill", 1_000, used, overage), row("tokens", 100, 100, 20)));
+  }
+
+  private static LimitUsage row(String name, long limit, long used, long overage) {
+    return new LimitUsage(
+        name, "tokens", limit, used, 0, limit, NOON, NOON + MINUTE, false, false, overage);
+  }
+
+  private static Answer recorded(long amount, long shortfall) {
+    return new Answer.Committed(tokens(amount), tokens(shortfall), false, NOON);
+  }
+
+  private static Answer usageWithOverage(String name, long limit, long used, long overage) {
+    return new Answer.Usage(List.of(row(name, limit, used, overage)));
+  }
+
+  private Findings broken(Promise... promises) {
+    Findings findings = history.finish();
+    assertThat(findings.counts.keySet()).as("%s", findings.examples).containsExactly(promises);
+    return findings;
+  }
+
+  private void call(Request request, Answer answer) {
+    history.sent(request, now + MS).answered(answer, now + 2 * MS);
+    now += 3 * MS;
+  }
+
+  private void resize(long size) {
+    call(
+        new Request.PutLimit("w", "tokens", SPEC, size, null, size),
+        new Answer.Limit("tokens", SPEC, size, 1));
+  }
+
+  private static Amounts tokens(long amount) {
+    return Amounts.of("tokens", amount);
+  }
+
+  private static Decide charge(String key, long amount) {
+    return Decide.charge("w", key, tokens(amount));
+  }
+
+  private static Decide reserve(String key, long amount) {
+    return Decide.reserve("w", key, tokens(amount), 1_000);
+  }
+
+  private static Answer held(HoldState state, boolean replayed) {
+    return new Answer.Allowed(NOON, new Answer.HoldView(state, NOON + 1_000), replayed);
+  }
+
+  private static Answer committed(long amount, long shortfall) {
+    return new Answer.Committed(
+        tokens(amount), shortfall == 0 ? Amounts.NONE : tokens(shortfall), false);
+  }
+
+  private static Answer usage(long limit, long used, long held) {
+    return new Answer.Usage(
+        List.of(
+            new LimitUsage(
+                "tokens", "tokens", limit, used, held, limit, NOON, NOON + MINUTE, false)));
+  }
+}
