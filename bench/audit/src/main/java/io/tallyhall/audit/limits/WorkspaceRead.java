@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.history.Findings;
@@ -17,6 +18,8 @@ import java.util.List;
  * @param last whether it began after every key was answered
  */
 public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean last) {
+  private static final int PAST_PERIODS_KEPT = 40;
+
   /** Checks that it shows the limits that existed, in the right periods. */
   void check(AuditSettings settings, Findings findings) {
     for (String name : workspace.limitNames()) {
@@ -35,7 +38,11 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
               name + " is not as it was last put",
               findings);
         }
-        case Answer.Refused _ -> checkCount(name, 0, findings);
+        case Answer.Refused refused -> {
+          if (refused.status() != Status.INVALID || !mayAskOutsideKeptPeriods(name, settings)) {
+            checkCount(name, 0, findings);
+          }
+        }
         case null, default -> {}
       }
     }
@@ -62,6 +69,25 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
         name + " is missing",
         findings);
     require(live <= 1, Promise.P2, name + " is there twice", findings);
+  }
+
+  private boolean mayAskOutsideKeptPeriods(String name, AuditSettings settings) {
+    Long atMs = read.request() instanceof Request.ReadUsage usage ? usage.atMs() : null;
+    for (AuditedLimit limit : workspace.named(name)) {
+      if (atMs != null
+          && limit.changes().mayExist(read.start(), read.end())
+          && !limit.periodAt(atMs).isLifetime()) {
+        long forgottenAtMs = atMs;
+        for (int i = 0; i <= PAST_PERIODS_KEPT; i++) {
+          forgottenAtMs = limit.periodAt(forgottenAtMs).endMs();
+        }
+        if (settings.earliestAt(forgottenAtMs) <= read.end()
+            || settings.latestAt(limit.periodAt(atMs).startMs()) > read.start()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private boolean mayBeAsPut(Answer.Limit listed) {

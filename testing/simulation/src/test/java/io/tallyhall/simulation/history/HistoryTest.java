@@ -209,6 +209,25 @@ class HistoryTest {
     assertThatThrownBy(history::check).hasMessageContaining("the work under this name is 0");
   }
 
+  @Test
+  void acceptsARefusalToReadAPeriodThatIsNoLongerKept() {
+    refuseToReadAMinuteLimit(Duration.ofMinutes(42));
+    history.check();
+  }
+
+  @Test
+  void catchesARefusalToReadAPeriodThatIsKept() {
+    refuseToReadAMinuteLimit(Duration.ofMinutes(39));
+    assertBroken("P2");
+  }
+
+  private void refuseToReadAMinuteLimit(Duration age) {
+    LimitSpec spec = LimitSpec.of("tokens", PeriodKind.MINUTE);
+    answer(new Request.PutLimit("v", "m", spec, 1, null, 1), new Answer.Limit("m", spec, 1, 1));
+    nowMs += age.toMillis();
+    answer(new Request.ReadUsage("v", START_MS), new Answer.Refused(Status.INVALID, ""));
+  }
+
   private void overshootBesideARoomyLimit() {
     put("bill", 100);
     answer(reserve("a", 2), held());
