@@ -32,10 +32,20 @@ weaker when the library resends.
 
 ## Memory
 
-The first plan was a table of primitive rows for all keys, about 80 bytes each. But a key needs its story only while someone may
-still resend it, and then that someone holds a reference. So stories are plain objects that mostly die young, and a finished key leaves
+The first plan was a table of primitive rows for all keys, about 80 bytes each. But a key needs its attempts only while someone may
+still resend it, and then that someone holds a reference. So its attempts are plain objects that mostly die young, and a finished key leaves
 40 bytes per effect in chunks of `long`. History keys are recomputed from their number and take nothing. A limit that stayed far from
 its size and was read only at the end keeps totals alone.
+
+## One set of rules
+
+The simulation once had a checker of its own, and each had rules that the other lacked. Only bench's knew that a replayed answer made no
+decision, or that a read can show too much `used + held`. Only the simulation's knew deleted limits, owners and `resets_at`. Now both use
+`bench/audit`, with the stricter rule wherever they differed. The independent opinion is the Python [history check](history-check.md).
+
+Key rules take a list of attempts, as the simulation's did, because a rule over a list can be read. Bench runs them again at each answer,
+and folds a request's resends into one entry. Sums are kept as bench kept them, by tick. That is looser in one case, a hold that begins
+and ends during a read, so the simulation also keeps such holds one by one.
 
 ## Many processes
 

@@ -19,9 +19,8 @@ and not a guess. Calls are recorded too, only to see that the router hides no at
 census is not one instant), so a general checker would reject right histories. Instead each allowed
 key has instants between which it surely, and possibly, counted. That gives the least and the most
 that a period's figures can have been in any interval. The bounds are exact when nothing is in flight,
-and every key is followed to its outcome before the history is judged. `bench` has an auditor of the
-same kind, built for millions of keys. It was not reused: it knows no deleted limits, and two judges
-written apart are worth more than one.
+and every key is followed to its outcome before the history is judged. `bench` uses
+[the same rules](client-side-audit.md#one-set-of-rules).
 
 **Replicas are watched through a wrapper.** The state machine is wrapped by one that counts its steps
 and carries the count inside its images. The first replica to take a step defines it and the others

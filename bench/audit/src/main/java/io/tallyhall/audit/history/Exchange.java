@@ -14,6 +14,7 @@ public final class Exchange {
   private long start;
   private long end = NEVER;
   private @Nullable Answer answer;
+  private Status status = Status.UNKNOWN;
 
   /** How many copies of the request are unanswered, while this stands for all of them. */
   private int copies = 1;
@@ -28,6 +29,7 @@ public final class Exchange {
       throw new IllegalStateException("answered again with " + given + ": " + this);
     }
     answer = given;
+    status = given.status();
     end = at;
     return this;
   }
@@ -72,7 +74,7 @@ public final class Exchange {
 
   /** {@code UNKNOWN} if there was no answer. */
   public Status status() {
-    return answer == null ? Status.UNKNOWN : answer.status();
+    return status;
   }
 
   public boolean wasTurnedAway() {

@@ -14,7 +14,6 @@ import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.history.Promise;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -58,16 +57,47 @@ public final class KeyOutcome {
   public KeyOutcome(List<Exchange> attempts, AuditSettings settings) {
     this.attempts = attempts;
     this.settings = settings;
-    admission = first(a -> usesAKey(a.op()) ? a.decide() : null);
-    commit = first(a -> a.op() == Op.COMMIT ? a.decide() : null);
-    decision = first(Revealed::decision);
-    decidedAtMs = first(Revealed::decidedAtMs);
-    ending = first(Revealed::ending);
-    committed = first(Revealed::committed);
-    askedAt = firstStart(decision == Status.VOIDED ? KeyOutcome::voids : KeyOutcome::isPlain);
-    commitAskedAt = firstStart(a -> a.op() == Op.COMMIT);
-    decisionSeenAt = firstEnd(a -> Revealed.decision(a) != null || a.status() == Status.RELEASED);
-    endingSeenAt = firstEnd(a -> Revealed.ending(a) != null || a.status() == Status.RELEASED);
+    Request.Decide firstAdmission = null;
+    Request.Decide firstCommit = null;
+    Status firstDecision = null;
+    Long firstDecidedAtMs = null;
+    HoldState firstEnding = null;
+    Amounts firstCommitted = null;
+    long plainAt = NEVER;
+    long voidingAt = NEVER;
+    long commitAt = NEVER;
+    long decisionAt = NEVER;
+    long endingAt = NEVER;
+    // One pass, since bench does this for every answer.
+    for (int i = 0; i < attempts.size(); i++) {
+      Exchange attempt = attempts.get(i);
+      Op op = attempt.op();
+      Status shownDecision = Revealed.decision(attempt);
+      HoldState shownEnding = Revealed.ending(attempt);
+      firstAdmission = either(firstAdmission, usesAKey(op) ? attempt.decide() : null);
+      firstCommit = either(firstCommit, op == Op.COMMIT ? attempt.decide() : null);
+      firstDecision = either(firstDecision, shownDecision);
+      firstDecidedAtMs = either(firstDecidedAtMs, Revealed.decidedAtMs(attempt));
+      firstEnding = either(firstEnding, shownEnding);
+      firstCommitted = either(firstCommitted, Revealed.committed(attempt));
+      long actedFrom = mayHaveActed(attempt) ? attempt.start() : NEVER;
+      plainAt = Math.min(plainAt, isPlain(attempt) ? actedFrom : NEVER);
+      voidingAt = Math.min(voidingAt, voids(attempt) ? actedFrom : NEVER);
+      commitAt = Math.min(commitAt, op == Op.COMMIT ? actedFrom : NEVER);
+      boolean released = attempt.status() == Status.RELEASED;
+      decisionAt = Math.min(decisionAt, released || shownDecision != null ? attempt.end() : NEVER);
+      endingAt = Math.min(endingAt, released || shownEnding != null ? attempt.end() : NEVER);
+    }
+    admission = firstAdmission;
+    commit = firstCommit;
+    decision = firstDecision;
+    decidedAtMs = firstDecidedAtMs;
+    ending = firstEnding;
+    committed = firstCommitted;
+    askedAt = decision == Status.VOIDED ? voidingAt : plainAt;
+    commitAskedAt = commitAt;
+    decisionSeenAt = decisionAt;
+    endingSeenAt = endingAt;
   }
 
   /** Whether the call can be the first under a key, and take budget. */
@@ -123,9 +153,11 @@ public final class KeyOutcome {
     long byTtl = decisionSeenAt + ttl(requireNonNull(admission));
     // A node's clock may be slow or the sweep late, but together by no more than the stamps' error.
     long byStamps = decidedAtMs == null ? NEVER : settings.latestAt(promisedExpiryMs(NEVER));
-    boolean lastExpiryShown =
-        firstEnd(a -> Revealed.ending(a) != null && Revealed.view(a) != null) != NEVER;
+    boolean lastExpiryShown = false;
     long commitWaitedUntil = -NEVER;
+    for (Exchange attempt : attempts) {
+      lastExpiryShown |= Revealed.ending(attempt) != null && Revealed.view(attempt) != null;
+    }
     for (Exchange attempt : attempts) {
       if (attempt.op() == Op.COMMIT && attempt.start() < commitsBefore) {
         commitWaitedUntil = Math.max(commitWaitedUntil, attempt.end());
@@ -218,23 +250,7 @@ public final class KeyOutcome {
     return request.ttlMs() * MILLI;
   }
 
-  private long firstEnd(Predicate<Exchange> kind) {
-    long first = NEVER;
-    for (int i = 0; i < attempts.size(); i++) {
-      if (kind.test(attempts.get(i))) {
-        first = Math.min(first, attempts.get(i).end());
-      }
-    }
-    return first;
-  }
-
-  private <T> @Nullable T first(Function<Exchange, @Nullable T> fact) {
-    for (int i = 0; i < attempts.size(); i++) {
-      T seen = fact.apply(attempts.get(i));
-      if (seen != null) {
-        return seen;
-      }
-    }
-    return null;
+  private static <T> @Nullable T either(@Nullable T first, @Nullable T second) {
+    return first == null ? second : first;
   }
 }

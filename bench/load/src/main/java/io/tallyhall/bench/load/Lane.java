@@ -2,12 +2,12 @@ package io.tallyhall.bench.load;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.tallyhall.audit.HistoryRecorder;
 import io.tallyhall.bench.caller.BatchingCaller;
 import io.tallyhall.bench.caller.Caller;
 import io.tallyhall.bench.caller.HttpCaller;
 import io.tallyhall.bench.caller.JavaCaller;
 import io.tallyhall.bench.caller.UnpacedCaller;
-import io.tallyhall.audit.HistoryRecorder;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.workload.Client;
