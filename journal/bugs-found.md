@@ -111,3 +111,14 @@ All were found by the simulation's demand for progress.
   reading found one that the simulation cannot reach. Neither found the livelock of the snapshot.
 - A rate of one in 30,000 seeds says little about production. That livelock was rare only because
   simulated snapshots are tiny.
+
+## Going on alone, on the word of a damaged learner
+
+Seed 31020079 at commit `06373d4`, one in 30,000. A pair had promoted its learner without the second voter's
+knowing. Then the first voter lost power and the learner's checkpoint was damaged. `vouch --alone` on the second
+voter asked the learner, which had forgotten the promotion, and the range went on without entries that had been committed.
+
+The command did look for damage first, but in the list of the learner's *replicas*, and the damaged node had no replica of
+that range left. The question itself then made an empty one, which answered. It was missed because the test of this
+case damaged a node that kept its replica, and because the check and the answer were separate messages. Now the answer says
+whether its sender is damaged, and such an answer does not count.

@@ -12,7 +12,8 @@ import java.util.random.RandomGenerator;
  *
  * <p>Nothing commits in a pair without both, so the survivor has every committed entry, unless the
  * other had promoted a learner. So it first asks all members for a while. It goes on only if every
- * learner answers, none knows a newer membership, and the other voter stays silent.
+ * learner answers from a sound disk, none knows a newer membership, and the other voter stays
+ * silent.
  */
 final class ForcedReconfiguration {
   private final ReplicaId self;
@@ -66,7 +67,7 @@ final class ForcedReconfiguration {
     } else if (message instanceof Report report) {
       if (known.since().isBefore(report.latest().since())) {
         outcome = VouchOutcome.NEWER_MEMBERS;
-      } else if (report.question().equals(question)) {
+      } else if (report.question().equals(question) && !report.damaged()) {
         unheardLearners.remove(from);
       }
     }

@@ -50,12 +50,14 @@ public sealed interface Message {
    * Answers {@code question}.
    *
    * @param recoveringRun the sender's incarnation while it is recovering, and otherwise 0
+   * @param damaged the sender is recovering from a damaged disk, so may have forgotten any of this
    * @param settled the newest membership known to be committed
    */
   record Report(
       long term,
       Question question,
       long recoveringRun,
+      boolean damaged,
       LogId last,
       Membership settled,
       Membership latest)
@@ -63,7 +65,7 @@ public sealed interface Message {
 
     /** The answer of a node that dropped its replica because of {@code removedBy}. */
     public static Report ofDropped(Question question, Membership removedBy) {
-      return new Report(0, question, 0, LogId.NONE, removedBy, removedBy);
+      return new Report(0, question, 0, false, LogId.NONE, removedBy, removedBy);
     }
   }
 

@@ -53,7 +53,7 @@ final class MessageCodec {
       case Question m -> writeQuestion(m, out.u8(QUESTION));
       case Report m -> {
         writeQuestion(m.question(), out.u8(REPORT).varint(m.term()));
-        m.last().write(out.fixed64(m.recoveringRun()));
+        m.last().write(out.fixed64(m.recoveringRun()).bool(m.damaged()));
         m.settled().write(out);
         m.latest().write(out);
       }
@@ -76,6 +76,7 @@ final class MessageCodec {
               in.varint(),
               readQuestion(in),
               in.fixed64(),
+              in.bool(),
               LogId.read(in),
               Membership.read(in),
               Membership.read(in));

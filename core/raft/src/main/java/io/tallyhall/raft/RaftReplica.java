@@ -390,7 +390,14 @@ final class RaftReplica implements Raft {
     long run = recovery.isDone() ? 0 : self.incarnation();
     durability.sendAfterAllWrites(
         node,
-        new Report(term(), question, run, log.last(), log.settledMembership(), log.membership()));
+        new Report(
+            term(),
+            question,
+            run,
+            recovery.isDamaged(),
+            log.last(),
+            log.settledMembership(),
+            log.membership()));
   }
 
   private boolean excludes(Membership settled) {

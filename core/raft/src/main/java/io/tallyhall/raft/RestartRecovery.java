@@ -66,6 +66,10 @@ final class RestartRecovery {
     return phase == Phase.DONE;
   }
 
+  boolean isDamaged() {
+    return damaged && !isDone();
+  }
+
   boolean allowsVoteFor(LogId last) {
     return isDone() || (phase == Phase.BEHIND && !last.isBefore(bestLog));
   }

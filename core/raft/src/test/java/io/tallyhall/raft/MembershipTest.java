@@ -128,6 +128,26 @@ class MembershipTest {
   }
 
   @Test
+  void nobodyGoesOnAloneOnTheWordOfALearnerWhoseDiskWasDamaged() {
+    var pair = new TestGroup(2);
+    pair.change(1, ADD_LEARNER, 3);
+    pair.await(() -> pair.raft(1).isCaughtUp(3));
+    pair.isolate(2);
+    pair.change(1, PROMOTE, 3);
+    pair.commit(1, "not on 2");
+    pair.node(1).crash();
+    pair.node(3).restartFromDamagedDisk();
+    pair.run(2_000);
+    pair.heal();
+
+    pair.node(2).act(Raft::goOnAlone);
+    pair.run(2_000);
+
+    assertThat(pair.raft(2).aloneOutcome()).isEqualTo(VouchOutcome.LEARNER_IN_DOUBT);
+    assertThat(pair.leader()).isEmpty();
+  }
+
+  @Test
   void nobodyGoesOnAloneIfTheOtherVoterHadPromotedALearner() {
     var pair = new TestGroup(2);
     pair.change(1, ADD_LEARNER, 3);
