@@ -1,23 +1,28 @@
 package io.tallyhall.server;
 
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.tallyhall.platform.Network;
+import io.tallyhall.platform.Workers;
 import io.tallyhall.server.faults.Partition;
+import io.tallyhall.server.faults.Slowdown;
 import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.http.HttpApi;
 import io.tallyhall.server.http.TestingEndpoints;
 import io.tallyhall.server.runtime.NodeLink;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.security.Tokens;
+import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What {@code --testing} installs: the fault endpoints, and a partition on every path. */
+/** What {@code --testing} installs: the fault endpoints, and faults on every path. */
 final class FaultyPaths implements TrafficPaths {
   private static final Logger log = LoggerFactory.getLogger(FaultyPaths.class);
 
   private final Partition partition = new Partition();
+  private final Slowdown slowdown = new Slowdown();
   private final SystemClock clock;
   private final Tokens tokens;
 
@@ -27,14 +32,22 @@ final class FaultyPaths implements TrafficPaths {
   }
 
   @Override
-  public void addControls(HttpApi http) {
-    TestingEndpoints.addTo(http, partition, clock);
-    log.warn("Started for testing: callers can stall ranges, cut links and skew the clock");
+  public void addControls(HttpApi http, List<EventLoop> ioThreads) {
+    ioThreads.forEach(slowdown::watch);
+    TestingEndpoints.addTo(http, partition, slowdown, clock);
+    log.warn(
+        "Started for testing: callers can stall ranges, cut links, slow the node and skew the clock");
   }
 
   @Override
-  public Network toPeers(Network network) {
-    return partition.toPeers(network);
+  public Workers workers(Workers workers) {
+    return slowdown.onDisk(workers);
+  }
+
+  @Override
+  public Network toPeers(Network network, EventLoop decisionThread) {
+    slowdown.watch(decisionThread);
+    return partition.toPeers(slowdown.toPeers(network, decisionThread));
   }
 
   @Override
@@ -60,11 +73,13 @@ final class FaultyPaths implements TrafficPaths {
 
   @Override
   public void binaryOpened(Channel channel) {
+    slowdown.delayWrites(channel);
     partition.filterBinary(channel, tokens.forwardingToken());
   }
 
   @Override
   public void httpOpened(Channel channel) {
+    slowdown.delayWrites(channel);
     partition.filterHttp(channel, TestingEndpoints.PREFIX);
   }
 }

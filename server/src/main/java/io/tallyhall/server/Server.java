@@ -106,7 +106,7 @@ public final class Server {
     peerSockets = clientSockets.servedBy(thread.sockets());
     node = openNode(thread);
     http = new HttpApi(node, tokens, metrics);
-    paths.addControls(http);
+    paths.addControls(http, clientSockets.loops());
   }
 
   /** Gives away leadership and lets calls under way end. The caller then ends the process. */
@@ -133,9 +133,9 @@ public final class Server {
             clock,
             new Timers(clock),
             new SplittableRandom(new SecureRandom().nextLong()),
-            paths.toPeers(network),
+            paths.toPeers(network, thread.sockets()),
             disk,
-            new WorkerThreads(thread, metrics::timeLogWrite),
+            paths.workers(new WorkerThreads(thread, metrics::timeLogWrite)),
             new HugePages(),
             new JdkZones());
     long heapBytes = Runtime.getRuntime().maxMemory();

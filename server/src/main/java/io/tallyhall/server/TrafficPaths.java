@@ -1,19 +1,29 @@
 package io.tallyhall.server;
 
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.tallyhall.platform.Network;
+import io.tallyhall.platform.Workers;
 import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.http.HttpApi;
 import io.tallyhall.server.runtime.NodeLink;
+import java.util.List;
 import java.util.function.Consumer;
 
-/** The points at which {@link FaultyPaths} wraps a node's traffic. By default nothing is added. */
+/**
+ * The points at which {@link FaultyPaths} wraps a node's traffic and disk work. By default nothing
+ * is added.
+ */
 interface TrafficPaths {
   TrafficPaths DIRECT = new TrafficPaths() {};
 
-  default void addControls(HttpApi http) {}
+  default void addControls(HttpApi http, List<EventLoop> ioThreads) {}
 
-  default Network toPeers(Network network) {
+  default Workers workers(Workers workers) {
+    return workers;
+  }
+
+  default Network toPeers(Network network, EventLoop decisionThread) {
     return network;
   }
 

@@ -8,12 +8,13 @@ import java.util.List;
 final class Commands {
   private Commands() {}
 
-  /** Waits for the program, and fails with its output if it does. */
-  static void run(List<String> command) throws IOException, InterruptedException {
+  /** Waits for the program, and gives its output. Fails if the program does. */
+  static String run(List<String> command) throws IOException, InterruptedException {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String said = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     if (process.waitFor() != 0) {
       throw new IOException(command.getFirst() + " failed: " + said.strip());
     }
+    return said;
   }
 }

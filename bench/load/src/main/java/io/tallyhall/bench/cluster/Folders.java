@@ -15,6 +15,11 @@ public final class Folders {
     }
   }
 
+  /** Keeps the folder itself, which may be a mount point. */
+  static void empty(Path folder) throws IOException {
+    PathUtils.cleanDirectory(folder);
+  }
+
   static void copy(Path from, Path to) throws IOException {
     PathUtils.copyDirectory(from, to);
   }

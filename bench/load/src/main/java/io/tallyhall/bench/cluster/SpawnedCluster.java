@@ -5,11 +5,13 @@ import java.io.IOException;
 import java.io.Writer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,11 +24,18 @@ final class SpawnedCluster implements AutoCloseable {
 
   private final Process dev;
   private final boolean temporary;
+  private int nextPort;
 
   SpawnedCluster(ClusterOptions options, int nodes) throws IOException, InterruptedException {
     Path given = options.dir;
     temporary = given == null;
     dir = given == null ? Files.createTempDirectory("tallyhall-bench") : given;
+    int port =
+        options.port != 0
+            ? options.port
+            : freePorts(
+                PORTS_PER_NODE * nodes + 1, ThreadLocalRandom.current().nextInt(15_000, 28_000));
+    nextPort = port + PORTS_PER_NODE * nodes;
     List<String> command = new ArrayList<>(options.launcher);
     command.addAll(
         tallyhall(
@@ -34,8 +43,7 @@ final class SpawnedCluster implements AutoCloseable {
             "--testing",
             "--nodes=" + nodes,
             "--dir=" + dir.toAbsolutePath(),
-            "--port="
-                + (options.port == 0 ? freePorts(PORTS_PER_NODE * nodes + 1) : options.port)));
+            "--port=" + port));
     if (options.tls) {
       command.add("--credentials=" + makeCredentials().resolve("node"));
     }
@@ -45,6 +53,34 @@ final class SpawnedCluster implements AutoCloseable {
       command.addAll(options.nodeOptions);
     }
     dev = new ProcessBuilder(command).redirectErrorStream(true).start();
+  }
+
+  /** A further node, not yet started, with the same options as {@code model}. */
+  TargetNode newNode(TargetNode model, int number) throws IOException {
+    String name = "node" + number;
+    Path data = dir.toAbsolutePath().resolve(name);
+    nextPort = freePorts(PORTS_PER_NODE, nextPort);
+    String host = model.http.getHost() + ":";
+    String http = host + nextPort++;
+    String binary = host + nextPort++;
+    List<String> command = new ArrayList<>(model.process().command);
+    Map.of(
+            "--name",
+            name,
+            "--data",
+            data.toString(),
+            "--http",
+            http,
+            "--binary",
+            binary,
+            "--peer",
+            host + nextPort++)
+        .forEach((option, value) -> command.set(command.indexOf(option) + 1, value));
+    return new TargetNode(
+        name,
+        URI.create(model.http.getScheme() + "://" + http),
+        binary,
+        new TargetProcess(command, data, data.resolveSibling(name + ".log")));
   }
 
   Path credentials() {
@@ -104,10 +140,9 @@ final class SpawnedCluster implements AutoCloseable {
     }
   }
 
-  /** The first of that many free ports in a row, below those that the system hands out. */
-  private static int freePorts(int count) throws IOException {
-    for (int tries = 0; tries < 100; tries++) {
-      int first = ThreadLocalRandom.current().nextInt(15_000, 28_000);
+  /** The first of that many free ports in a row. */
+  private static int freePorts(int count, int from) throws IOException {
+    for (int first = from; first + count < 65_536; first += count) {
       if (IntStream.range(first, first + count).allMatch(SpawnedCluster::isFree)) {
         return first;
       }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -40,7 +41,7 @@ public final class TargetCluster implements AutoCloseable {
     String on(URI node) throws IOException, InterruptedException;
   }
 
-  public final List<TargetNode> servers = new ArrayList<>();
+  public final List<TargetNode> servers = new CopyOnWriteArrayList<>();
 
   private final ClusterOptions options;
 
@@ -84,6 +85,31 @@ public final class TargetCluster implements AutoCloseable {
         .withToken(token)
         .withTls(tls)
         .withMaxCalls(2_000_000);
+  }
+
+  public List<TargetNode> running() {
+    return servers.stream().filter(TargetNode::isRunning).toList();
+  }
+
+  /** Starts a further node, which joins. */
+  public synchronized void addNode() throws IOException {
+    if (own == null || stopped) {
+      throw new IOException("nodes can be added only to a cluster that bench started");
+    }
+    TargetNode node = own.newNode(servers.getFirst(), servers.size() + 1);
+    servers.add(node);
+    node.process().restart();
+  }
+
+  /** The memory of each node that runs on this machine, if that is Linux. */
+  public List<Long> memoryBytes() throws IOException {
+    List<Long> all = new ArrayList<>();
+    for (TargetNode server : servers) {
+      if (server.isLocal()) {
+        server.process().memoryBytes().ifPresent(all::add);
+      }
+    }
+    return all;
   }
 
   public TargetNode server(String name) throws IOException {

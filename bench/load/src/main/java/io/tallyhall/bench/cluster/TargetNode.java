@@ -31,6 +31,10 @@ public final class TargetNode {
     return process;
   }
 
+  public boolean isLocal() {
+    return process != null;
+  }
+
   public boolean isRunning() {
     return process == null || process.isRunning();
   }

@@ -2,6 +2,7 @@ package io.tallyhall.bench.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -13,9 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's process on this machine, which can be killed, frozen, and started again. */
 public final class TargetProcess {
-  private final List<String> command;
-  private final Path data;
-  private final Path log;
+  final List<String> command;
+  final Path data;
+  final Path log;
   private @Nullable ProcessHandle process;
   private boolean startedHere;
   private long earlierCpuNanos;
@@ -36,8 +37,20 @@ public final class TargetProcess {
             .orElse(null);
   }
 
+  /** One that has not been started yet. */
+  TargetProcess(List<String> command, Path data, Path log) {
+    this.command = command;
+    this.data = data;
+    this.log = log;
+  }
+
   public synchronized boolean isRunning() {
     return process != null && process.isAlive();
+  }
+
+  /** False only once it has been killed or stopped from here. */
+  public synchronized boolean shouldRun() {
+    return process != null;
   }
 
   /** Stops it as a crash would. */
@@ -47,6 +60,17 @@ public final class TargetProcess {
       process.destroyForcibly();
       awaitEnd(process);
       process = null;
+    }
+  }
+
+  /** Asks it to stop, as a service manager would, and waits for that. */
+  public synchronized void stop() {
+    if (process != null) {
+      long used = cpuNanos();
+      process.destroy();
+      awaitEnd(process);
+      process = null;
+      earlierCpuNanos = used;
     }
   }
 
@@ -71,7 +95,7 @@ public final class TargetProcess {
   /** Restarts it with an empty disk. */
   public synchronized void wipe() throws IOException {
     kill();
-    Folders.delete(data);
+    Folders.empty(data);
     restart();
   }
 
@@ -89,7 +113,7 @@ public final class TargetProcess {
   /** Restarts it with a disk from {@link #backUp}. */
   public synchronized void restore(Path copy) throws IOException {
     kill();
-    Folders.delete(data);
+    Folders.empty(data);
     Folders.copy(copy, data);
     restart();
   }
@@ -100,6 +124,25 @@ public final class TargetProcess {
 
   public void resume() throws IOException, InterruptedException {
     signal("-CONT");
+  }
+
+  /** Its proportional share of memory, which counts shared pages once. Linux only. */
+  synchronized OptionalLong memoryBytes() throws IOException {
+    Path rollup =
+        Path.of("/proc", process == null ? "none" : Long.toString(process.pid()), "smaps_rollup");
+    return !Files.exists(rollup)
+        ? OptionalLong.empty()
+        : Files.readAllLines(rollup).stream()
+            .filter(line -> line.startsWith("Pss:"))
+            .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+            .findFirst();
+  }
+
+  synchronized long pid() throws IOException {
+    if (process == null) {
+      throw new IOException("the node of " + data + " is not running");
+    }
+    return process.pid();
   }
 
   /** Summed over all its restarts. */
@@ -113,11 +156,8 @@ public final class TargetProcess {
   }
 
   private synchronized void signal(String signal) throws IOException, InterruptedException {
-    if (process != null
-        && process.isAlive()
-        && new ProcessBuilder("sh", "-c", "kill " + signal + " " + process.pid()).start().waitFor()
-            != 0) {
-      throw new IOException("kill " + signal + " failed for process " + process.pid());
+    if (process != null && process.isAlive()) {
+      Commands.run(List.of("sh", "-c", "kill " + signal + " " + process.pid()));
     }
   }
 }

@@ -52,7 +52,7 @@ public final class Generator implements AutoCloseable {
   private final List<Lane> lanes = new ArrayList<>();
   private final Thread pacer = Thread.ofPlatform().name("pacer").daemon().unstarted(this::pace);
   private volatile boolean closed;
-  private volatile long zeroNanos;
+  private volatile long zeroNanos = System.nanoTime();
 
   public Generator(RunPlan plan, LoadSettings settings) {
     this.plan = plan;

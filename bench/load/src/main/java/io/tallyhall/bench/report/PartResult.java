@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * evidence on the few limits that it shared with other parts. It holds no keys.
  *
  * @param clients sets of connections that its callers had
- * @param nodeCpuS CPU time of all nodes after the warm-up; measured by the first part only
+ * @param usage measured by the first part only
  */
 public record PartResult(
     int format,
@@ -31,7 +31,7 @@ public record PartResult(
     int part,
     int nodes,
     int clients,
-    double nodeCpuS,
+    NodeUsage usage,
     Map<String, GroupStats> groups,
     Map<String, List<Spread>> spreads,
     List<PerformedEvent> events,

@@ -21,6 +21,7 @@ public record Report(
     double cpuUsPerCall,
     double nodeCoresBusy,
     int nodes,
+    NodeUsage.Summary eachNode,
     double durationS,
     double warmupS,
     int rehearsalS,
@@ -95,6 +96,13 @@ public record Report(
         cpuUsPerDecision,
         cpuUsPerCall,
         generator.lagP99Ms());
+    out.printf(
+        Locale.ROOT,
+        "the median node used %.2f cores and %,d MiB, the largest %.2f and %,d%n",
+        eachNode.medianCores(),
+        eachNode.medianMib(),
+        eachNode.mostCores(),
+        eachNode.mostMib());
     audit.examples().forEach(violation -> out.println("VIOLATION " + violation));
     skipped.forEach(why -> out.println("SKIPPED " + why));
     out.println(verdict());

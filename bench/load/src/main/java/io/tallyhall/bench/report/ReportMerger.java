@@ -29,7 +29,7 @@ public final class ReportMerger {
   private final List<String> skipped = new ArrayList<>();
   private final Findings findings = new Findings();
 
-  private double nodeCpuS;
+  private NodeUsage usage = NodeUsage.NONE;
   private int clients;
 
   public ReportMerger(PartResult first) {
@@ -67,7 +67,9 @@ public final class ReportMerger {
     skipped.addAll(part.skipped());
     findings.add(part.findings());
 
-    nodeCpuS += part.nodeCpuS();
+    if (part.part() == 1) {
+      usage = part.usage();
+    }
     clients += part.clients();
   }
 
@@ -101,6 +103,7 @@ public final class ReportMerger {
             skipped.add(name + " got answers that decide nothing: " + stats.unexpected);
           }
         });
+    double nodeCpuS = usage.totalCpuS();
     long decisions = groups.values().stream().mapToLong(it -> it.timedDecisions).sum();
     double timedS = setting.durationS() - setting.warmupS();
     double callsPerS =
@@ -125,6 +128,7 @@ public final class ReportMerger {
         callsPerS == 0 ? 0 : GroupReport.rounded(nodeCpuS * 1e6 / timedS / callsPerS),
         GroupReport.rounded(nodeCpuS / timedS),
         first.nodes(),
+        usage.summary(timedS),
         setting.durationS(),
         setting.warmupS(),
         setting.rehearsalS(),

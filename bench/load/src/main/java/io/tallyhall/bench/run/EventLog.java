@@ -53,6 +53,9 @@ public final class EventLog {
       action.run();
       double tookS = generator.now() / 1e9 - atS;
       done.add(new PartResult.PerformedEvent(atS, what, tookS, faultS.apply(tookS)));
+      if (tookS >= 1) {
+        out.printf(Locale.ROOT, "%6.1f  <- %s, after %.1f s%n", atS + tookS, what, tookS);
+      }
       return true;
     } catch (IOException | InterruptedException | RuntimeException e) {
       skip(what + ": " + Objects.requireNonNullElse(e.getMessage(), "it did not end in time"));

@@ -8,6 +8,8 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.limits.SentChange;
+import io.tallyhall.bench.cluster.Cores;
+import io.tallyhall.bench.cluster.DiskFaults;
 import io.tallyhall.bench.cluster.TargetCluster;
 import io.tallyhall.bench.cluster.TargetNode;
 import io.tallyhall.bench.load.Generator;
@@ -18,130 +20,186 @@ import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.plan.Tenant;
 import io.tallyhall.bench.workload.Event;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.ExecutorService;
+import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 
 /**
- * Fires a workload's events on time. Servers are chosen in order, on one thread; what follows runs
- * beside later events. The first part acts on the cluster, and each part on its own workspaces.
+ * Carries out a workload's events and steps. The first part acts on the cluster, and each part on
+ * its own workspaces.
  */
 final class EventRunner {
+  /** The rest of an event, once its server has been chosen. It says whether it succeeded. */
+  private interface Work {
+    Work NONE = () -> true;
+
+    boolean run();
+  }
+
   private final RunPlan plan;
   private final TargetCluster cluster;
   private final Generator generator;
   private final EventLog eventLog;
-  private final ExecutorService threads;
   private final Shards shards;
   private final Faults faults;
 
-  EventRunner(
-      RunPlan plan,
-      TargetCluster cluster,
-      Generator generator,
-      EventLog eventLog,
-      ExecutorService threads) {
+  EventRunner(RunPlan plan, TargetCluster cluster, Generator generator, EventLog eventLog) {
     this.plan = plan;
     this.cluster = cluster;
     this.generator = generator;
     this.eventLog = eventLog;
-    this.threads = threads;
     shards = new Shards(plan, cluster);
     faults = new Faults(cluster);
   }
 
-  void run() {
+  /** Servers are chosen in order, on this thread; what follows runs beside later events. */
+  void runEvents(Executor threads) {
     for (Event event : plan.workload.events()) {
       try {
         generator.sleepUntil(event.atS());
-        fire(event);
+        Work work = prepare(event);
+        // These three return at once, and the next event must see what they did.
+        boolean quick =
+            event instanceof Event.Kill
+                || event instanceof Event.Restart
+                || event instanceof Event.Wipe;
+        (quick ? (Executor) Runnable::run : threads).execute(work::run);
       } catch (IOException | InterruptedException | RuntimeException e) {
         eventLog.skip(event + ": " + e.getMessage());
       }
     }
   }
 
-  private void fire(Event event) throws IOException, InterruptedException {
-    switch (event) {
-      case Event.Split split -> {
-        if (plan.part.first()) {
-          shards.splitting(split.group(), split.atS());
-        }
-        GroupPlan group = plan.group(split.group());
-        if (group.tenants.stream().anyMatch(group::keeps)) {
-          threads.execute(
-              () ->
-                  eventLog.performStalling(
-                      "split " + split.group() + " " + split.ways() + " ways",
-                      split.stallS(),
-                      () -> SetUp.split(cluster, group, split.ways(), split.stallS())));
-        }
+  /** One after the other, until one fails. */
+  boolean runSteps(List<Event> steps) throws IOException, InterruptedException {
+    for (Event step : steps) {
+      Thread.sleep(millis(step.atS()));
+      if (!prepare(step).run()) {
+        return false;
       }
+    }
+    return true;
+  }
+
+  private Work prepare(Event event) throws IOException, InterruptedException {
+    if (!plan.part.first() && !(event instanceof Event.Split || event instanceof Event.SetLimit)) {
+      return Work.NONE;
+    }
+    return switch (event) {
+      case Event.Split split -> split(split);
       case Event.SetLimit set ->
-          begin(
+          fault(
               "set the limit of " + set.group() + " to " + set.factor() + " times",
               () -> resize(set));
-      case Event.Move move when plan.part.first() -> move(move);
-      case Event.Rollover rollover when plan.part.first() -> rollOver(rollover);
-      case Event.Replay replay when plan.part.first() ->
-          threads.execute(
-              () ->
-                  eventLog.note(
-                      "replay history of " + replay.group(), lasting(replay, replay.forS())));
-      case Event.RateChange change when plan.part.first() ->
-          begin(
+      case Event.Move move -> move(move);
+      case Event.Rollover rollover -> rollOver(rollover);
+      case Event.Replay replay ->
+          harmless("replay history of " + replay.group(), lasting(replay.forS()));
+      case Event.RateChange change ->
+          fault(
               (change instanceof Event.Flood ? "flood " : "surge ")
                   + change.group()
                   + " "
                   + change.factor()
                   + " times",
-              lasting(change, change.forS()));
-      case Event.Mark mark when plan.part.first() -> begin(mark.what(), lasting(mark, mark.forS()));
-      case Event.OnServer fault when plan.part.first() ->
-          inflict(fault, shards.choose(fault.server(), fault.atS()));
-      default -> {}
-    }
+              lasting(change.forS()));
+      case Event.Mark mark -> fault(mark.what(), lasting(mark.forS()));
+      case Event.OnServer fault -> onServer(fault, shards.choose(fault.server(), nowS()));
+      case Event.OnCluster change -> onCluster(change);
+    };
   }
 
-  private void inflict(Event.OnServer fault, TargetNode server) throws IOException {
+  private Work onServer(Event.OnServer event, TargetNode server) {
     String name = server.name;
-    switch (fault) {
-      // These three return at once, and the next event must see what they did.
-      case Event.Kill _ -> eventLog.perform("kill " + name, server.process()::kill);
-      case Event.Restart _ -> eventLog.perform("restart " + name, server.process()::restart);
-      case Event.Wipe _ -> eventLog.perform("wipe " + name, server.process()::wipe);
-      case Event.Pause pause -> begin("pause " + name, () -> faults.pause(server, pause.forS()));
+    return switch (event) {
+      case Event.Kill _ -> fault("kill " + name, () -> server.process().kill());
+      case Event.Stop _ -> fault("stop " + name, () -> server.process().stop());
+      case Event.Restart _ -> fault("restart " + name, () -> server.process().restart());
+      case Event.Wipe _ -> fault("wipe " + name, () -> server.process().wipe());
+      case Event.Pause pause -> fault("pause " + name, () -> faults.pause(server, pause.forS()));
+      case Event.Slow slow -> fault(Faults.describe(server, slow), () -> faults.slow(server, slow));
       case Event.Partition cut ->
-          begin(
-              "cut " + name + " off from " + cut.from().name().toLowerCase(Locale.ROOT),
+          fault(
+              "cut " + name + " off from " + lower(cut.from()),
               () -> faults.partition(server, cut.from(), cut.forS()));
       case Event.Skew skew ->
-          begin(
+          fault(
               "skew " + name + " by " + skew.ms() + " ms",
               () -> faults.skew(server, skew.ms(), skew.forS()));
+      case Event.CopyDisk _ -> fault("copy the disk of " + name, () -> disk(server).copy());
+      case Event.RestoreDisk _ ->
+          fault("restore " + name + " from an old copy", () -> disk(server).restore());
+      case Event.Damage damage ->
+          fault(
+              "damage the " + lower(damage.file()) + " of " + name,
+              () -> disk(server).damage(lower(damage.file())));
+      case Event.FillDisk fill ->
+          fault("fill the disk of " + name, () -> disk(server).fill(millis(fill.forS())));
+      case Event.FailSync _ -> fault("fail the syncs of " + name, () -> disk(server).failSyncs());
+      case Event.Drain _ ->
+          fault("drain " + name, () -> cluster.post("/v1/admin/drain", Map.of("node", name)));
+      case Event.Remove _ ->
+          harmless("remove " + name, () -> cluster.post("/v1/admin/remove", Map.of("node", name)));
+    };
+  }
+
+  private Work onCluster(Event.OnCluster event) {
+    return switch (event) {
+      case Event.AddNodes add ->
+          fault(
+              "add " + add.count() + " nodes",
+              () -> {
+                for (int i = 0; i < add.count(); i++) {
+                  cluster.addNode();
+                }
+              });
+      case Event.RollingRestart roll ->
+          fault("restart every node in turn", () -> faults.rollingRestart(roll.gapS()));
+      case Event.KillDirectory _ -> fault("kill the directory's majority", faults::killDirectory);
+      case Event.Confine confine ->
+          harmless(
+              "confine the nodes, " + confine.nodesPerCore() + " to a core",
+              () -> Cores.confine(cluster.running(), confine.nodesPerCore()));
+      case Event.Expect expect ->
+          harmless(
+              "expect " + lower(expect.that()),
+              () -> new Expectations(plan, cluster).await(expect));
+    };
+  }
+
+  private Work split(Event.Split split) throws IOException, InterruptedException {
+    if (plan.part.first()) {
+      shards.splitting(split.group(), nowS());
     }
+    GroupPlan group = plan.group(split.group());
+    if (group.tenants.stream().noneMatch(group::keeps)) {
+      return Work.NONE;
+    }
+    return () ->
+        eventLog.performStalling(
+            "split " + split.group() + " " + split.ways() + " ways",
+            split.stallS(),
+            () -> SetUp.split(cluster, group, split.ways(), split.stallS()));
   }
 
-  private void move(Event.Move event) throws IOException, InterruptedException {
-    ShardMove move = shards.move(event);
-    threads.execute(
-        () ->
-            eventLog.performStalling(
-                "move " + event.group() + " to " + move.destination(), event.stallS(), move::run));
+  private Work move(Event.Move event) throws IOException, InterruptedException {
+    ShardMove move = shards.move(event.group(), nowS(), event.stallS());
+    return () ->
+        eventLog.performStalling(
+            "move " + event.group() + " to " + move.destination(), event.stallS(), move::run);
   }
 
-  private EventLog.Action lasting(Event event, double forS) {
-    return () -> generator.sleepUntil(Math.min(plan.workload.durationS(), event.atS() + forS));
-  }
-
-  private void rollOver(Event.Rollover rollover) throws IOException {
+  private Work rollOver(Event.Rollover rollover) throws IOException {
     LimitSpec spec = plan.group(rollover.group()).specs.get(rollover.limit());
     long sinceAnchorMs = plan.epochMs(rollover.atS()) - requireNonNull(spec.anchorMs());
     if (sinceAnchorMs != 0 && (spec.period() != PeriodKind.MINUTE || sinceAnchorMs % 60_000 != 0)) {
       throw new IOException("a limit's anchor can prearrange only its first rollover");
     }
-    begin("the period of " + rollover.group() + " ends", () -> {});
+    return fault("the period of " + rollover.group() + " ends", () -> {});
   }
 
   /** One at a time, since each multiplies the size that the last one left. */
@@ -165,7 +223,31 @@ final class EventRunner {
         (_, _, now) -> change.acknowledge(now));
   }
 
-  private void begin(String what, EventLog.Action action) {
-    threads.execute(() -> eventLog.perform(what, action));
+  private Work fault(String what, EventLog.Action action) {
+    return () -> eventLog.perform(what, action);
+  }
+
+  private Work harmless(String what, EventLog.Action action) {
+    return () -> eventLog.note(what, action);
+  }
+
+  private EventLog.Action lasting(double forS) {
+    return () -> generator.sleepUntil(Math.min(plan.workload.durationS(), nowS() + forS));
+  }
+
+  private double nowS() {
+    return generator.now() / 1e9;
+  }
+
+  private static DiskFaults disk(TargetNode server) throws IOException {
+    return new DiskFaults(server.process());
+  }
+
+  private static Duration millis(double seconds) {
+    return Duration.ofMillis(Math.round(seconds * 1_000));
+  }
+
+  private static String lower(Enum<?> name) {
+    return name.name().toLowerCase(Locale.ROOT);
   }
 }

@@ -1,12 +1,18 @@
 package io.tallyhall.bench.run;
 
+import io.tallyhall.bench.cluster.Poll;
 import io.tallyhall.bench.cluster.TargetCluster;
 import io.tallyhall.bench.cluster.TargetNode;
-import io.tallyhall.bench.cluster.TargetProcess;
 import io.tallyhall.bench.workload.Event;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What can be done to a node, for workload events and random faults alike. */
 public final class Faults {
@@ -14,15 +20,80 @@ public final class Faults {
     void run() throws IOException, InterruptedException;
   }
 
+  private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(60);
+
   private final TargetCluster cluster;
 
   public Faults(TargetCluster cluster) {
     this.cluster = cluster;
   }
 
+  /** A node on another machine gets no signal, and blocks its own event loops instead. */
   public void pause(TargetNode server, double forS) throws IOException, InterruptedException {
-    TargetProcess process = server.process();
-    during(server, forS, process::pause, process::resume);
+    if (server.isLocal()) {
+      during(server, forS, server.process()::pause, server.process()::resume);
+    } else {
+      slow(server, new Event.Slow(0, server.name, forS, 0, 0, 0, 0));
+    }
+  }
+
+  public void slow(TargetNode server, Event.Slow slow) throws IOException, InterruptedException {
+    Map<String, ?> body =
+        Map.of(
+            "delay_ms",
+            slow.delayMs(),
+            "loss_percent",
+            slow.lossPercent(),
+            "cpu_percent",
+            Objects.requireNonNullElse(slow.cpuPercent(), 100),
+            "disk_ms",
+            slow.diskMs(),
+            "for_ms",
+            millis(slow.forS()));
+    during(server, slow.forS(), () -> cluster.post(server, "/v1/testing/slow", body), () -> {});
+  }
+
+  static String describe(TargetNode server, Event.Slow slow) {
+    return Stream.of(
+            slow.delayMs() > 0 ? slow.delayMs() + " ms delay" : "",
+            slow.lossPercent() > 0 ? slow.lossPercent() + "% loss" : "",
+            slow.cpuPercent() != null ? slow.cpuPercent() + "% of its CPU" : "",
+            slow.diskMs() > 0 ? slow.diskMs() + " ms disk" : "")
+        .filter(it -> !it.isEmpty())
+        .collect(Collectors.joining(", ", "slow " + server.name + ": ", ""));
+  }
+
+  /** Stops each running node cleanly in turn, and waits until it is back and ready. */
+  void rollingRestart(double gapS) throws IOException, InterruptedException {
+    for (TargetNode server : cluster.running()) {
+      server.process().stop();
+      server.process().restart();
+      Poll.until(
+          RESTART_TIMEOUT,
+          () ->
+              cluster.isReady(server)
+                  ? Optional.empty()
+                  : Optional.of(server.name + " is not ready"));
+      Thread.sleep(millis(gapS));
+    }
+  }
+
+  /** Kills two of the directory's replicas, having moved one so that no other range has both. */
+  void killDirectory() throws IOException, InterruptedException {
+    TargetCluster.Range directory =
+        cluster.allRanges().stream().filter(it -> it.id() == 0).findFirst().orElseThrow();
+    TargetNode first = cluster.server(directory.leader());
+    TargetNode second = Shards.outsider(cluster, Set.of(first.name));
+    if (!directory.replicas().contains(second.name)) {
+      String from =
+          directory.replicas().stream()
+              .filter(it -> !it.equals(first.name))
+              .findFirst()
+              .orElseThrow();
+      cluster.post("/v1/admin/move", Map.of("range", 0, "from", from, "to", second.name));
+    }
+    first.process().kill();
+    second.process().kill();
   }
 
   public void partition(TargetNode server, Event.CutFrom from, double forS)

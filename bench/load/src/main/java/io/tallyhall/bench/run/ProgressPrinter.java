@@ -72,16 +72,11 @@ final class ProgressPrinter {
       for (GroupPlan group : plan.groups) {
         if (group.tenants.size() == 1) {
           List<TargetCluster.Range> ranges = cluster.ranges(group.tenants.getFirst().workspace());
-          long leaders =
-              ranges.stream()
-                  .map(TargetCluster.Range::leader)
-                  .filter(it -> !it.isEmpty())
-                  .distinct()
-                  .count();
+
           long holders = ranges.stream().flatMap(it -> it.replicas().stream()).distinct().count();
           spreads
               .computeIfAbsent(group.group.name(), _ -> new CopyOnWriteArrayList<>())
-              .add(new PartResult.Spread(ranges.size(), leaders, holders));
+              .add(new PartResult.Spread(ranges.size(), Expectations.leaders(ranges), holders));
         }
       }
     }

@@ -35,7 +35,11 @@ public final class RandomFaults {
     WIPE,
     RESTORE,
     KILL_DURING_SPLIT,
-    KILL_DURING_MOVE
+    KILL_DURING_MOVE,
+    DELAY,
+    LOSS,
+    STARVE,
+    SLOW_DISK
   }
 
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -85,6 +89,7 @@ public final class RandomFaults {
     TargetNode victim = shuffled.getFirst();
     String name = victim.name;
     double forS = random.nextDouble(0.2, 4);
+    double slowS = 3 * forS;
     switch (kind) {
       case KILL_ONE -> crash(List.of(victim), forS);
       case KILL_TWO -> crash(shuffled.subList(0, 2), forS);
@@ -96,6 +101,12 @@ public final class RandomFaults {
             "cut " + name + " off from " + from.name().toLowerCase(Locale.ROOT),
             () -> faults.partition(victim, from, forS));
       }
+      case DELAY ->
+          slow(victim, new Event.Slow(0, name, slowS, random.nextInt(50, 1_000), 0, null, 0));
+      case LOSS -> slow(victim, new Event.Slow(0, name, slowS, 0, random.nextInt(5, 30), null, 0));
+      case STARVE -> slow(victim, new Event.Slow(0, name, slowS, 0, 0, random.nextInt(1, 20), 0));
+      case SLOW_DISK ->
+          slow(victim, new Event.Slow(0, name, slowS, 0, 0, null, random.nextInt(50, 1_000)));
       case SKEW -> {
         long ms = SKEWS_MS[random.nextInt(SKEWS_MS.length)];
         eventLog.perform("skew " + name + " by " + ms + " ms", () -> faults.skew(victim, ms, forS));
@@ -108,10 +119,14 @@ public final class RandomFaults {
         crashDuring("split to " + ways, () -> SetUp.split(cluster, hot, ways, 0), forS);
       }
       case KILL_DURING_MOVE -> {
-        ShardMove move = shards.move(new Event.Move(0, hot.group.name(), 0, 0));
+        ShardMove move = shards.move(hot.group.name(), 0, 0);
         crashDuring("move to " + move.destination(), move::run, forS);
       }
     }
+  }
+
+  private void slow(TargetNode victim, Event.Slow slow) {
+    eventLog.perform(Faults.describe(victim, slow), () -> faults.slow(victim, slow));
   }
 
   private void crash(List<TargetNode> victims, double forS) {

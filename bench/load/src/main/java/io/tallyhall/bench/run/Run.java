@@ -7,8 +7,10 @@ import io.tallyhall.bench.load.Generator;
 import io.tallyhall.bench.load.LoadSettings;
 import io.tallyhall.bench.plan.Part;
 import io.tallyhall.bench.plan.RunPlan;
+import io.tallyhall.bench.report.NodeUsage;
 import io.tallyhall.bench.report.PartResult;
 import io.tallyhall.bench.workload.Client;
+import io.tallyhall.bench.workload.Event;
 import io.tallyhall.bench.workload.Group;
 import io.tallyhall.bench.workload.Workload;
 import java.io.IOException;
@@ -75,6 +77,9 @@ public final class Run {
   /** Where limits are anchored to time zero and set-up overruns it, all starts again, later. */
   public PartResult perform(Script script) throws IOException, InterruptedException {
     HeapRoom.prepare(peakRate(), workload.durationS());
+    if (workload.before() != null && part.first()) {
+      runBefore(workload.before());
+    }
     if (options.rehearsalS > 0) {
       rehearse();
     }
@@ -109,6 +114,27 @@ public final class Run {
         allowanceMs = (earliestMs - beganMs) * 3 / 2;
         out.println("set-up overran the start that its periods were anchored to; setting up again");
       }
+    }
+  }
+
+  private void runBefore(List<Event> steps) throws IOException, InterruptedException {
+    RunPlan plan =
+        new RunPlan(workload, options.scale, part, "before", 0, 0, new Audit(auditSettings));
+    try (Generator generator = generator(plan)) {
+      if (!new EventRunner(plan, cluster, generator, new EventLog(generator, out))
+          .runSteps(steps)) {
+        throw new IOException("a step of before failed");
+      }
+    }
+  }
+
+  private void runSteps(EventRunner runner, Generator generator)
+      throws IOException, InterruptedException {
+    generator.sleepUntil(0);
+    if (workload.steps() != null
+        && runner.runSteps(workload.steps())
+        && generator.now() / 1e9 > workload.durationS()) {
+      throw new IOException("the load ended before the steps");
     }
   }
 
@@ -151,12 +177,14 @@ public final class Run {
     plan.startsAt(zeroMs);
     generator.start(zeroMs);
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    Future<?> events =
-        threads.submit(new EventRunner(plan, cluster, generator, eventLog, threads)::run);
-    Future<Double> cpu = threads.submit(() -> part.first() ? cpuAfterWarmup(generator) : 0);
+    EventRunner runner = new EventRunner(plan, cluster, generator, eventLog);
+    Future<?> events = threads.submit(() -> runner.runEvents(threads));
+    Future<NodeUsage> usage =
+        threads.submit(() -> part.first() ? usageAfterWarmup(generator) : NodeUsage.NONE);
     threads.execute(() -> attempt(eventLog, () -> script.run(plan, generator, eventLog)));
     if (part.first()) {
       threads.execute(() -> attempt(eventLog, progress::watchRanges));
+      threads.execute(() -> attempt(eventLog, () -> runSteps(runner, generator)));
     }
     progress.print();
     out.println("arrivals are over; waiting for retries, holds and events");
@@ -193,7 +221,7 @@ public final class Run {
         part.number(),
         cluster.servers.size(),
         generator.clients(),
-        cpu.state() == Future.State.SUCCESS ? cpu.resultNow() : 0,
+        usage.state() == Future.State.SUCCESS ? usage.resultNow() : NodeUsage.NONE,
         generator.stats(),
         progress.spreads,
         eventLog.done,
@@ -202,18 +230,20 @@ public final class Run {
         verdict.shared());
   }
 
-  private double cpuAfterWarmup(Generator generator) throws InterruptedException {
+  private NodeUsage usageAfterWarmup(Generator generator) throws IOException, InterruptedException {
     generator.sleepUntil(workload.warmupS());
     Map<String, Double> before = cluster.cpuSeconds();
     generator.sleepUntil(workload.durationS());
-    return cluster.cpuSeconds().entrySet().stream()
-        .mapToDouble(
-            node -> {
-              double used = node.getValue() - before.getOrDefault(node.getKey(), 0.0);
-              // A remote node that restarted counts from nothing again.
-              return used < 0 ? node.getValue() : used;
-            })
-        .sum();
+    List<Double> cpuS =
+        cluster.cpuSeconds().entrySet().stream()
+            .map(
+                node -> {
+                  double used = node.getValue() - before.getOrDefault(node.getKey(), 0.0);
+                  // A remote node that restarted counts from nothing again.
+                  return used < 0 ? node.getValue() : used;
+                })
+            .toList();
+    return new NodeUsage(cpuS, cluster.memoryBytes());
   }
 
   private static void attempt(EventLog eventLog, EventLog.Action action) {

@@ -4,7 +4,6 @@ import io.tallyhall.bench.cluster.TargetCluster;
 import io.tallyhall.bench.cluster.TargetCluster.Range;
 import io.tallyhall.bench.cluster.TargetNode;
 import io.tallyhall.bench.plan.RunPlan;
-import io.tallyhall.bench.workload.Event;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a group's busiest shard, and names the server that an event's role means. */
@@ -52,6 +52,14 @@ final class Shards {
             String name = cluster.get("/v1/admin/nodes").path("directory_leader").asText("");
             yield any(it -> name.isEmpty() || it.name.equals(name));
           }
+          case "node" -> cluster.server(group);
+          case "outsider" ->
+              outsider(
+                  cluster,
+                  cluster.servers.stream()
+                      .filter(it -> !it.isRunning())
+                      .map(it -> it.name)
+                      .collect(Collectors.toSet()));
           case "any" -> any(_ -> true);
           default ->
               Optional.ofNullable(last)
@@ -60,17 +68,33 @@ final class Shards {
     return last;
   }
 
+  /** A leader that shares no range but the directory with any of those nodes. */
+  static TargetNode outsider(TargetCluster cluster, Set<String> nodes)
+      throws IOException, InterruptedException {
+    List<Range> ranges = cluster.allRanges().stream().filter(it -> it.id() != 0).toList();
+    Set<String> near =
+        ranges.stream()
+            .map(Range::replicas)
+            .filter(replicas -> !Collections.disjoint(replicas, nodes))
+            .flatMap(List::stream)
+            .collect(Collectors.toSet());
+    return cluster.server(
+        ranges.stream()
+            .map(Range::leader)
+            .filter(it -> !it.isEmpty() && !near.contains(it))
+            .findFirst()
+            .orElseThrow(() -> new IOException("every leader shares a range with " + nodes)));
+  }
+
   void splitting(String group, double atS) throws IOException, InterruptedException {
     divided.put(group, busiest(group, atS));
     moves.remove(group);
   }
 
   /** Plans a move of the group's busiest shard. */
-  ShardMove move(Event.Move event) throws IOException, InterruptedException {
-    ShardMove move =
-        new ShardMove(
-            cluster, busiest(event.group(), event.atS()), event.stallS(), random.nextLong());
-    moves.put(event.group(), move);
+  ShardMove move(String group, double atS, double stallS) throws IOException, InterruptedException {
+    ShardMove move = new ShardMove(cluster, busiest(group, atS), stallS, random.nextLong());
+    moves.put(group, move);
     return move;
   }
 

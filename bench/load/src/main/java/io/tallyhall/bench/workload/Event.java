@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.tallyhall.api.Rules;
+import org.jspecify.annotations.Nullable;
 
 /** Something done to the cluster or to a group while the load runs. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "do")
@@ -21,9 +22,24 @@ import io.tallyhall.api.Rules;
   @JsonSubTypes.Type(value = Event.Wipe.class, name = "wipe"),
   @JsonSubTypes.Type(value = Event.Pause.class, name = "pause"),
   @JsonSubTypes.Type(value = Event.Partition.class, name = "partition"),
-  @JsonSubTypes.Type(value = Event.Skew.class, name = "skew")
+  @JsonSubTypes.Type(value = Event.Skew.class, name = "skew"),
+  @JsonSubTypes.Type(value = Event.Slow.class, name = "slow"),
+  @JsonSubTypes.Type(value = Event.Stop.class, name = "stop"),
+  @JsonSubTypes.Type(value = Event.CopyDisk.class, name = "copy_disk"),
+  @JsonSubTypes.Type(value = Event.RestoreDisk.class, name = "restore_disk"),
+  @JsonSubTypes.Type(value = Event.Damage.class, name = "damage"),
+  @JsonSubTypes.Type(value = Event.FillDisk.class, name = "fill_disk"),
+  @JsonSubTypes.Type(value = Event.FailSync.class, name = "fail_sync"),
+  @JsonSubTypes.Type(value = Event.Drain.class, name = "drain"),
+  @JsonSubTypes.Type(value = Event.Remove.class, name = "remove"),
+  @JsonSubTypes.Type(value = Event.AddNodes.class, name = "add_nodes"),
+  @JsonSubTypes.Type(value = Event.RollingRestart.class, name = "rolling_restart"),
+  @JsonSubTypes.Type(value = Event.KillDirectory.class, name = "kill_directory"),
+  @JsonSubTypes.Type(value = Event.Confine.class, name = "confine"),
+  @JsonSubTypes.Type(value = Event.Expect.class, name = "expect")
 })
 public sealed interface Event {
+  /** From time zero, or for a step from the end of the step before. */
   double atS();
 
   sealed interface OnGroup extends Event {
@@ -39,7 +55,7 @@ public sealed interface Event {
   }
 
   record Split(
-      @JsonProperty(required = true) double atS,
+      double atS,
       @JsonProperty(required = true) String group,
       int limit,
       @JsonProperty(required = true) int ways,
@@ -51,11 +67,7 @@ public sealed interface Event {
     }
   }
 
-  record Move(
-      @JsonProperty(required = true) double atS,
-      @JsonProperty(required = true) String group,
-      int limit,
-      double stallS)
+  record Move(double atS, @JsonProperty(required = true) String group, int limit, double stallS)
       implements OnGroup {
     public Move {
       Checks.within("stall_s", stallS, 0, 60);
@@ -63,7 +75,7 @@ public sealed interface Event {
   }
 
   record SetLimit(
-      @JsonProperty(required = true) double atS,
+      double atS,
       @JsonProperty(required = true) String group,
       int limit,
       @JsonProperty(required = true) double factor)
@@ -73,14 +85,11 @@ public sealed interface Event {
     }
   }
 
-  record Rollover(
-      @JsonProperty(required = true) double atS,
-      @JsonProperty(required = true) String group,
-      int limit)
+  record Rollover(double atS, @JsonProperty(required = true) String group, int limit)
       implements OnGroup {}
 
   record Replay(
-      @JsonProperty(required = true) double atS,
+      double atS,
       @JsonProperty(required = true) String group,
       @JsonProperty(required = true) double rate,
       @JsonProperty(required = true) double forS)
@@ -104,7 +113,7 @@ public sealed interface Event {
 
   /** A multiple of the file's rate. */
   record Surge(
-      @JsonProperty(required = true) double atS,
+      double atS,
       @JsonProperty(required = true) String group,
       @JsonProperty(required = true) double factor,
       @JsonProperty(required = true) double forS)
@@ -117,7 +126,7 @@ public sealed interface Event {
 
   /** A multiple of the group's highest rate of decisions so far. */
   record Flood(
-      @JsonProperty(required = true) double atS,
+      double atS,
       @JsonProperty(required = true) String group,
       @JsonProperty(required = true) double factor,
       @JsonProperty(required = true) double forS)
@@ -129,10 +138,7 @@ public sealed interface Event {
   }
 
   /** Stands for a fault that something else causes, so that the report times the recovery. */
-  record Mark(
-      @JsonProperty(required = true) double atS,
-      @JsonProperty(required = true) String what,
-      double forS)
+  record Mark(double atS, @JsonProperty(required = true) String what, double forS)
       implements Event {
     public Mark {
       Rules.checkText("what", what);
@@ -140,20 +146,14 @@ public sealed interface Event {
     }
   }
 
-  record Kill(
-      @JsonProperty(required = true) double atS, @JsonProperty(required = true) String server)
-      implements OnServer {}
+  record Kill(double atS, @JsonProperty(required = true) String server) implements OnServer {}
 
-  record Restart(
-      @JsonProperty(required = true) double atS, @JsonProperty(required = true) String server)
-      implements OnServer {}
+  record Restart(double atS, @JsonProperty(required = true) String server) implements OnServer {}
 
-  record Wipe(
-      @JsonProperty(required = true) double atS, @JsonProperty(required = true) String server)
-      implements OnServer {}
+  record Wipe(double atS, @JsonProperty(required = true) String server) implements OnServer {}
 
   record Pause(
-      @JsonProperty(required = true) double atS,
+      double atS,
       @JsonProperty(required = true) String server,
       @JsonProperty(required = true) double forS)
       implements OnServer {
@@ -169,7 +169,7 @@ public sealed interface Event {
   }
 
   record Partition(
-      @JsonProperty(required = true) double atS,
+      double atS,
       @JsonProperty(required = true) String server,
       @JsonProperty(required = true) CutFrom from,
       @JsonProperty(required = true) double forS)
@@ -180,13 +180,123 @@ public sealed interface Event {
   }
 
   record Skew(
-      @JsonProperty(required = true) double atS,
+      double atS,
       @JsonProperty(required = true) String server,
       @JsonProperty(required = true) long ms,
       @JsonProperty(required = true) double forS)
       implements OnServer {
     public Skew {
       Checks.within("for_s", forS, 0, Checks.MAX_SECONDS);
+    }
+  }
+
+  record Slow(
+      double atS,
+      @JsonProperty(required = true) String server,
+      @JsonProperty(required = true) double forS,
+      int delayMs,
+      int lossPercent,
+      @Nullable Integer cpuPercent,
+      int diskMs)
+      implements OnServer {
+    public Slow {
+      Checks.within("for_s", forS, 0, Checks.MAX_SECONDS);
+      Checks.within("delay_ms", delayMs, 0, 10_000);
+      Checks.within("loss_percent", lossPercent, 0, 100);
+      Checks.within("cpu_percent", cpuPercent == null ? 100 : cpuPercent, 0, 100);
+      Checks.within("disk_ms", diskMs, 0, 10_000);
+      Checks.that(
+          delayMs + lossPercent + diskMs > 0 || cpuPercent != null,
+          "slow needs delay_ms, loss_percent, cpu_percent or disk_ms");
+    }
+  }
+
+  record Stop(double atS, @JsonProperty(required = true) String server) implements OnServer {}
+
+  record CopyDisk(double atS, @JsonProperty(required = true) String server) implements OnServer {}
+
+  record RestoreDisk(double atS, @JsonProperty(required = true) String server)
+      implements OnServer {}
+
+  enum DataFile {
+    LOG,
+    CHECKPOINT,
+    RECORDS
+  }
+
+  record Damage(
+      double atS,
+      @JsonProperty(required = true) String server,
+      @JsonProperty(required = true) DataFile file)
+      implements OnServer {}
+
+  record FillDisk(
+      double atS,
+      @JsonProperty(required = true) String server,
+      @JsonProperty(required = true) double forS)
+      implements OnServer {
+    public FillDisk {
+      Checks.within("for_s", forS, 0, Checks.MAX_SECONDS);
+    }
+  }
+
+  record FailSync(double atS, @JsonProperty(required = true) String server) implements OnServer {}
+
+  record Drain(double atS, @JsonProperty(required = true) String server) implements OnServer {}
+
+  record Remove(double atS, @JsonProperty(required = true) String server) implements OnServer {}
+
+  /** Needs neither a group nor a chosen server. */
+  sealed interface OnCluster extends Event {}
+
+  record AddNodes(double atS, @JsonProperty(required = true) int count) implements OnCluster {
+    public AddNodes {
+      Checks.within("count", count, 1, 1_000);
+    }
+  }
+
+  record RollingRestart(double atS, double gapS) implements OnCluster {
+    public RollingRestart {
+      Checks.within("gap_s", gapS, 0, Checks.MAX_SECONDS);
+    }
+  }
+
+  record KillDirectory(double atS) implements OnCluster {}
+
+  record Confine(double atS, @JsonProperty(required = true) int nodesPerCore) implements OnCluster {
+    public Confine {
+      Checks.within("nodes_per_core", nodesPerCore, 1, 1_000);
+    }
+  }
+
+  enum Condition {
+    READY,
+    WHOLE,
+    UNDER_REPLICATED,
+    EVEN,
+    DRAINED,
+    DIRECTORY_DOWN,
+    HOT,
+    SPREAD
+  }
+
+  /**
+   * The last four fields are for {@code hot} and {@code spread}, which judge a group's workspaces.
+   */
+  record Expect(
+      double atS,
+      @JsonProperty(required = true) Condition that,
+      double withinS,
+      @Nullable String group,
+      double rate,
+      int ranges,
+      int leaders)
+      implements OnCluster {
+    public Expect {
+      Checks.within("within_s", withinS, 0, Checks.MAX_SECONDS);
+      Checks.that(
+          (that == Condition.HOT || that == Condition.SPREAD) == (group != null),
+          "group goes with hot and spread, and only with them");
     }
   }
 }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A whole workload file. */
@@ -30,10 +31,12 @@ public record Workload(
     @JsonProperty(required = true) double warmupS,
     @Nullable Integer nodes,
     @JsonProperty(required = true) List<Group> groups,
-    @JsonProperty(required = true) List<Event> events) {
+    @JsonProperty(required = true) List<Event> events,
+    @Nullable List<Event> before,
+    @Nullable List<Event> steps) {
   private static final int MAX_MEBIBYTES = 16;
   private static final Pattern ROLE =
-      Pattern.compile("(?:leader|follower|receiver):(.+)|coordinator|any|last");
+      Pattern.compile("(?:leader|follower|receiver):(.+)|node:.+|coordinator|outsider|any|last");
 
   public Workload {
     Checks.that(format == 1, "format must be 1");
@@ -50,6 +53,19 @@ public record Workload(
       Checks.within("at_s", event.atS(), 0, durationS);
       check(event, byName);
     }
+    for (Event step :
+        Stream.of(before, steps).filter(Objects::nonNull).flatMap(List::stream).toList()) {
+      Checks.within("a step's at_s", step.atS(), 0, durationS);
+      Checks.that(
+          !(step instanceof Event.RateChange
+              || step instanceof Event.Replay
+              || step instanceof Event.Rollover),
+          "surge, flood, replay and rollover cannot be steps");
+      check(step, byName);
+    }
+    Checks.that(
+        before == null || before.stream().noneMatch(Event.OnGroup.class::isInstance),
+        "no workspace exists yet in before");
   }
 
   /**
@@ -65,6 +81,10 @@ public record Workload(
         Overrides.apply(change, tree);
       }
       refuseNulls(tree.toString());
+      for (int i = 0; i < tree.path("events").size(); i++) {
+        Checks.that(
+            tree.path("events").path(i).has("at_s"), "workload.events[" + i + "]: at_s is missing");
+      }
       return StrictJson.MAPPER.treeToValue(tree, Workload.class);
     } catch (JsonMappingException e) {
       String path =
@@ -93,7 +113,8 @@ public record Workload(
   /** The same traffic and events over another length of time. */
   public Workload lasting(double seconds, double warmupSeconds) {
 
-    return new Workload(format, name, about, seed, seconds, warmupSeconds, nodes, groups, events);
+    return new Workload(
+        format, name, about, seed, seconds, warmupSeconds, nodes, groups, events, before, steps);
   }
 
   /** A gentle run on other workspaces, after which the JVMs have compiled what this one needs. */
@@ -107,7 +128,9 @@ public record Workload(
         0,
         nodes,
         groups.stream().map(it -> it.rehearsal(seconds)).toList(),
-        List.of());
+        List.of(),
+        null,
+        null);
   }
 
   /** How many nodes to start. A move takes a shard to other servers, so there must be some. */
@@ -166,7 +189,10 @@ public record Workload(
           var _ = named(role.group(1), groups);
         }
       }
-      case Event.Mark _ -> {}
+      case Event.Expect expect when expect.group() != null -> {
+        var _ = named(expect.group(), groups);
+      }
+      case Event.Mark _, Event.OnCluster _ -> {}
     }
   }
 

@@ -98,7 +98,7 @@ class ReportMergerTest {
             number,
             3,
             1,
-            0,
+            NodeUsage.NONE,
             Map.of("g", stats),
             Map.of(),
             List.of(),

@@ -18,7 +18,7 @@ class WorkloadTest {
 
   @Test
   void everyWorkloadOfTheProjectIsValid() throws IOException {
-    try (Stream<Path> files = Files.list(WORKLOADS)) {
+    try (Stream<Path> files = Files.walk(WORKLOADS)) {
       for (Path file : files.filter(it -> it.toString().endsWith(".json")).toList()) {
         assertThat(Workload.read(file).name() + ".json").isEqualTo(file.getFileName().toString());
       }

@@ -1,0 +1,37 @@
+package io.tallyhall.bench.report;
+
+import java.util.List;
+
+/**
+ * What each node used.
+ *
+ * @param cpuS from the end of the warm-up to the last arrival
+ * @param memoryBytes at the last arrival, of the nodes on this machine
+ */
+public record NodeUsage(List<Double> cpuS, List<Long> memoryBytes) {
+  public static final NodeUsage NONE = new NodeUsage(List.of(), List.of());
+
+  /** The median node and the largest; 0 where nothing was measured. */
+  public record Summary(double medianCores, double mostCores, long medianMib, long mostMib) {}
+
+  double totalCpuS() {
+    return cpuS.stream().mapToDouble(Double::doubleValue).sum();
+  }
+
+  Summary summary(double seconds) {
+    return new Summary(
+        GroupReport.rounded(rank(cpuS, 0.5) / seconds),
+        GroupReport.rounded(rank(cpuS, 1) / seconds),
+        (long) rank(memoryBytes, 0.5) >> 20,
+        (long) rank(memoryBytes, 1) >> 20);
+  }
+
+  private static double rank(List<? extends Number> values, double share) {
+    return values.stream()
+        .mapToDouble(Number::doubleValue)
+        .sorted()
+        .limit((long) Math.ceil(values.size() * share))
+        .max()
+        .orElse(0);
+  }
+}
