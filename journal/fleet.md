@@ -1,6 +1,6 @@
 # What broke at each size
 
-The figures and their machines are in [docs/fleet.md](../docs/fleet.md).
+The figures and their machines are in [fleet-runs.md](fleet-runs.md).
 
 ## 9 and 17 servers: packets
 

@@ -34,7 +34,7 @@ The bar is now five times 454,000 a second, and a third of 4.5 µs. Valkey's p99
 ## Where we stand, and why
 
 The stalls at 500,000 a second were the generator's heap ([worst-second.md](worst-second.md)). Without them, and with load that rises over 5 s, three nodes held 1,000,000 a second on `hot`
-at 9.5 ms and 5.5 µs and peaked at 1,320,000; on `fleet` they held 600,000 and peaked at 800,000. Those were single runs in the host's fast hours. The figures in docs/peers.md are lower for three reasons.
+at 9.5 ms and 5.5 µs and peaked at 1,320,000; on `fleet` they held 600,000 and peaked at 800,000. Those were single runs in the host's fast hours. The figures in [goals.md](goals.md) are lower for three reasons.
 
 - **The host was slower**, by about a third.
 - **The workload files begin at their full rate**, on a limit that has one range. It splits within two seconds, but by then a million requests are retrying, and near capacity

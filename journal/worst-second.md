@@ -1,7 +1,7 @@
 # From seconds to milliseconds in the worst second
 
 Figures are single runs on a 32-core AMD EPYC VM with 8 nodes and the generator, on a 28-second cut of `hot-split.json` unless a line
-says otherwise. [docs/performance.md](../docs/performance.md) has the repeated, full runs.
+says otherwise. [goals.md](goals.md) has the repeated, full runs.
 
 ## The problem, and the wrong diagnosis
 

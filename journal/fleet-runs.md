@@ -1,4 +1,4 @@
-# Many machines
+# The first runs on many machines
 
 Figures from virtual machines with 4 GiB a core, TLS on every connection, and round trips of 1 to
 3 ms, with no added delay between zones. Their traffic passed through tunnels on their own cores, which
@@ -24,24 +24,6 @@ servers of 4 cores and for 1,000 machines are from an [earlier build](#an-earlie
 
 To read the middle column as a result for 200 servers of 4 cores, or for 1,000 machines, is an
 extrapolation. Those have more connections, ranges and slow machines, and a hotter Quillbyte.
-
-## How to run it
-
-On each server, then on generator `I` of `N`, then anywhere:
-
-```sh
-bench/fleet/start-nodes bin/tallyhall HOST 1 DATA LOGS --credentials secrets/node \
-  --seeds A:7402,B:7402,C:7402 --founders 17 --zone ZONE
-tallyhall bench workloads/fleet.json --cluster https://A:7400 --ca ca.pem --token TOKEN --scale 0.085 \
-  --part I/N --start-at UNIX_SECONDS --share-connections --rehearse 10 --threads 4 \
-  --clock-error-ms 100 --allow-undecided --report I.gz
-tallyhall bench merge *.gz --allow-undecided --report report.json
-```
-
-- Put `--start-at` a minute ahead. A generator for 200,000 requests a second took up to 30 s to touch its heap.
-- For `hot-split`, start part 1 ten seconds before the others. It pins the workspace, and history that
-  arrives before the pin can split it.
-- The stall of `retry-storm` needs nodes with `--testing`.
 
 ## 17 servers of 4 cores
 
@@ -203,9 +185,9 @@ and 1,500 for Quillbyte. The 20 machines were 16 servers and 4 generators, on `f
 
 - **Forming.** 2,544 founders that started within 30 s never formed: their TLS handshakes swamped
   the seeds. 850 founders formed in 47 s, and the other 1,694 nodes had joined at 134 s. Applicants now
-  spread themselves out, which has run on 600 nodes and only been [simulated](cluster.md#measured) at this size.
+  spread themselves out, which has run on 600 nodes and only been [simulated](../docs/performance.md#large-clusters-simulated) at this size.
 - **The directory** had one core, and from the moment that the generators connected it was full, with
-  3,188 sockets. It did not answer again. [Relays](cluster.md#relays) now answer look-ups for it, which
+  3,188 sockets. It did not answer again. [Relays](../docs/cluster.md#relays) now answer look-ups for it, which
   has also run on 600 nodes and only been simulated at this size.
 - **Decisions went on without it**, at about 185,000 a second through a power cut of 50 servers in one
   zone, a partition of another zone for about 30 s, and the killing of the directory's leader. Of
