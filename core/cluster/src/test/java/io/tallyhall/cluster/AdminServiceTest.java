@@ -1,5 +1,6 @@
 package io.tallyhall.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Bounds;
@@ -151,6 +152,25 @@ class AdminServiceTest {
         cluster.ask(cluster.node("n2"), new AdminRequest.Move(range, "n1", "n3", 0, true));
 
     cluster.await("both are answered", 5_000, () -> !first.isEmpty() && !second.isEmpty());
+  }
+
+  @Test
+  void aHandoverIsDoneOnItsDestinationWhileAnotherMoveHasTheLeaseThere() {
+    TestCluster cluster = TestCluster.ready(3);
+    AdminReply.RangeInfo range = cluster.ranges(null).getFirst();
+    String leader = requireNonNull(range.leader());
+    String other =
+        range.replicas().stream().filter(name -> !name.equals(leader)).findAny().orElseThrow();
+    TestNode asked = cluster.node(leader);
+    cluster.node(other).kill();
+    List<AdminReply> stuck =
+        cluster.ask(asked, new AdminRequest.Move(range.id(), leader, other, 0, true));
+    cluster.run(100);
+
+    cluster.admin(
+        asked, new AdminRequest.Move(range.id(), other, leader, 0, true), AdminReply.Ranges.class);
+
+    assertThat(stuck).isEmpty();
   }
 
   @Test

@@ -1,9 +1,13 @@
 package io.tallyhall.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.cluster.routes.RangePage;
+import io.tallyhall.replication.ReplicaHost;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -64,6 +68,32 @@ class OutageReportTest {
         .filteredOn(range -> range.leader() == null)
         .hasSize(health(cluster, asked).unavailableRanges())
         .anyMatch(range -> range.id() == victim.id());
+  }
+
+  @Test
+  void aDirectoryReplicaThatIsFarBehindDoesNotAnswerForALeaderThatIsGone() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode leader = cluster.directoryLeader();
+    TestNode asked =
+        cluster.running().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
+    RangeDescriptor known = requireNonNull(asked.cluster.base().routes.get(ReplicaHost.DIRECTORY));
+    var newer =
+        new RangeDescriptor(
+            known.group(),
+            known.bounds(),
+            known.generation() + 1,
+            known.term(),
+            leader.id(),
+            known.voters(),
+            List.of());
+    asked.cluster.base().routes.learn(new RangePage(List.of(newer), List.of()));
+    cluster.running().stream().filter(node -> !node.equals(asked)).forEach(TestNode::kill);
+    cluster.run(5_000);
+
+    AdminReply.Health health = health(cluster, asked);
+
+    assertThat(health.stale()).isTrue();
+    assertThat(health.directoryLeader()).isNull();
   }
 
   private static AdminReply.Health health(TestCluster cluster, TestNode asked) {

@@ -133,8 +133,9 @@ record DirectoryQueries(
     return Member.nameOf(state.isGone(id) ? null : member(id), id);
   }
 
+  /** Null on a follower, whose routes may name a leader that it is far behind, or that is gone. */
   private @Nullable String leaderName() {
-    return directory == null || directory.leader() == Peers.NOBODY
+    return !state.isLeading() || directory == null || directory.leader() == Peers.NOBODY
         ? null
         : name(directory.leader());
   }

@@ -5,7 +5,6 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.ReplicaHost;
-import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -124,7 +123,6 @@ public final class HealthCheck {
       return waitOf(group, down, "a majority of its replicas: start %s");
     }
     return waitForSilentNode(group, stuck)
-        .or(() -> waitOfEmptyReplicas(group, stuck))
         // A learner's vote is needed if its promotion is in the logs but not yet committed.
         .or(() -> waitForSilentNode(group, stuckAmong(group, group.learners())))
         .orElseGet(
@@ -145,19 +143,6 @@ public final class HealthCheck {
         .filter(each -> !each.stuck().damaged() && !downAmong(each.stuck().unheard()).isEmpty())
         .findFirst()
         .map(each -> advise(group, downAmong(each.stuck().unheard()), text, each.node(), false));
-  }
-
-  private Optional<AdminReply.Wait> waitOfEmptyReplicas(
-      RangeDescriptor group, List<StuckOn> stuck) {
-    Predicate<StuckReplica> isEmpty = each -> each.waitsFor() == ReplicaView.Wait.SNAPSHOT;
-    List<Long> empty = nodesOf(stuck, isEmpty);
-    String text =
-        "a copy of its data on %1$s: if that lasts, and at most one of them has lost data,"
-            + " vouch for %2$s";
-    return nodesOf(stuck, isEmpty.and(each -> !each.damaged())).stream()
-        .filter(_ -> empty.size() > 1)
-        .findFirst()
-        .map(node -> advise(group, empty, text, node, false));
   }
 
   private AdminReply.Wait explainPair(RangeDescriptor group, List<Long> down) {

@@ -106,8 +106,7 @@ public final class VouchService {
 
   private Stream<Result> vouch(ReplicaView view, Statement statement) {
     List<Long> gone = others(view).filter(statement.silent()::contains).toList();
-    String change =
-        gone.isEmpty() ? "now votes though it is empty" : "no longer waits for " + names(gone);
+    String change = "no longer waits for " + names(gone);
     return describe(view, host.vouch(view.group(), gone), change);
   }
 

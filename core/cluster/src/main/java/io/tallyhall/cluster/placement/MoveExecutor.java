@@ -89,6 +89,11 @@ public final class MoveExecutor {
     if (view == null || !view.serving()) {
       return Move.State.UNDER_WAY;
     }
+    if (move.lead() && move.from() == Peers.NOBODY && move.to() == book.selfId()) {
+      // Whoever has the lease: two handovers could otherwise each block the other's last step.
+      leases.values().removeIf(lease -> lease.move == move.id());
+      return Move.State.DONE;
+    }
     if (!isLeased(move.group())) {
       leases.put(move.group(), new Lease(move.id()));
     }

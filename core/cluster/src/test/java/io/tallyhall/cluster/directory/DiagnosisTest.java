@@ -46,14 +46,14 @@ class DiagnosisTest {
   }
 
   @Test
-  void ofTwoEmptyReplicasTheUndamagedOneIsAdvised() {
+  void twoEmptyReplicasAmongRunningNodesNeedNoVouch() {
     up(2, stuck(ReplicaView.Wait.SNAPSHOT, true));
     up(3, stuck(ReplicaView.Wait.SNAPSHOT, false));
     up(4, LEADERLESS);
 
     Health health = health(List.of(2L, 3L, 4L), List.of());
 
-    assertThat(health.unavailable()).map(Wait::vouch).containsExactly(new Advice("n3", false));
+    assertThat(health.unavailable()).singleElement().matches(wait -> wait.vouch() == null);
   }
 
   @Test
