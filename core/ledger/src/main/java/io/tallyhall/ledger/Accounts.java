@@ -33,6 +33,10 @@ public final class Accounts {
     this.bySlot = bySlot;
   }
 
+  boolean isEmpty() {
+    return bySlot.size() == 0;
+  }
+
   /** The sum over all accounts. Not kept by a frozen view. */
   public Footprint footprint() {
     return footprint;

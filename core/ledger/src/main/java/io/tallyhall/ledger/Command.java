@@ -1,7 +1,11 @@
 package io.tallyhall.ledger;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
@@ -9,6 +13,7 @@ import io.tallyhall.ledger.plan.Cost;
 import io.tallyhall.ledger.plan.LimitSet;
 import io.tallyhall.ledger.plan.Period;
 import java.math.BigInteger;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a log entry. The leader has already looked its key up. */
@@ -77,6 +82,45 @@ public sealed interface Command {
 
   /** Closes an unseen key, because its original may still be on its way. */
   record Close(Position position) implements OnKey {}
+
+  /**
+   * One step of a restore, turned down unless the range has exactly these bounds.
+   *
+   * @param timeMs the backup's newest, which the range's time must not be behind
+   */
+  record Restore(Bounds bounds, long backup, long timeMs, Step step, List<RestoreItem> items)
+      implements Command {
+    /** The order is part of the disk format. */
+    public enum Step {
+      /** Changes nothing, and is refused if {@code BEGIN} would be. */
+      CHECK,
+      BEGIN,
+      /** Undoes {@code BEGIN}, if no account has been loaded. */
+      CANCEL,
+      LOAD,
+      FINISH
+    }
+
+    public Restore {
+      if (backup == 0 || !items.stream().allMatch(item -> bounds.contains(item.position()))) {
+        throw new MalformedException("a restore needs an id, and items within its bounds");
+      }
+    }
+
+    public void write(ByteWriter out) {
+      bounds.write(out);
+      out.fixed64(backup).varint(timeMs).u8(step.ordinal()).list(items, RestoreItem::write);
+    }
+
+    public static Restore read(ByteReader in) {
+      return new Restore(
+          Bounds.read(in),
+          in.fixed64(),
+          in.varint(),
+          in.oneOf(Step.values()),
+          in.list(RestoreItem::read));
+    }
+  }
 
   /** A command about a workspace; {@code home} is its first position. */
   sealed interface OnAccount extends Command {

@@ -37,7 +37,8 @@ public final class CommandCodec {
     COMMIT,
     DELETE,
     OWNED_RESERVE,
-    RECORD
+    RECORD,
+    RESTORE
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -72,6 +73,8 @@ public final class CommandCodec {
           start(Tag.EXTEND, position, out).varint(ttlMs);
       case Command.Review(Position position) -> start(Tag.REVIEW, position, out);
       case Command.Close(Position position) -> start(Tag.CLOSE, position, out);
+      case Command.Restore restore ->
+          restore.write(start(Tag.RESTORE, restore.bounds().first(), out));
       case Command.Change change -> writeChange(change, out);
       case Command.Open open ->
           open.period().write(start(Tag.OPEN, open, out).varint(open.limit()));
@@ -113,6 +116,7 @@ public final class CommandCodec {
       case RELEASE -> new Command.Release(at);
       case EXTEND -> new Command.Extend(at, in.varint());
       case REVIEW -> new Command.Review(at);
+      case RESTORE -> Command.Restore.read(in);
       case CLOSE -> new Command.Close(at);
       case VERSION_1_PUT -> new Command.Change(at, readPut(true, in), null, true);
       case PUT ->

@@ -30,6 +30,7 @@ public final class Ledger {
   private final Holds holds;
   private Bounds bounds;
   private long timeMs;
+  private RestoreState restoreState = RestoreState.NONE;
 
   public Ledger(Bounds bounds, RecordSink records) {
     this(bounds, records, new Accounts(), new Holds(), 0);
@@ -58,6 +59,14 @@ public final class Ledger {
 
   public Holds holds() {
     return holds;
+  }
+
+  public RestoreState restoreState() {
+    return restoreState;
+  }
+
+  void setRestoreState(RestoreState state) {
+    restoreState = state;
   }
 
   /** An estimate. No command's outcome depends on it. */
@@ -95,6 +104,9 @@ public final class Ledger {
   }
 
   public Outcome apply(Command command) {
+    if (restoreState.isLoading() && !(command instanceof Command.Restore)) {
+      return Outcome.Plain.MOVED;
+    }
     return switch (command) {
       case Command.OnKey onKey ->
           bounds.contains(onKey.position()) ? applyOnKey(onKey) : Outcome.Plain.MOVED;
@@ -106,6 +118,7 @@ public final class Ledger {
         }
         yield outcome;
       }
+      case Command.Restore restore -> new RestoreSteps(this, records).apply(restore);
     };
   }
 
@@ -170,19 +183,20 @@ public final class Ledger {
               accounts.cut(bounds, child, timeMs),
               holds.cutAt(child.first()),
               timeMs));
+      made.getLast().restoreState = restoreState;
       bounds = new Bounds(bounds.first(), child.first().previous());
     }
     return made.reversed();
   }
 
   public LedgerImage freeze() {
-    return new LedgerImage(timeMs, accounts.freeze(), holds.freeze());
+    return new LedgerImage(timeMs, restoreState, accounts.freeze(), holds.freeze());
   }
 
   private Outcome applyOnKey(Command.OnKey command) {
     return switch (command) {
       case Command.Admit admit -> admit(admit);
-      case Command.Close(Position position) -> record(position, new KeyRecord.Voided(timeMs));
+      case Command.Close(Position position) -> close(position);
       case Command.Commit commit -> onHold(commit, commit.keptOpen(), hold -> commit(hold, commit));
       case Command.Release release ->
           onHold(release, false, hold -> giveBack(hold, HoldState.RELEASED));
@@ -190,6 +204,13 @@ public final class Ledger {
       case Command.RecordWork work -> recordWork(work);
       case Command.Review review -> onHold(review, false, hold -> hold);
     };
+  }
+
+  private Outcome close(Position position) {
+    if (accounts.isEmpty() && restoreState.equals(RestoreState.NONE)) {
+      restoreState = RestoreState.HAS_CLOSED_KEYS;
+    }
+    return record(position, new KeyRecord.Voided(timeMs));
   }
 
   private Outcome onHold(Command.OnKey command, boolean keptOpen, Function<Hold, Outcome> action) {

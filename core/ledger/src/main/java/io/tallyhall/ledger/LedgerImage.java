@@ -22,18 +22,24 @@ public final class LedgerImage {
   }
 
   private final long timeMs;
+  private final RestoreState restoreState;
   private final Accounts accounts;
   private final Holds holds;
 
-  LedgerImage(long timeMs, Accounts accounts, Holds holds) {
+  LedgerImage(long timeMs, RestoreState restoreState, Accounts accounts, Holds holds) {
     this.timeMs = timeMs;
+    this.restoreState = restoreState;
     this.accounts = accounts;
     this.holds = holds;
   }
 
   /** Equal ledgers give equal bytes. */
   public void encode(Consumer<byte[]> pieces) {
-    pieces.accept(new ByteWriter().u8(FORMAT).varint(timeMs).toArray());
+    ByteWriter head = new ByteWriter().u8(FORMAT).varint(timeMs);
+    if (!restoreState.equals(RestoreState.NONE)) {
+      restoreState.write(head);
+    }
+    pieces.accept(head.toArray());
     ByteWriter out = new ByteWriter();
     accounts.scan(
         Position.MIN,
@@ -63,6 +69,9 @@ public final class LedgerImage {
     }
     Ledger ledger = new Ledger(bounds, records);
     ledger.advanceTo(head.varint());
+    if (head.remaining() > 0) {
+      ledger.setRestoreState(RestoreState.read(head));
+    }
     Pieces items = new Pieces(pieces);
     for (ByteReader in = items.get(); in.remaining() > 0; in = items.get()) {
       switch (in.oneOf(Item.values())) {

@@ -49,6 +49,10 @@ final class RangeLeader implements LedRange {
   }
 
   void accept(RangeCall call) {
+    if (isLoading()) {
+      pipeline.refuseAsBusy(call, "busy: a restore is under way");
+      return;
+    }
     if (pipeline.node().nanos() < stalledUntilNanos) {
       pipeline.refuse(call, Status.MOVING, stalledUntilNanos, "moving");
       return;
@@ -87,7 +91,7 @@ final class RangeLeader implements LedRange {
   }
 
   void receive(Position to, byte[] message) {
-    if (pipeline.knowsTime()) {
+    if (pipeline.knowsTime() && !isLoading()) {
       sweeper.sweep();
       escrow.receive(to, message);
     }
@@ -99,10 +103,16 @@ final class RangeLeader implements LedRange {
     started.tick(pipeline.node().nanos());
     // Not the rate of arrivals: refused callers would then call each other back ever sooner.
     pipeline.retrySchedule().setSpareRate(started.recentPeak());
-    sweeper.sweep();
+    if (!isLoading()) {
+      sweeper.sweep();
+    }
     boolean escrowActive = escrow.tick();
     boolean callsWait = intake.tick();
     return pipeline.tick() || callsWait || escrowActive || sweeper.isBusy();
+  }
+
+  private boolean isLoading() {
+    return pipeline.ledger().restoreState().isLoading();
   }
 
   void afterSplit() {

@@ -84,6 +84,11 @@ public final class RangeMachine implements StateMachine {
     return ledger.heapBytes();
   }
 
+  /** For reading. */
+  public Ledger ledger() {
+    return ledger;
+  }
+
   public Footprint accountsFootprint() {
     return ledger.accounts().footprint();
   }

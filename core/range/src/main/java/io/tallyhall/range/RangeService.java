@@ -126,6 +126,12 @@ public final class RangeService {
     return leader != null;
   }
 
+  /** For commands that no caller's request stands behind. Null unless this node leads there. */
+  public @Nullable ProposalPipeline pipelineAt(Position position) {
+    RangeLeader leader = leaderOf(position);
+    return leader == null ? null : leader.pipeline();
+  }
+
   /** The latest time that any replica here has reached; 0 if none has been used. */
   public long latestStampMs() {
     return latestStampMs.get();
@@ -155,7 +161,7 @@ public final class RangeService {
     latestStampMs.accumulateAndGet(stampMs, Math::max);
   }
 
-  Version1 version1() {
+  public Version1 version1() {
     return version1;
   }
 

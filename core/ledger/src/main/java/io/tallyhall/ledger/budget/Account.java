@@ -176,6 +176,17 @@ public final class Account {
     open(limit, period, period.middleMs(), nowMs);
   }
 
+  /** Stores a backup's period where there is a gap for it, or adds its grants to the stored one. */
+  public void restore(int limit, Period period, Pool pool, BudgetCounters counters, long nowMs) {
+    Periods periods = periods(limit);
+    if (periods.find(period.middleMs()) != null) {
+      periods.touch(period.middleMs()).rememberGrants(pool.grants());
+    } else if (period.within(periods.gapAround(period.middleMs())).equals(period)) {
+      periods.tidy(!shared, nowMs);
+      periods.keep(new Allotment(period, pool, counters));
+    }
+  }
+
   private Allotment unspent(int limit, Period period, long timeMs) {
     Pool pool = isHome() ? Pool.of(periods(limit).sizeAt(plan.limit(limit), timeMs)) : Pool.NONE;
     return Allotment.unspent(period, pool, pool.cap());
@@ -214,6 +225,11 @@ public final class Account {
         .map(PastChange::answer)
         .findAny()
         .orElse(null);
+  }
+
+  /** Oldest first. */
+  public List<PastChange> changes() {
+    return List.copyOf(changes);
   }
 
   public void remember(PastChange change) {

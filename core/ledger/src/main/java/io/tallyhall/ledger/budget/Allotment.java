@@ -146,6 +146,13 @@ public final class Allotment {
     pool = new Pool(pool.size(), pool.cap() + amount, pool.owed(), pool.cutVersion(), grants);
   }
 
+  /** For grants that the cap counts already. */
+  void rememberGrants(Map<String, Long> more) {
+    Map<String, Long> grants = new TreeMap<>(pool.grants());
+    grants.putAll(more);
+    pool = new Pool(pool.size(), pool.cap(), pool.owed(), pool.cutVersion(), grants);
+  }
+
   /** Moves a fraction of what is free into the allotment of a holder that a split is making. */
   Allotment divide(double fraction) {
     payCut();

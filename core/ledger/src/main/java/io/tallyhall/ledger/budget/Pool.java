@@ -21,7 +21,7 @@ public record Pool(long size, long cap, long owed, long cutVersion, Map<String, 
   /** What a holder other than home has. */
   static final Pool NONE = of(0);
 
-  static Pool of(long size) {
+  public static Pool of(long size) {
     return new Pool(size, size, 0, 0, Map.of());
   }
 
@@ -36,12 +36,12 @@ public record Pool(long size, long cap, long owed, long cutVersion, Map<String, 
         .reduce(newSize, (sum, grant) -> Math.min(sum + grant, Rules.MAX_AMOUNT));
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     out.varint(size).varint(cap).varint(owed).varint(cutVersion);
     out.list(grants.entrySet(), (grant, to) -> to.string(grant.getKey()).varint(grant.getValue()));
   }
 
-  static Pool read(ByteReader in) {
+  public static Pool read(ByteReader in) {
     return new Pool(in.varint(), in.varint(), in.varint(), in.varint(), readGrants(in));
   }
 

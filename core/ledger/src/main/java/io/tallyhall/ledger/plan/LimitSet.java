@@ -84,6 +84,10 @@ public final class LimitSet {
     return new LimitSet(version + 1, changed);
   }
 
+  public int meterCount() {
+    return meters.length;
+  }
+
   /** The meter's index; for a new meter, the index that it will get. */
   public int indexOf(String meter) {
     int index = 0;

@@ -285,7 +285,9 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   private boolean mayBeForgotten() {
     return request.firstSentAtMs() != 0
         && request.firstSentAtMs()
-            < pipeline.node().records().remembersSinceMs(pipeline.node().millis());
+            < Math.max(
+                pipeline.node().records().remembersSinceMs(pipeline.node().millis()),
+                pipeline.ledger().restoreState().finishedAtMs());
   }
 
   /** A look-up is valid only while this leader still owns the position. */

@@ -90,6 +90,11 @@ final class RecentRecords {
   }
 
   void flush(Runnable done) {
+    whenFiled(() -> catalog.whenSaved(done));
+  }
+
+  /** Runs {@code done} while the files have all that was put so far, and nothing later. */
+  void whenFiled(Runnable done) {
     if (active.size() > 0) {
       seal();
     }
@@ -183,7 +188,7 @@ final class RecentRecords {
 
   private void endFlushes() {
     while (!flushes.isEmpty() && flushes.getFirst().tables() <= filedTables) {
-      catalog.whenSaved(flushes.removeFirst().done());
+      flushes.removeFirst().done().run();
     }
   }
 

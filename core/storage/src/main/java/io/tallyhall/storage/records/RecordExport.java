@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * some put just after.
  */
 public final class RecordExport {
+  /** About what a record takes beside its payload. */
+  private static final int ROW_BYTES = 18;
+
   private final Workers workers;
   private final Catalog catalog;
   private final Bounds bounds;
@@ -27,6 +30,8 @@ public final class RecordExport {
   private boolean incomplete;
   private boolean reading;
   private boolean closed;
+  private long fromMs = Long.MIN_VALUE;
+  private long throughMs = Long.MAX_VALUE;
 
   // Used by one worker at a time.
   private final List<BadBlock> badBlocks = new ArrayList<>();
@@ -34,6 +39,7 @@ public final class RecordExport {
   private int fileNumber;
   private long chunks;
   private int runRecords;
+  private int skippedBytes;
 
   RecordExport(Workers workers, Catalog catalog, Bounds bounds, int blockBytes) {
     this.workers = workers;
@@ -83,6 +89,11 @@ public final class RecordExport {
     closed = true;
   }
 
+  void keepOnly(long endedFromMs, long endedThroughMs) {
+    fromMs = endedFromMs;
+    throughMs = endedThroughMs;
+  }
+
   /** Called once the recent tables are in files. */
   void takeView(long sinceMark) {
     if (closed) {
@@ -91,6 +102,7 @@ public final class RecordExport {
     view =
         catalog.files().stream()
             .filter(file -> file.mark >= sinceMark && file.summary.bounds().overlaps(bounds))
+            .filter(file -> file.summary.newestMs() >= fromMs)
             .toList();
     catalog.retain(view);
     damageAtView = catalog.damageCount();
@@ -102,6 +114,7 @@ public final class RecordExport {
   }
 
   private Optional<byte[]> read(List<RecordFile> files) {
+    skippedBytes = 0;
     while (fileNumber < files.size()) {
       RecordFile file = files.get(fileNumber);
       if (cursor == null) {
@@ -115,9 +128,10 @@ public final class RecordExport {
         cursor = null;
         fileNumber++;
       }
-      if (block.size() > 0) {
-        block.endBlock();
-
+      if (block.size() > 0 || skippedBytes >= chunkBytes) {
+        if (block.size() > 0) {
+          block.endBlock();
+        }
         ExportChunk chunk =
             new ExportChunk(
                 chunks++, file.summary.windowMs(), runRecords, forgottenThroughMs, block.toArray());
@@ -132,11 +146,13 @@ public final class RecordExport {
 
   /** False if the file has no more. */
   private boolean fill(Blocks.Writer block, FileCursor rows) {
-    while (block.size() < chunkBytes) {
+    while (block.size() + skippedBytes < chunkBytes) {
       if (!rows.next()) {
         return false;
       }
-      if (rows.isWithin(bounds)) {
+      if (rows.endedAtMs < fromMs || rows.endedAtMs > throughMs) {
+        skippedBytes += ROW_BYTES + rows.payloadLength;
+      } else if (rows.isWithin(bounds)) {
         block.add(rows);
       }
     }

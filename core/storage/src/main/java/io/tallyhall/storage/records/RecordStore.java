@@ -158,6 +158,18 @@ public final class RecordStore implements KeyRecords {
     return export;
   }
 
+  /**
+   * Begins an export of what was put so far and ended within those times, both included. It has
+   * nothing that is put later, and may have empty chunks, so it is not for {@link #beginImport}.
+   */
+  public RecordExport exportEnded(Bounds bounds, long fromMs, long throughMs) {
+    RecordExport export =
+        new RecordExport(environment.workers(), catalog, bounds, settings.blockBytes());
+    export.keepOnly(fromMs, throughMs);
+    recent.whenFiled(() -> export.takeView(0));
+    return export;
+  }
+
   /** Names this instant in the order in which records are put or imported, until a restart. */
   public long mark() {
     return catalog.mark();

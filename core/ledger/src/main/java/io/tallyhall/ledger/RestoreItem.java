@@ -1,0 +1,128 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Rules;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.budget.PastChange;
+import io.tallyhall.ledger.budget.Pool;
+import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.LimitSet;
+import io.tallyhall.ledger.plan.Period;
+import java.util.List;
+
+/** One piece of state that a restore loads. Loading it again changes nothing. */
+public sealed interface RestoreItem {
+  /** It goes to the range that owns this. */
+  Position position();
+
+  /** A workspace's limits, for each range that has some of its positions. */
+  record OfAccount(Position position, String workspace, LimitSet plan, List<PastChange> changes)
+      implements RestoreItem {
+    public OfAccount {
+      Rules.checkWorkspace(workspace);
+      require(position.workspace() == Position.home(workspace).workspace() && plan.version() > 0);
+      for (int id = 0; id < plan.limits().size(); id++) {
+        Limit limit = plan.limit(id);
+        require(limit.id() == id && limit.meter() == plan.indexOf(limit.spec().meter()));
+        require(isAmount(limit.size()));
+      }
+    }
+
+    /** For a range that begins inside the workspace. */
+    public OfAccount forHolder(Position holder) {
+      return new OfAccount(holder, workspace, plan, List.of());
+    }
+  }
+
+  /** One period's totals over all holders, for home. A repeat may bring more of its grants. */
+  record OfPeriod(String workspace, int limit, Period period, Pool pool, BudgetCounters counters)
+      implements RestoreItem {
+    public OfPeriod {
+      require(period.startMs() < period.endMs() && pool.owed() == 0);
+      require(isAmount(pool.size()) && isAmount(pool.cap()) && isAmount(counters.free()));
+      require(isAmount(counters.used()) && isAmount(counters.held()));
+      require(counters.free() + counters.used() + counters.held() == pool.cap());
+    }
+
+    @Override
+    public Position position() {
+      return Position.home(workspace);
+    }
+  }
+
+  /** An open hold, which its periods' totals count already. */
+  record OfHold(String workspace, Hold hold) implements RestoreItem {
+    @Override
+    public Position position() {
+      return hold.position();
+    }
+  }
+
+  record OfRecord(Position position, long endedAtMs, KeyRecord record) implements RestoreItem {
+    public OfRecord {
+      require(endedAtMs >= 0);
+    }
+  }
+
+  /** The order is part of the disk format. */
+  enum Kind {
+    ACCOUNT,
+    PERIOD,
+    HOLD,
+    RECORD
+  }
+
+  default void write(ByteWriter out) {
+    switch (this) {
+      case OfAccount item -> {
+        item.position.write(out.u8(Kind.ACCOUNT.ordinal()));
+        item.plan.write(out.string(item.workspace));
+        out.list(item.changes, PastChange::write);
+      }
+      case OfPeriod item -> {
+        item.period.write(out.u8(Kind.PERIOD.ordinal()).string(item.workspace).varint(item.limit));
+        item.pool.write(out);
+        item.counters.write(out);
+      }
+      case OfHold item -> item.hold.write(out.u8(Kind.HOLD.ordinal()).string(item.workspace));
+      case OfRecord item -> {
+        item.position.write(out.u8(Kind.RECORD.ordinal()));
+        item.record.write(item.endedAtMs, out.varint(item.endedAtMs));
+      }
+    }
+  }
+
+  static RestoreItem read(ByteReader in) {
+    return switch (in.oneOf(Kind.values())) {
+      case ACCOUNT ->
+          new OfAccount(
+              Position.read(in), in.string(), LimitSet.read(in), in.list(PastChange::read));
+      case PERIOD ->
+          new OfPeriod(
+              in.string(),
+              in.upTo(LimitSet.MAX_LIMITS_EVER),
+              Period.read(in),
+              Pool.read(in),
+              BudgetCounters.read(in));
+      case HOLD -> new OfHold(in.string(), Hold.read(in));
+      case RECORD -> readRecord(Position.read(in), in.varint(), in);
+    };
+  }
+
+  private static OfRecord readRecord(Position position, long endedAtMs, ByteReader in) {
+    return new OfRecord(position, endedAtMs, KeyRecord.read(endedAtMs, in));
+  }
+
+  private static boolean isAmount(long value) {
+    return value >= 0 && value <= Rules.MAX_AMOUNT;
+  }
+
+  private static void require(boolean condition) {
+    if (!condition) {
+      throw new MalformedException("an item of a restore contradicts itself");
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.LimitSet;
+import java.util.Arrays;
+import java.util.List;
+
+/** Applies {@link Command.Restore}. A refused step changes nothing. */
+final class RestoreSteps {
+  private final Ledger ledger;
+  private final Ledger.RecordSink records;
+  private List<Account> lastAccounts = List.of();
+
+  RestoreSteps(Ledger ledger, Ledger.RecordSink records) {
+    this.ledger = ledger;
+    this.records = records;
+  }
+
+  Outcome apply(Command.Restore command) {
+    if (!command.bounds().equals(ledger.bounds())) {
+      return Outcome.Plain.MOVED;
+    }
+    RestoreState state = ledger.restoreState();
+    boolean begun = state.backup() == command.backup();
+    if (!begun && (!state.equals(RestoreState.NONE) || hasAccounts())) {
+      return conflict(
+          state.isLoading()
+              ? "the cluster holds part of another backup; restore into a new cluster"
+              : "the cluster has limits or keys already; restore into a new cluster");
+    }
+    boolean loading = begun && state.isLoading();
+    switch (command.step()) {
+      case CHECK -> {}
+      case BEGIN -> {
+        if (!begun) {
+          ledger.advanceTo(command.timeMs());
+          ledger.setRestoreState(new RestoreState(RestoreState.Phase.LOADING, command.backup(), 0));
+        }
+      }
+      case CANCEL -> {
+        if (loading && !hasAccounts()) {
+          ledger.setRestoreState(RestoreState.NONE);
+        }
+      }
+      case LOAD -> {
+        if (!loading) {
+          return conflict("this restore has finished, or has not begun");
+        }
+        command.items().forEach(this::load);
+      }
+      case FINISH -> {
+        if (!begun) {
+          return conflict("this restore has not begun");
+        } else if (loading) {
+          ledger.setRestoreState(
+              new RestoreState(RestoreState.Phase.FINISHED, command.backup(), ledger.timeMs()));
+        }
+      }
+    }
+    return Outcome.Plain.DONE;
+  }
+
+  private boolean hasAccounts() {
+    return !ledger.accounts().isEmpty();
+  }
+
+  /** Skips an item that names a limit or meter which is not here, since no call could read it. */
+  private void load(RestoreItem item) {
+    switch (item) {
+      case RestoreItem.OfAccount account -> load(account);
+      case RestoreItem.OfPeriod period -> load(period);
+      case RestoreItem.OfHold hold -> load(hold);
+      case RestoreItem.OfRecord record -> {
+        if (record.endedAtMs() <= ledger.timeMs() && isReadable(record)) {
+          records.put(record.position(), record.endedAtMs(), record.record());
+        }
+      }
+    }
+  }
+
+  private void load(RestoreItem.OfAccount item) {
+    Accounts accounts = ledger.accounts();
+    Position home = item.position().firstOfWorkspace();
+    if (accounts.find(home, item.workspace()) == null) {
+      Account account = accounts.edit(accounts.blank(home, item.workspace(), ledger.bounds()));
+      account.adopt(item.plan());
+      account.settle(item.plan().version());
+      item.changes().forEach(account::remember);
+      accounts.measure(account);
+    }
+  }
+
+  private void load(RestoreItem.OfPeriod item) {
+    Account found = ledger.accounts().find(item.position(), item.workspace());
+    if (found != null && item.limit() < found.plan().limits().size()) {
+      Account account = ledger.accounts().edit(found);
+      account.restore(item.limit(), item.period(), item.pool(), item.counters(), ledger.timeMs());
+      ledger.accounts().measure(account);
+    }
+  }
+
+  private void load(RestoreItem.OfHold item) {
+    Hold hold = item.hold();
+    Account account = ledger.accounts().find(hold.position(), item.workspace());
+    if (account != null
+        && hasMeters(account.plan(), hold.cost())
+        && hold.periods().stream().allMatch(period -> period.contains(hold.decidedAtMs()))
+        && Arrays.stream(hold.limits()).allMatch(id -> id < account.plan().limits().size())) {
+      ledger
+          .holds()
+          .put(
+              new Hold(
+                  hold.position(),
+                  (int) account.slot().keyLow(),
+                  hold.key(),
+                  hold.owner(),
+                  hold.cost(),
+                  hold.limits(),
+                  hold.periods(),
+                  hold.decidedAtMs(),
+                  hold.expiresAtMs()));
+    }
+  }
+
+  private boolean isReadable(RestoreItem.OfRecord item) {
+    if (lastAccounts.isEmpty()
+        || lastAccounts.getFirst().slot().workspace() != item.position().workspace()) {
+      lastAccounts = ledger.accounts().sharingHash(item.position());
+    }
+    return isReadable(item.record(), LimitSet.EMPTY)
+        || lastAccounts.stream().anyMatch(account -> isReadable(item.record(), account.plan()));
+  }
+
+  private static boolean isReadable(KeyRecord record, LimitSet plan) {
+    return switch (record) {
+      case KeyRecord.Charged charged -> hasMeters(plan, charged.cost());
+      case KeyRecord.Denied denied ->
+          hasMeters(plan, denied.cost()) && denied.limit() < plan.limits().size();
+      case KeyRecord.Voided _ -> true;
+      case KeyRecord.Unused unused -> hasMeters(plan, unused.cost());
+      case KeyRecord.Reported reported -> hasMeters(plan, reported.asked());
+      case KeyRecord.LimitChange change -> change.planVersion() <= plan.version();
+    };
+  }
+
+  private static boolean hasMeters(LimitSet plan, Cost cost) {
+    for (int i = 0; i < cost.size(); i++) {
+      if (cost.meter(i) >= plan.meterCount()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static Outcome conflict(String message) {
+    return new Outcome.Changed(new Answer.Conflict(message, null), 0);
+  }
+}

@@ -1,0 +1,43 @@
+package io.tallyhall.storage.records;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.storage.KeyRecords;
+import java.util.function.BiConsumer;
+
+/** Reads and makes the chunks of a {@link RecordExport}, outside any store. */
+public final class ExportedRecords {
+  private ExportedRecords() {}
+
+  /** Visits a chunk's records in order. Throws {@link MalformedException} if it is damaged. */
+  public static void forEach(byte[] encoded, BiConsumer<Position, KeyRecords.Stored> visitor) {
+    ExportChunk chunk = ExportChunk.decode(encoded);
+    Blocks.Reader rows = new Blocks.Reader(chunk.windowMs());
+    if (chunk.block().length > 0 && !rows.start(chunk.block(), 0, chunk.block().length)) {
+      throw new MalformedException("a chunk of records fails its checksum");
+    }
+    while (rows.nextInBlock()) {
+      visitor.accept(rows.position(), rows.stored());
+    }
+  }
+
+  public static boolean isEmpty(byte[] encoded) {
+    return ExportChunk.decode(encoded).block().length == 0;
+  }
+
+  /** A chunk with this one record. */
+  public static byte[] chunkOf(Position position, KeyRecords.Stored record) {
+    Row row = new Row();
+    row.workspace = position.workspace();
+    row.keyHigh = position.keyHigh();
+    row.keyLow = position.keyLow();
+    row.endedAtMs = record.endedAtMs();
+    row.payload = record.payload();
+    row.payloadLength = record.payload().length;
+    long windowMs = Row.windowOf(record.endedAtMs());
+    Blocks.Writer block = new Blocks.Writer(windowMs);
+    block.add(row);
+    block.endBlock();
+    return new ExportChunk(0, windowMs, 1, 0, block.toArray()).encode();
+  }
+}
