@@ -149,6 +149,34 @@ class AgreedTimeTest {
     assertThat(knowTheTimeAfterARestart(YEAR)).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {TWO_DAYS, YEAR})
+  void aFalseTimeThatWasCorrectedBeforeAnyDecisionIsNotBelievedLater(long skew) {
+    for (long passing : new long[] {skew, 0}) {
+      cluster.nodes.forEach(node -> node.skewMillis = passing);
+      cluster.run(9_000);
+    }
+    decideSomething();
+
+    cluster.nodes.forEach(node -> node.skewMillis = skew);
+    assertTrueTimeFor(20_000);
+  }
+
+  @Test
+  void norIsOneThatWasCorrectedJustAsTheLogWasApplied() {
+    cluster.nodes.forEach(node -> node.skewMillis = YEAR);
+    cluster.run(9_000);
+    for (TestNode node : cluster.nodes) {
+      node.skewMillis = 0;
+      node.latestStampMs = cluster.wallMillis();
+    }
+    cluster.run(9_000);
+    assertThat(cluster.nodes).allMatch(node -> node.agreedClock().isKnown());
+
+    cluster.nodes.forEach(node -> node.skewMillis = YEAR);
+    assertTrueTimeFor(20_000);
+  }
+
   private boolean knowTheTimeAfterARestart(long skew) {
     cluster.nodes.forEach(TestNode::kill);
     cluster.nodes.forEach(node -> node.skewMillis = skew);

@@ -184,7 +184,7 @@ public final class MajorityClock implements AgreedClock {
   private void checkAgainstFirstStamp() {
     if (unchecked && latestStampMillis() != 0) {
       unchecked = false;
-      if (known && !jumpLimit.allows(millis(), JumpLimit.NEVER_KNOWN, latestStampMillis())) {
+      if (!jumpLimit.allows(millis(), JumpLimit.NEVER_KNOWN, latestStampMillis())) {
         known = false;
         offset = 0;
         highestOffset = JumpLimit.NEVER_KNOWN;
@@ -218,7 +218,8 @@ public final class MajorityClock implements AgreedClock {
     proposedJump = null;
     known = true;
     offset = agreed;
-    highestOffset = Math.max(highestOffset, agreed);
+    // A time that no stamp has confirmed must not make a later jump to it believable.
+    highestOffset = unchecked ? agreed : Math.max(highestOffset, agreed);
     ownOffset = clock.wallMillis() - now;
     boolean wrong = Math.abs(errorMillis()) > AGREEMENT_MILLIS;
     if (wrong && !ownClockWrong) {
