@@ -101,6 +101,7 @@ All were found by the simulation's demand for progress.
 | After all clocks had been a year ahead for 15 s, new keys got `too_old` for a year | The simulation made only one clock wrong, since a majority of clocks was by definition the time. The one test of a jump everywhere asserted that it was followed, and never brought the clocks back |
 | One new field in the internal JSON would have stopped a directory from restarting, and nothing said when a new command might begin | Every test read data that the same build had written, including the one stored folder. With one release there was nothing older to read; see [upgrades.md](upgrades.md) |
 | A keyed PUT from 0.1.0 with an offset in its anchor was taken for a new change after the upgrade (P2) | A change's id is a hash of what its body means, and the fix for anchors changed that meaning. The test of stored ids began from a parsed request. Found by resending all that an old cluster had acknowledged |
+| A jump a year ahead was still followed by a node that had once accepted that time, before it had applied any stamp (P9) | The furthest time that a node has known keeps the way back open, and an unconfirmed one stayed in it after the clocks were corrected. It takes two jumps to the same time, the first before any stamp. One simulated seed met that |
 | A jump of all clocks a year back was followed | A range's rising time was taken to guard against it, but an unused range has no time yet |
 
 ## What the pattern says
