@@ -81,6 +81,10 @@ final class MemoryCluster {
     return disk;
   }
 
+  boolean anyKnowsTheTime() {
+    return cluster.nodes().stream().anyMatch(node -> node.stats().clockKnown());
+  }
+
   void awaitReady() {
     await("readiness", cluster::isReady);
   }

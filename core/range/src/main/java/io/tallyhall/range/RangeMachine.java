@@ -59,6 +59,12 @@ public final class RangeMachine implements StateMachine {
     service.noteStamp(ledger.timeMs());
   }
 
+  /** A range's only entry has no later one to say that it is committed, yet shows the time. */
+  @Override
+  public void preview(byte[] command) {
+    service.noteStamp(EntryBatch.stampOf(command));
+  }
+
   @Override
   public void prepareVersion1Split(List<Bounds> children) {
     service.version1().prepareSplit(ledger, children);

@@ -40,6 +40,9 @@ public interface StateMachine {
    */
   void apply(byte[] command, @Nullable Object proposal);
 
+  /** At start-up, shows a logged command that may never be applied. It must change no state. */
+  default void preview(byte[] command) {}
+
   /**
    * Applies a split: keeps what lies before the first child and hands over the rest. Each child's
    * first position has a {@code keyLow} of 0. On a leader, the children's {@link #lead} is called

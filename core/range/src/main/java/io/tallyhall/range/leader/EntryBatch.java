@@ -60,6 +60,12 @@ public final class EntryBatch {
     }
   }
 
+  public static long stampOf(byte[] entry) {
+    ByteReader in = new ByteReader(entry);
+    in.u8();
+    return in.varint();
+  }
+
   /** On every other replica. */
   public static void applyEncoded(byte[] entry, Ledger ledger, Version1 version1) {
     ByteReader in = new ByteReader(entry);

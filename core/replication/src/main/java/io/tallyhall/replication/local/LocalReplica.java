@@ -188,6 +188,14 @@ public final class LocalReplica implements Replica, RaftHost {
     return false;
   }
 
+  void previewUnapplied() {
+    for (Entry entry : raft.entriesAfter(raft.applied().index())) {
+      if (entry.kind() == AppliedState.COMMAND) {
+        requireNonNull(state).machine().preview(entry.command());
+      }
+    }
+  }
+
   private void apply(Entry entry) {
     // A deposed leader may still answer for the commands of its own term.
     if (entry.term() != leadingTerm || (entry.kind() == AppliedState.SPLIT && !isServing())) {

@@ -98,6 +98,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       while (replica.hasUnapplied()) {
         replica.applySome();
       }
+      replica.previewUnapplied();
     }
   }
 

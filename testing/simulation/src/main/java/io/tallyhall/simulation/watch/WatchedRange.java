@@ -44,6 +44,11 @@ final class WatchedRange implements StateMachine {
   }
 
   @Override
+  public void preview(byte[] command) {
+    range.preview(command);
+  }
+
+  @Override
   public List<StateMachine> split(List<Bounds> bounds) {
     List<WatchedRange> children = new ArrayList<>();
     for (StateMachine child : range.split(bounds)) {
