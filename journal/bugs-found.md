@@ -103,6 +103,11 @@ All were found by the simulation's demand for progress.
 | A keyed PUT from 0.1.0 with an offset in its anchor was taken for a new change after the upgrade (P2) | A change's id is a hash of what its body means, and the fix for anchors changed that meaning. The test of stored ids began from a parsed request. Found by resending all that an old cluster had acknowledged |
 | A jump a year ahead was still followed by a node that had once accepted that time, before it had applied any stamp (P9) | The furthest time that a node has known keeps the way back open, and an unconfirmed one stayed in it after the clocks were corrected. It takes two jumps to the same time, the first before any stamp. One simulated seed met that |
 | A jump of all clocks a year back was followed | A range's rising time was taken to guard against it, but an unused range has no time yet |
+| A split's child stopped when one voter had missed the split and another's disk was damaged (P9) | Two empty voters were taken for two lost disks, and waited for `vouch`. The simulated operator was not called after a long outage, and with five replicas `status` named only one of the two. About 1 seed in 3,000 |
+| Two handovers of one range passed its leadership to and fro for ever, and held up its repair | Each move's lease stayed on the leader that it had left, and blocked the other's last step there. Blocked time does not count towards a move's timeout. The test of two handovers never fell into step |
+| `status` told an operator to start five running nodes | A directory replica that had lost its log answered from its empty state, and named a leader from its route cache, so the answer passed for current |
+| After a power cut, clocks that were a year ahead were believed | The check compares with the latest time in any range. A range's only entry is not known to be committed, so it was not applied at start-up, and an unused range got a leader first |
+| A snapshot never finished | A repeated offer reopened the transfer on a restarted receiver. It acknowledged chunk 0 for ever, and the sender counted that as an answer |
 
 ## What the pattern says
 

@@ -9,6 +9,7 @@ import io.tallyhall.platform.Workers;
 import io.tallyhall.raft.Message;
 import io.tallyhall.replication.local.RaftEnvelope;
 import io.tallyhall.replication.snapshot.SnapshotMessage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -19,6 +20,31 @@ class MoveTest {
   private final TestNode a = cluster.node(1);
   private final TestNode c = cluster.node(3);
   private final TestNode d = cluster.node(4);
+
+  @Test
+  void aTransferThatALateOfferReopenedOnARestartedReceiverIsBegunAgain() {
+    cluster.add(0, 50);
+    TestNode learner = cluster.node(4);
+    List<TestCluster.Packet> offers = new ArrayList<>();
+    cluster.loses =
+        packet -> {
+          if (packet.isSnapshot(SnapshotMessage.Kind.OFFER)) {
+            offers.add(packet);
+          }
+          return packet.isSnapshot(SnapshotMessage.Kind.END);
+        };
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, learner.id));
+    cluster.run(1_000);
+    learner.kill();
+    learner.start();
+    cluster.run(500);
+    cluster.send(offers.getLast());
+    cluster.run(1);
+
+    cluster.heal();
+
+    cluster.assertComplete(learner);
+  }
 
   @Test
   void snapshotsAskedForByANodeThatHasDiedDoNotHoldUpOthers() {

@@ -73,8 +73,12 @@ final class OutgoingSnapshot {
     if (message.transfer() != transfer) {
       return;
     }
-    heardNanos = host.nanos();
     over |= message.kind() == Kind.CLOSED;
+    if (!unacknowledged.isEmpty() && message.number() < unacknowledged.element().number()) {
+      // A receiver that a late offer made start over would answer like this for ever.
+      return;
+    }
+    heardNanos = host.nanos();
     while (!unacknowledged.isEmpty() && unacknowledged.element().number() < message.number()) {
       progressNanos = heardNanos;
       if (unacknowledged.remove().kind() == Kind.OFFER && !isOver()) {
