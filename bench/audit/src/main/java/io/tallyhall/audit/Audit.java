@@ -41,13 +41,18 @@ public final class Audit {
 
   /** Call once, when every recorder's thread has stopped. */
   public AuditResult finish(int seconds) {
+    return finish(seconds, settings);
+  }
+
+  /** The same, with the settings under which the shared evidence will be judged. */
+  public AuditResult finish(int seconds, AuditSettings sharedSettings) {
     Findings findings = new Findings();
     for (HistoryRecorder recorder : recorders) {
       recorder.openKeys().forEach(AuditedKey::giveUp);
       findings.add(recorder.findings);
     }
     List<WorkspaceEvidence> shared =
-        new EvidenceCollector(workspaces, settings)
+        new EvidenceCollector(workspaces, settings, sharedSettings)
             .judge(
                 recorders.stream().map(recorder -> recorder.effects).toList(),
                 recorders.stream().flatMap(recorder -> recorder.reads.stream()).toList(),

@@ -44,7 +44,12 @@ public final class HistoryRecorder {
 
   /** Notes usage that was acknowledged before the audit began. */
   public void spentBefore(AuditedWorkspace workspace, Amounts amounts, long decidedAtMs) {
-    effects.spentBefore(workspace, amounts, decidedAtMs);
+    spentBy(workspace, amounts, decidedAtMs, -AuditSettings.NEVER);
+  }
+
+  /** Notes usage whose keys are not audited, and which was all acknowledged by {@code heardAt}. */
+  public void spentBy(AuditedWorkspace workspace, Amounts amounts, long decidedAtMs, long heardAt) {
+    effects.spentBefore(workspace, amounts, decidedAtMs, heardAt);
   }
 
   /** Judges the answer to a resend of a charge that was allowed before the audit began. */

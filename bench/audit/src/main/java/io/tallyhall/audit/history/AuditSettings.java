@@ -27,6 +27,11 @@ public record AuditSettings(
     return new AuditSettings(singleDelivery, expirySlackNanos, tickNanos, 0, stampErrorNanos);
   }
 
+  public AuditSettings withTick(long nanos) {
+    return new AuditSettings(
+        singleDelivery, expirySlackNanos, nanos, clockErrorNanos, stampErrorNanos);
+  }
+
   public boolean comparesStamps() {
     return stampErrorNanos != NEVER;
   }

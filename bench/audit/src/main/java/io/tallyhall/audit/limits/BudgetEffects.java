@@ -70,16 +70,17 @@ public final class BudgetEffects {
       return;
     }
     if (key.decidedAtMs == null) {
-      anyPeriod(Kind.IN_DOUBT, workspace, key.admission.amounts(), 0);
+      anyPeriod(Kind.IN_DOUBT, workspace, key.admission.amounts(), 0, -NEVER);
     }
     if (key.commitAskedAt != NEVER) {
-      anyPeriod(Kind.IN_DOUBT, workspace, key.reported(), 0);
+      anyPeriod(Kind.IN_DOUBT, workspace, key.reported(), 0, -NEVER);
     }
   }
 
   /** Notes usage that was acknowledged before the audit began. */
-  public void spentBefore(AuditedWorkspace workspace, Amounts amounts, long decidedAtMs) {
-    anyPeriod(Kind.CHARGED, workspace, amounts, decidedAtMs);
+  public void spentBefore(
+      AuditedWorkspace workspace, Amounts amounts, long decidedAtMs, long heardAt) {
+    anyPeriod(Kind.CHARGED, workspace, amounts, decidedAtMs, heardAt);
   }
 
   /** Notes the answer to a {@code check}. */
@@ -215,17 +216,11 @@ public final class BudgetEffects {
     }
   }
 
-  private void anyPeriod(Kind kind, AuditedWorkspace workspace, Amounts amounts, long decidedAtMs) {
+  private void anyPeriod(
+      Kind kind, AuditedWorkspace workspace, Amounts amounts, long decidedAtMs, long to) {
     for (AuditedLimit limit : workspace.limits) {
       note(
-          kind,
-          workspace,
-          limit,
-          true,
-          amounts.get(limit.spec().meter()),
-          decidedAtMs,
-          -NEVER,
-          -NEVER);
+          kind, workspace, limit, true, amounts.get(limit.spec().meter()), decidedAtMs, -NEVER, to);
     }
   }
 

@@ -23,9 +23,10 @@ public final class EvidenceCollector {
   private final List<WorkspaceEvidence> evidence = new ArrayList<>();
   private final OfLimit[][] collectors;
 
-  public EvidenceCollector(List<AuditedWorkspace> workspaces, AuditSettings settings) {
+  public EvidenceCollector(
+      List<AuditedWorkspace> workspaces, AuditSettings settings, AuditSettings sharedSettings) {
     this.workspaces = workspaces;
-    sharedSettings = settings;
+    this.sharedSettings = sharedSettings;
     ownSettings = settings.withOneClock();
     collectors = new OfLimit[workspaces.size()][];
     for (AuditedWorkspace workspace : workspaces) {

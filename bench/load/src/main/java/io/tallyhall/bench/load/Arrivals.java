@@ -46,6 +46,14 @@ final class Arrivals {
     }
   }
 
+  /** For a generator that is late: what is overdue by then is never sent. */
+  void skipTo(long now) {
+    if (nextAt < now) {
+      timeS = now / 1e9;
+      advance();
+    }
+  }
+
   boolean isOver() {
     return nextAt == Long.MAX_VALUE;
   }

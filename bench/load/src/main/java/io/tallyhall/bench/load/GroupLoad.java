@@ -115,7 +115,7 @@ final class GroupLoad {
 
   void replay(long startAt) {
     Tenant tenant = plan.pickByHistory(draws);
-    String key = plan.historyKey(tenant, draws.nextLong(tenant.history));
+    String key = plan.historyKey(tenant, draws.nextLong(plan.ownHistory(tenant)));
     Decide request = Decide.charge(tenant.workspace(), key, plan.historyAmounts);
     new LoadCall(this, CallKind.RESENDS, request, request.position(), startAt) {
       @Override

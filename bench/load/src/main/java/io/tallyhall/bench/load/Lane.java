@@ -114,13 +114,16 @@ public final class Lane {
     for (Event.Replay replay : plan.workload.events(Event.Replay.class, group.group)) {
       RateCurve burst = RateCurve.burst(replay.atS(), replay.atS() + replay.forS(), replay.rate());
       arrivals.add(
-          new Arrivals(burst, _ -> share / plan.part.of(), 1, endS, seeds.split(), load::replay));
+          new Arrivals(
+              burst, _ -> share * group.historyShare(), 1, endS, seeds.split(), load::replay));
     }
   }
 
   void setZero(long nanos, long epochMs) {
     zeroNanos = nanos;
     zeroMs = epochMs;
+    long now = now();
+    arrivals.forEach(stream -> stream.skipTo(now));
   }
 
   /** From any thread: has the lane start what is due. */

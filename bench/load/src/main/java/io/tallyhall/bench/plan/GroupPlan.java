@@ -61,7 +61,7 @@ public final class GroupPlan {
     historyAmounts = Amounts.of(historyMeters);
     addTenants(popularity, senders, new SplittableRandom(seed));
     history =
-        new Weights(tenants.stream().mapToDouble(tenant -> (double) tenant.history).toArray());
+        new Weights(tenants.stream().mapToDouble(tenant -> (double) ownHistory(tenant)).toArray());
     traffic = Arrays.stream(popularity.weights).map(this::ours).toArray(Weights[]::new);
   }
 
@@ -76,6 +76,20 @@ public final class GroupPlan {
 
   public Tenant hottest(double timeS) {
     return tenants.get(hottest[stretchAt(timeS)]);
+  }
+
+  /** The fraction of the group's history that this process charges and replays. */
+  public double historyShare() {
+    return history.total() / Math.max(1, plan.scaled(group.history()));
+  }
+
+  /** How many keys of a workspace's history this process charges. */
+  public long ownHistory(Tenant tenant) {
+    return switch (tenant.sender) {
+      case THIS_PART -> tenant.history;
+      case ALL_PARTS -> Math.ceilDiv(tenant.history - plan.part.number() + 1, plan.part.of());
+      case ANOTHER_PART -> 0;
+    };
   }
 
   public Tenant pickByHistory(RandomGenerator random) {
@@ -106,8 +120,10 @@ public final class GroupPlan {
     return Amounts.of(byMeter);
   }
 
-  public String historyKey(Tenant tenant, long number) {
-    return key(tenant, number, plan.periodsBeginMs);
+  /** One of this process's own, by an index below {@link #ownHistory}. */
+  public String historyKey(Tenant tenant, long index) {
+    Part part = tenant.sender == Tenant.Sender.ALL_PARTS ? plan.part : Part.WHOLE;
+    return key(tenant, index * part.of() + part.number() - 1, plan.periodsBeginMs);
   }
 
   /** A fresh key; {@code unique} is above any history's numbers, and never given twice. */

@@ -81,6 +81,13 @@ public final class RunPlan {
     return groups.stream().filter(it -> it.group.name().equals(name)).findFirst().orElseThrow();
   }
 
+  public long sharedWorkspaces() {
+    return groups.stream()
+        .flatMap(group -> group.tenants.stream())
+        .filter(it -> it.sender == Tenant.Sender.ALL_PARTS)
+        .count();
+  }
+
   /** Counts scale, rounded up. */
   public long scaled(long count) {
     return BigDecimal.valueOf(scale)

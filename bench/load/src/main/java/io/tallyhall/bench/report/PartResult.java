@@ -1,5 +1,6 @@
 package io.tallyhall.bench.report;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.audit.history.Findings;
 import io.tallyhall.audit.limits.WorkspaceEvidence;
@@ -40,7 +41,10 @@ public record PartResult(
     List<WorkspaceEvidence> shared) {
   public static final int FORMAT = 2;
 
-  /** What all parts of a run have in common. */
+  private static final ObjectMapper JSON =
+      StrictJson.MAPPER.copy().registerModule(PackedNumbers.module());
+
+  /** What all parts of a run have in common, though a mistake can give them different starts. */
   public record Setting(
       String workload,
       List<String> changes,
@@ -51,7 +55,21 @@ public record PartResult(
       long startedAtMs,
       int parts,
       boolean libraryResends,
-      AuditSettings audit) {}
+      AuditSettings audit) {
+    Setting startedAt(long epochMs) {
+      return new Setting(
+          workload,
+          changes,
+          scale,
+          durationS,
+          warmupS,
+          rehearsalS,
+          epochMs,
+          parts,
+          libraryResends,
+          audit);
+    }
+  }
 
   /** A workspace's ranges, the nodes that lead them, and the nodes that have replicas of them. */
   public record Spread(int ranges, long leaders, long nodes) {}
@@ -69,7 +87,7 @@ public record PartResult(
 
   public static PartResult read(Path file) throws IOException {
     try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
-      return StrictJson.MAPPER.readValue(in, PartResult.class);
+      return JSON.readValue(in, PartResult.class);
     } catch (IOException e) {
       throw new IOException(file + " is not a part that bench wrote: " + e, e);
     }
@@ -85,7 +103,7 @@ public record PartResult(
 
   public void write(Path file) throws IOException {
     try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
-      StrictJson.MAPPER.writeValue(out, this);
+      JSON.writeValue(out, this);
     }
   }
 }

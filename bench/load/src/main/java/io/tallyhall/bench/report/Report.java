@@ -33,7 +33,11 @@ public record Report(
     Map<String, GroupReport> groups) {
 
   public record AuditSummary(
-      long keys, long keysInDoubt, Map<Promise, Long> byPromise, List<Finding> examples) {}
+      long keys,
+      long keysInDoubt,
+      double sharedTickMs,
+      Map<Promise, Long> byPromise,
+      List<Finding> examples) {}
 
   /** Lag runs from intended start to first send, and is part of every wait. */
   public record GeneratorSummary(

@@ -14,15 +14,22 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Adds up the parts of a run one at a time, then judges the workspaces that they shared. */
 public final class ReportMerger {
-  private final PartResult first;
-  private final Set<Integer> seen = new TreeSet<>();
-  private final Map<String, WorkspaceEvidence> shared = new LinkedHashMap<>();
+  private final PartResult.Setting common;
+  private final int nodes;
+
+  /** When each part started, by its number. */
+  private final NavigableMap<Integer, Long> starts = new TreeMap<>();
+
+  /** By start, since workspaces are named after it. */
+  private final Map<Long, Map<String, WorkspaceEvidence>> shared = new HashMap<>();
+
   private final Map<String, GroupStats> groups = new LinkedHashMap<>();
   private final Map<String, List<PartResult.Spread>> spreads = new HashMap<>();
   private final List<PartResult.PerformedEvent> events = new ArrayList<>();
@@ -33,20 +40,24 @@ public final class ReportMerger {
   private int clients;
 
   public ReportMerger(PartResult first) {
-    this.first = first;
+    common = first.setting();
+    nodes = first.nodes();
     add(first);
   }
 
   public void add(PartResult part) {
-    if (!part.setting().equals(first.setting())) {
-      throw new IllegalArgumentException(
-          "parts of two runs: " + first.setting() + " and " + part.setting());
+    if (!part.setting().startedAt(common.startedAtMs()).equals(common)) {
+      throw new IllegalArgumentException("parts of two runs: " + common + " and " + part.setting());
     }
-    if (!seen.add(part.part())) {
+    long startMs = part.setting().startedAtMs();
+    if (starts.put(part.part(), startMs) != null) {
       throw new IllegalArgumentException("part " + part.part() + " is given twice");
     }
     for (WorkspaceEvidence evidence : part.shared()) {
-      WorkspaceEvidence known = shared.putIfAbsent(evidence.workspace, evidence);
+      WorkspaceEvidence known =
+          shared
+              .computeIfAbsent(startMs, _ -> new LinkedHashMap<>())
+              .putIfAbsent(evidence.workspace, evidence);
       if (known != null) {
         known.add(evidence);
       }
@@ -74,14 +85,30 @@ public final class ReportMerger {
   }
 
   public Report report() {
-    PartResult.Setting setting = first.setting();
+    PartResult.Setting setting = common.startedAt(requireNonNull(starts.firstEntry()).getValue());
     int seconds = (int) Math.ceil(setting.durationS());
     List<Integer> missing =
-        IntStream.rangeClosed(1, setting.parts()).boxed().filter(it -> !seen.contains(it)).toList();
+        IntStream.rangeClosed(1, setting.parts())
+            .boxed()
+            .filter(it -> !starts.containsKey(it))
+            .toList();
     if (missing.isEmpty()) {
-      shared.values().forEach(evidence -> evidence.judge(setting.audit(), seconds, findings));
+      shared
+          .getOrDefault(setting.startedAtMs(), Map.of())
+          .values()
+          .forEach(evidence -> evidence.judge(setting.audit(), seconds, findings));
     } else {
       skipped.add("parts " + missing + " are missing, so shared workspaces were not audited");
+    }
+    List<Integer> apart =
+        starts.keySet().stream()
+            .filter(part -> !Objects.equals(starts.get(part), setting.startedAtMs()))
+            .toList();
+    if (!apart.isEmpty()) {
+      skipped.add(
+          "parts "
+              + apart
+              + " had another --start-at: their seconds count from it, and they sent to unaudited copies of the shared workspaces");
     }
     if (findings.keysInDoubt > 0) {
       skipped.add("the outcome of " + findings.keysInDoubt + " keys was never learned");
@@ -127,7 +154,7 @@ public final class ReportMerger {
         decisions == 0 ? 0 : GroupReport.rounded(nodeCpuS * 1e6 / decisions),
         callsPerS == 0 ? 0 : GroupReport.rounded(nodeCpuS * 1e6 / timedS / callsPerS),
         GroupReport.rounded(nodeCpuS / timedS),
-        first.nodes(),
+        nodes,
         usage.summary(timedS),
         setting.durationS(),
         setting.warmupS(),
@@ -135,7 +162,11 @@ public final class ReportMerger {
         Instant.ofEpochMilli(setting.startedAtMs()).toString(),
         skipped,
         new Report.AuditSummary(
-            findings.keys, findings.keysInDoubt, findings.counts, findings.examples),
+            findings.keys,
+            findings.keysInDoubt,
+            setting.parts() == 1 ? 0 : setting.audit().tickNanos() / 1e6,
+            findings.counts,
+            findings.examples),
         new Report.GeneratorSummary(
             setting.parts(),
             clients,

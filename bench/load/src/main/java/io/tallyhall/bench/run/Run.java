@@ -40,6 +40,9 @@ public final class Run {
   private static final long CLOCK_MARGIN_MS = 5_000;
   private static final long TICK_NANOS = 50_000;
 
+  /** Over all shared workspaces and parts. A tick takes about 20 bytes of a part file. */
+  private static final long MAX_SHARED_TICKS = 1_500_000;
+
   /** The second that the API allows for freeing an expired hold, and half as much for clocks. */
   private static final long EXPIRY_SLACK_NANOS = 1_500_000_000;
 
@@ -101,15 +104,19 @@ public final class Run {
               zeroMs,
               new Audit(auditSettings));
       try (Generator generator = generator(plan)) {
-        new SetUp(plan, cluster, generator, out).run();
+        SetUp setUp = new SetUp(plan, cluster, generator, out);
+        setUp.run();
+        long lateMs = System.currentTimeMillis() - zeroMs;
+        // The others' clocks may be ahead of ours.
+        setUp.noteHistory(
+            given && lateMs > -options.clockErrorMs ? lateMs * 1_000_000 : -AuditSettings.NEVER);
         long earliestMs = System.currentTimeMillis() + LEAD_MS;
         if (!given && !RunPlan.needsFixedZero(workload)) {
           return load(plan, generator, earliestMs, script);
-        } else if (earliestMs <= zeroMs) {
+        } else if (given && lateMs >= workload.durationS() * 1_000) {
+          throw new IOException("set-up ended after the whole run that began at --start-at");
+        } else if (given || earliestMs <= zeroMs) {
           return load(plan, generator, zeroMs, script);
-        } else if (given) {
-          throw new IOException(
-              "set-up ended " + (earliestMs - zeroMs) + " ms too late for --start-at");
         }
         allowanceMs = (earliestMs - beganMs) * 3 / 2;
         out.println("set-up overran the start that its periods were anchored to; setting up again");
@@ -176,6 +183,12 @@ public final class Run {
     ProgressPrinter progress = new ProgressPrinter(plan, cluster, generator, out);
     plan.startsAt(zeroMs);
     generator.start(zeroMs);
+    double lateS = generator.now() / 1e9;
+    if (lateS > workload.warmupS()) {
+      eventLog.skip("part %s sent nothing until %.1f s, after the warm-up".formatted(part, lateS));
+    } else if (lateS > 0) {
+      eventLog.note("part " + part + " joins late", () -> {});
+    }
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     EventRunner runner = new EventRunner(plan, cluster, generator, eventLog);
     Future<?> events = threads.submit(() -> runner.runEvents(threads));
@@ -202,7 +215,8 @@ public final class Run {
     attempt(eventLog, reconciliation::readUsage);
     generator.close();
     out.println("auditing");
-    Audit.AuditResult verdict = plan.audit.finish(workload.seconds());
+    AuditSettings sharedSettings = auditSettings.withTick(sharedTickNanos(plan));
+    Audit.AuditResult verdict = plan.audit.finish(workload.seconds(), sharedSettings);
     PartResult.Setting setting =
         new PartResult.Setting(
             workload.name(),
@@ -214,7 +228,7 @@ public final class Run {
             zeroMs,
             part.of(),
             options.libraryResends,
-            auditSettings);
+            sharedSettings);
     return new PartResult(
         PartResult.FORMAT,
         setting,
@@ -228,6 +242,13 @@ public final class Run {
         eventLog.skipped,
         verdict.findings(),
         verdict.shared());
+  }
+
+  /** Finer ticks than the clocks' error show little more, and make the part files large. */
+  private long sharedTickNanos(RunPlan plan) {
+    double bySize =
+        workload.durationS() * 1e9 * plan.sharedWorkspaces() * part.of() / MAX_SHARED_TICKS;
+    return Math.max(TICK_NANOS, Math.max(auditSettings.clockErrorNanos() / 4, (long) bySize));
   }
 
   private NodeUsage usageAfterWarmup(Generator generator) throws IOException, InterruptedException {

@@ -77,8 +77,8 @@ public final class RunOptions {
         "--part needs --start-at and --cluster");
     long ahead = startAt - Instant.now().getEpochSecond();
     require(
-        startAt == 0 || (ahead > 0 && ahead < Run.LONGEST_SET_UP.toSeconds()),
-        "--start-at must lie within the next " + Run.LONGEST_SET_UP.toMinutes() + " minutes");
+        startAt == 0 || (Math.abs(ahead) < Run.LONGEST_SET_UP.toSeconds()),
+        "--start-at must lie within " + Run.LONGEST_SET_UP.toMinutes() + " minutes of now");
   }
 
   private static void require(boolean condition, String rule) {

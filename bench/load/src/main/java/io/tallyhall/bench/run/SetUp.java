@@ -13,7 +13,6 @@ import io.tallyhall.bench.load.Generator;
 import io.tallyhall.bench.load.Lane;
 import io.tallyhall.bench.load.UnmeasuredCall;
 import io.tallyhall.bench.plan.GroupPlan;
-import io.tallyhall.bench.plan.Part;
 import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.plan.Tenant;
 import io.tallyhall.bench.stats.Waits;
@@ -44,6 +43,7 @@ final class SetUp {
   private final TargetCluster cluster;
   private final Generator generator;
   private final PrintStream out;
+  private final long beganMs = System.currentTimeMillis();
   private final LongAdder historyCharged = new LongAdder();
 
   SetUp(RunPlan plan, TargetCluster cluster, Generator generator, PrintStream out) {
@@ -57,7 +57,8 @@ final class SetUp {
     putLimits();
     for (GroupPlan group : plan.groups) {
       if (group.group.shards() > 0) {
-        split(cluster, group, group.group.shards(), 0);
+        // Every part pins a shared workspace, or its history could split it first.
+        split(cluster, group, group.ours(), group.group.shards(), 0);
       }
     }
     generator.runForTenants(this::spend);
@@ -67,11 +68,38 @@ final class SetUp {
     generator.connect();
   }
 
-  /** A spread that the file fixes is pinned, so that only events change it. */
+  /**
+   * Tells the audit of this part's history, which other parts can count on from {@code heardAt}.
+   */
+  void noteHistory(long heardAt) {
+    generator.runForTenants(
+        (lane, group, tenant) -> {
+          Map<String, Long> history = new TreeMap<>();
+          group
+              .historyAmounts
+              .toMap()
+              .forEach((meter, amount) -> history.put(meter, amount * group.ownHistory(tenant)));
+          lane.recorder.spentBy(
+              tenant.audited,
+              Amounts.of(history),
+              beganMs,
+              tenant.sender == Tenant.Sender.ALL_PARTS ? heardAt : -AuditSettings.NEVER);
+          return Stream.of();
+        });
+  }
+
+  /** Splits the workspaces that this part keeps. */
   static void split(TargetCluster cluster, GroupPlan group, int ways, double stallS)
       throws IOException, InterruptedException {
+    split(cluster, group, group.tenants.stream().filter(group::keeps).toList(), ways, stallS);
+  }
+
+  /** A spread that the file fixes is pinned, so that only events change it. */
+  private static void split(
+      TargetCluster cluster, GroupPlan group, List<Tenant> tenants, int ways, double stallS)
+      throws IOException, InterruptedException {
     List<Callable<Boolean>> splits = new ArrayList<>();
-    for (Tenant tenant : group.tenants.stream().filter(group::keeps).toList()) {
+    for (Tenant tenant : tenants) {
       Map<String, Object> body =
           new HashMap<>(Map.of("workspace", tenant.workspace(), "ways", ways));
       if (group.group.shards() > 0) {
@@ -135,17 +163,15 @@ final class SetUp {
 
   private Stream<UnmeasuredCall> spend(Lane lane, GroupPlan group, Tenant tenant) {
     Map<String, Long> spent = new TreeMap<>();
-    Map<String, Long> history = new TreeMap<>();
     for (int i = 0; i < group.specs.size(); i++) {
       String meter = group.specs.get(i).meter();
-      history.put(meter, group.historyAmounts.get(meter) * tenant.history);
+
       if (tenant.spent[i] > 0) {
         spent.put(meter, tenant.spent[i]);
       }
     }
     if (group.keeps(tenant)) {
-      // Both fall in the period that is current now; the closing reads hold the cluster to that.
-      lane.recorder.spentBefore(tenant.audited, Amounts.of(history), System.currentTimeMillis());
+      // It falls in the period that is current now; the closing reads hold the cluster to that.
       lane.recorder.spentBefore(tenant.audited, Amounts.of(spent), System.currentTimeMillis());
     }
     if (spent.isEmpty()) {
@@ -180,7 +206,7 @@ final class SetUp {
             .iterator();
     private Map.@Nullable Entry<GroupPlan, Tenant> current;
     private long next;
-    private long step;
+
     private long end;
 
     HistoryCharges(Lane lane) {
@@ -191,10 +217,8 @@ final class SetUp {
     public boolean hasNext() {
       while (next >= end && workspaces.hasNext()) {
         current = workspaces.next();
-        Part part = current.getValue().sender == Tenant.Sender.ALL_PARTS ? plan.part : Part.WHOLE;
-        next = (long) lane.index * part.of() + part.number() - 1;
-        step = (long) generator.laneCount() * part.of();
-        end = current.getValue().history;
+        next = lane.index;
+        end = current.getKey().ownHistory(current.getValue());
       }
       return next < end;
     }
@@ -205,7 +229,7 @@ final class SetUp {
       Tenant tenant = current.getValue();
       Request charge =
           Decide.charge(tenant.workspace(), group.historyKey(tenant, next), group.historyAmounts);
-      next += step;
+      next += generator.laneCount();
       return UnmeasuredCall.expecting(
           Status.ALLOWED, charge, (_, _, _) -> historyCharged.increment());
     }

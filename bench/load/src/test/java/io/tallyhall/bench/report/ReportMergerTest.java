@@ -73,12 +73,26 @@ class ReportMergerTest {
   }
 
   @Test
+  void aPartWithAnotherStartIsCountedButItsSharedWorkspaceIsNotMixedIn() throws IOException {
+    ReportMerger merger = new ReportMerger(part(2, 60, SETTING.startedAt(1_000)));
+    merger.add(part(1, 101));
+    Report report = merger.report();
+    assertThat(report.skipped()).singleElement().asString().contains("[2] had another --start-at");
+    assertThat(report.audit().keys()).isEqualTo(2);
+    assertThat(report.audit().examples()).singleElement().asString().contains("101 of 100");
+  }
+
+  @Test
   void aPartGivenTwiceIsRefused() throws IOException {
     PartResult part = part(1, 60);
     assertThatThrownBy(() -> new ReportMerger(part).add(part)).hasMessage("part 1 is given twice");
   }
 
   private PartResult part(int number, long charged) throws IOException {
+    return part(number, charged, SETTING);
+  }
+
+  private PartResult part(int number, long charged, PartResult.Setting setting) throws IOException {
     Audit audit = new Audit(SETTINGS);
     AuditedWorkspace audited = audit.workspace("hot", "g", true);
     audited.put("tokens", LimitSpec.of("tokens", PeriodKind.LIFETIME), 100, 0).acknowledge(0);
@@ -94,7 +108,7 @@ class ReportMergerTest {
     Path file = folder.resolve("part" + number);
     new PartResult(
             PartResult.FORMAT,
-            SETTING,
+            setting,
             number,
             3,
             1,

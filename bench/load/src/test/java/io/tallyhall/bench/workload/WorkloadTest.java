@@ -68,6 +68,44 @@ class WorkloadTest {
   }
 
   @Test
+  void changesSelectByNameIndexOrAll() throws IOException {
+    Workload changed =
+        Workload.read(
+            WORKLOADS.resolve("hot-split.json"),
+            "groups.*.client.protocol=http_batch",
+            "groups.neighbours.rate=7",
+            "groups.0.client.hedge=null",
+            "events.+={\"at_s\": 1, \"do\": \"kill\", \"server\": \"any\"}");
+    assertThat(changed.groups())
+        .allMatch(group -> group.client().protocol() == Client.Protocol.HTTP_BATCH);
+    assertThat(changed.groups())
+        .extracting(group -> group.rate().peak())
+        .containsExactly(80_000.0, 7.0);
+    assertThat(changed.groups().getFirst().client().hedge()).isNull();
+    assertThat(changed.events()).hasSize(3).first().isEqualTo(new Event.Kill(1, "any"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          seed                                     | write PATH=VALUE
+          seed=                                    | the value is missing
+          groups.nobody.rate=1                     | the list has no nobody
+          groups.0.clinet.callers=1                | nothing there can have callers
+          groups.0.client.calers=1                 | calers: unknown field
+          groups.0.mix={                           | groups.0.mix: not JSON
+          events.+={"do":"kill","server":"any"}    | events[2]: at_s is missing
+          steps=[{"do":"expect","that":"spread"}]  | group goes with hot and spread
+          """)
+  void aMistakenChangeIsNamed(String change, String message) {
+    assertThatThrownBy(() -> Workload.read(WORKLOADS.resolve("hot-split.json"), change))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
   void ratesRampStepAndStayFlatBeyondTheEnds() throws IOException {
     RateCurve curve =
         StrictJson.MAPPER.readValue("[[2, 10], [4, 30], [4, 0], [6, 0], [6, 5]]", RateCurve.class);
