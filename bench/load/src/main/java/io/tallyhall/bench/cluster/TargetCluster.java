@@ -147,8 +147,8 @@ public final class TargetCluster implements AutoCloseable {
   }
 
   /** Every admin call may be repeated, so one that fails goes to another node. */
-  public void post(String path, Map<String, ?> body) throws IOException, InterruptedException {
-    var _ = onAnyNode(node -> admin.post(node, path, body));
+  public JsonNode post(String path, Map<String, ?> body) throws IOException, InterruptedException {
+    return StrictJson.MAPPER.readTree(onAnyNode(node -> admin.post(node, path, body)));
   }
 
   public void post(TargetNode server, String path, Map<String, ?> body)

@@ -51,7 +51,9 @@ abstract class LoadCall {
   final void start() {
     Lane lane = load.lane;
     stats.offered++;
-    stats.lag.record(lane.now() - startAt);
+    if (kind == CallKind.DECISIONS) {
+      stats.lag.record(lane.now() - startAt);
+    }
     lane.unfinished++;
     Client.Hedge hedge = load.client.hedge();
     if (hedge != null && lane.jitter.nextDouble() < hedge.share()) {

@@ -1,6 +1,7 @@
 package io.tallyhall.bench.report;
 
 import java.util.List;
+import java.util.Locale;
 
 /**
  * What each node used.
@@ -12,7 +13,18 @@ public record NodeUsage(List<Double> cpuS, List<Long> memoryBytes) {
   public static final NodeUsage NONE = new NodeUsage(List.of(), List.of());
 
   /** The median node and the largest; 0 where nothing was measured. */
-  public record Summary(double medianCores, double mostCores, long medianMib, long mostMib) {}
+  public record Summary(double medianCores, double mostCores, long medianMib, long mostMib) {
+    String describe() {
+      return String.format(
+              Locale.ROOT,
+              "a node used %.3f cores at the median, and at most %.3f",
+              medianCores,
+              mostCores)
+          + (mostMib == 0
+              ? ""
+              : String.format(Locale.ROOT, "; %,d MiB, and at most %,d", medianMib, mostMib));
+    }
+  }
 
   double totalCpuS() {
     return cpuS.stream().mapToDouble(Double::doubleValue).sum();

@@ -100,13 +100,7 @@ public record Report(
         cpuUsPerDecision,
         cpuUsPerCall,
         generator.lagP99Ms());
-    out.printf(
-        Locale.ROOT,
-        "the median node used %.2f cores and %,d MiB, the largest %.2f and %,d%n",
-        eachNode.medianCores(),
-        eachNode.medianMib(),
-        eachNode.mostCores(),
-        eachNode.mostMib());
+    out.println(eachNode.describe());
     audit.examples().forEach(violation -> out.println("VIOLATION " + violation));
     skipped.forEach(why -> out.println("SKIPPED " + why));
     out.println(verdict());

@@ -1,11 +1,13 @@
 package io.tallyhall.bench.run;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.bench.cluster.Poll;
 import io.tallyhall.bench.cluster.TargetCluster;
 import io.tallyhall.bench.cluster.TargetNode;
 import io.tallyhall.bench.workload.Event;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -80,16 +82,22 @@ public final class Faults {
 
   /** Kills two of the directory's replicas, having moved one so that no other range has both. */
   void killDirectory() throws IOException, InterruptedException {
-    TargetCluster.Range directory =
-        cluster.allRanges().stream().filter(it -> it.id() == 0).findFirst().orElseThrow();
-    TargetNode first = cluster.server(directory.leader());
+    TargetNode first =
+        cluster.server(cluster.get("/v1/admin/nodes").path("directory_leader").asText());
     TargetNode second = Shards.outsider(cluster, Set.of(first.name));
-    if (!directory.replicas().contains(second.name)) {
+    // No listing has the directory, but the answer to a move that changes nothing does.
+    Map<String, ?> stay =
+        Map.of("range", 0, "from", second.name, "to", first.name, "leader_only", true);
+    List<String> replicas =
+        cluster
+            .post("/v1/admin/move", stay)
+            .at("/ranges/0/replicas")
+            .valueStream()
+            .map(JsonNode::asText)
+            .toList();
+    if (!replicas.contains(second.name)) {
       String from =
-          directory.replicas().stream()
-              .filter(it -> !it.equals(first.name))
-              .findFirst()
-              .orElseThrow();
+          replicas.stream().filter(it -> !it.equals(first.name)).findFirst().orElseThrow();
       cluster.post("/v1/admin/move", Map.of("range", 0, "from", from, "to", second.name));
     }
     first.process().kill();

@@ -41,7 +41,7 @@ public final class Run {
   private static final long TICK_NANOS = 50_000;
 
   /** Over all shared workspaces and parts. A tick takes about 20 bytes of a part file. */
-  private static final long MAX_SHARED_TICKS = 1_500_000;
+  private static final long MAX_SHARED_TICKS = 1_000_000;
 
   /** The second that the API allows for freeing an expired hold, and half as much for clocks. */
   private static final long EXPIRY_SLACK_NANOS = 1_500_000_000;

@@ -71,7 +71,7 @@ final class Shards {
   /** A leader that shares no range but the directory with any of those nodes. */
   static TargetNode outsider(TargetCluster cluster, Set<String> nodes)
       throws IOException, InterruptedException {
-    List<Range> ranges = cluster.allRanges().stream().filter(it -> it.id() != 0).toList();
+    List<Range> ranges = cluster.allRanges();
     Set<String> near =
         ranges.stream()
             .map(Range::replicas)

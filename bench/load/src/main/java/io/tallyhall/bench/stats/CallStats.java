@@ -4,8 +4,8 @@ package io.tallyhall.bench.stats;
 public final class CallStats {
   public Waits waits = new Waits();
 
-  /** From intended start to first send: the generator's own share of the waits. */
-  public Waits lag = new Waits();
+  /** From intended start to first send: the generator's own share of first-time waits. */
+  public Waits lag = Waits.coarse();
 
   public long offered;
   public long attempts;

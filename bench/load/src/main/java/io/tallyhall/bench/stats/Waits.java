@@ -16,8 +16,21 @@ public final class Waits {
 
   record Encoded(byte[] micros, long undecided) {}
 
-  private final IntCountsHistogram micros = new IntCountsHistogram(DIGITS);
+  private final IntCountsHistogram micros;
   private long undecided;
+
+  public Waits() {
+    this(DIGITS);
+  }
+
+  private Waits(int digits) {
+    micros = new IntCountsHistogram(digits);
+  }
+
+  /** To within 7%, which takes an eighth of the room. */
+  static Waits coarse() {
+    return new Waits(1);
+  }
 
   public void record(long nanos) {
     micros.recordValue(Math.max(0, nanos) / 1_000);
