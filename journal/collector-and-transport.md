@@ -67,7 +67,7 @@ the rehearsal then ran out of time, so that was dropped. The defaults favour sho
 
 ## Transports
 
-Single charges over HTTP on 256 connections: `bench/http-load/run 256 1 4 URL...`.
+Single charges over HTTP on 256 connections: `bench/http-load/run 256 1 4 URL...`, a `wrk` script that is in commit `653d5a8`.
 
 | I/O threads a node | NIO | epoll | io_uring |
 |---|---|---|---|

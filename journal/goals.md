@@ -179,3 +179,16 @@ taskset -c 0-30 ./tallyhall bench workloads/peer-hot.json --scale 0.6 --rehearse
 
 The limit is that each of three nodes applies every decision on one thread. The files also begin at their full rate on one range, and near capacity the backlog
 of those first seconds does not drain. The [journal](peers.md#where-we-stand-and-why) has runs with a ramp, and the `baseline` commit.
+
+## A billion records in one store
+
+`./tallyhall keybench day --keys 1000000000 --cold`
+
+| | Measured | Target |
+|---|---|---|
+| Disk a record | 26.3 bytes | 28 |
+| Memory a record | 2.23 bytes | 2.5 |
+| Replay of an old key | p50 0.40 ms, p99 0.91 ms, max 7.7 ms | p99 5 ms |
+| Opening the store | 5.2 s | |
+| CPU for a new key, empty store | 0.44 to 0.47 µs, 0.2 of it on the decision thread | |
+| CPU for a new key, full store | 1.2 to 1.7 µs, 0.55 to 0.9 of it on the decision thread | 1.5 times empty: **missed**, at 2.5 to 3.6 |
