@@ -12,7 +12,13 @@ servers:
   - url: http://127.0.0.1:7400
     description: ./tallyhall dev, which asks for no token
 security: [{ bearer: [] }, {}]
-tags: [{ name: decisions }, { name: limits }, { name: admin }, { name: health }]
+tags:
+  - name: decisions
+  - name: limits
+  - name: admin
+  - name: backup
+    description: What `tallyhall backup` and `restore` ask of one particular node, with the admin scope. Use the commands.
+  - name: health
 
 paths:
   /v1/charge:
@@ -400,6 +406,104 @@ paths:
       requestBody:
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/Remove" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/inventory:
+    post:
+      operationId: backupInventory
+      tags: [backup]
+      summary: This node's replicas and settings
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BackupInventoryCall" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/BackupInventory" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/barrier:
+    post:
+      operationId: backupBarrier
+      tags: [backup]
+      summary: An index with all that the range led here has acknowledged
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BackupBarrierCall" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/BackupBarrier" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/open:
+    post:
+      operationId: backupOpen
+      tags: [backup]
+      summary: Freeze a replica's image and records
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BackupOpenCall" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/BackupOpened" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/read:
+    post:
+      operationId: backupRead
+      tags: [backup]
+      summary: The next page of an export, or the last one again
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BackupReadCall" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/BackupPage" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/close:
+    post:
+      operationId: backupClose
+      tags: [backup]
+      summary: Let an export go
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BackupCloseCall" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/restore:
+    post:
+      operationId: backupRestore
+      tags: [backup]
+      summary: Log one step of a restore in the range led here
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BackupRestoreCall" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/RestoreStep" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/token:
+    post:
+      operationId: backupToken
+      tags: [backup]
+      summary: Put back a token, unless one has its name
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BackupTokenCall" } } }
       responses:
         "200":
           description: OK
@@ -1182,6 +1286,124 @@ components:
         status: { enum: [ok] }
         name: { $ref: "#/components/schemas/Name" }
         token: { type: string }
+    Long: { type: integer, format: int64 }
+    Base64: { type: string, contentEncoding: base64 }
+    RawPosition:
+      type: object
+      additionalProperties: false
+      required: [workspace, key_high, key_low]
+      properties:
+        workspace: { $ref: "#/components/schemas/Long" }
+        key_high: { $ref: "#/components/schemas/Long" }
+        key_low: { $ref: "#/components/schemas/Long" }
+    RawBounds:
+      type: object
+      additionalProperties: false
+      required: [first, last]
+      properties:
+        first: { $ref: "#/components/schemas/RawPosition" }
+        last: { $ref: "#/components/schemas/RawPosition" }
+    BackupInventoryCall:
+      type: object
+      additionalProperties: false
+      properties: {}
+    BackupBarrierCall:
+      type: object
+      additionalProperties: false
+      required: [position]
+      properties:
+        position: { $ref: "#/components/schemas/RawPosition" }
+    BackupOpenCall:
+      type: object
+      additionalProperties: false
+      required: [export, range, bounds, index, since_ms, salvage]
+      properties:
+        export: { $ref: "#/components/schemas/Long" }
+        range: { $ref: "#/components/schemas/Long" }
+        bounds: { $ref: "#/components/schemas/RawBounds" }
+        index: { $ref: "#/components/schemas/Long" }
+        since_ms: { $ref: "#/components/schemas/Long" }
+        salvage: { type: boolean }
+    BackupReadCall:
+      type: object
+      additionalProperties: false
+      required: [export, page]
+      properties:
+        export: { $ref: "#/components/schemas/Long" }
+        page: { $ref: "#/components/schemas/Long" }
+    BackupCloseCall:
+      type: object
+      additionalProperties: false
+      required: [export]
+      properties:
+        export: { $ref: "#/components/schemas/Long" }
+    BackupRestoreCall:
+      type: object
+      additionalProperties: false
+      required: [command]
+      properties:
+        command: { $ref: "#/components/schemas/Base64" }
+    BackupTokenCall:
+      type: object
+      additionalProperties: false
+      required: [name, stored]
+      properties:
+        name: { $ref: "#/components/schemas/Name" }
+        stored: { type: string }
+    BackupReplica:
+      type: object
+      additionalProperties: false
+      required: [range, bounds, leads, last_term, last_index]
+      properties:
+        range: { $ref: "#/components/schemas/Long" }
+        bounds: { $ref: "#/components/schemas/RawBounds" }
+        leads: { type: boolean }
+        last_term: { $ref: "#/components/schemas/Long" }
+        last_index: { $ref: "#/components/schemas/Long" }
+    BackupInventory:
+      type: object
+      additionalProperties: false
+      required: [status, cluster, time_ms, retention_ms, settings_version, settings, replicas]
+      properties:
+        status: { enum: [ok] }
+        cluster: { $ref: "#/components/schemas/Long" }
+        time_ms: { $ref: "#/components/schemas/Long" }
+        retention_ms: { $ref: "#/components/schemas/Long" }
+        settings_version: { $ref: "#/components/schemas/Long" }
+        settings: { type: object, additionalProperties: { type: string } }
+        replicas: { type: array, items: { $ref: "#/components/schemas/BackupReplica" } }
+    BackupBarrier:
+      type: object
+      additionalProperties: false
+      required: [status, range, index]
+      properties:
+        status: { enum: [ok] }
+        range: { $ref: "#/components/schemas/Long" }
+        index: { $ref: "#/components/schemas/Long" }
+    BackupOpened:
+      type: object
+      additionalProperties: false
+      required: [status, bounds, time_ms]
+      properties:
+        status: { enum: [ok] }
+        bounds: { $ref: "#/components/schemas/RawBounds" }
+        time_ms: { $ref: "#/components/schemas/Long" }
+    BackupPage:
+      type: object
+      additionalProperties: false
+      required: [status, image, records, last]
+      properties:
+        status: { enum: [ok] }
+        image: { type: array, items: { $ref: "#/components/schemas/Base64" } }
+        records: { type: array, items: { $ref: "#/components/schemas/Base64" } }
+        last: { type: boolean }
+    RestoreStep:
+      type: object
+      additionalProperties: false
+      required: [status, finished]
+      properties:
+        status: { enum: [ok] }
+        finished: { type: boolean }
     Done:
       type: object
       additionalProperties: false

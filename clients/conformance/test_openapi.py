@@ -58,6 +58,7 @@ def test_every_operation_answers_as_described(cluster: Cluster, workspace: str) 
     visit_limits(tour)
     visit_decisions(tour)
     visit_admin(tour)
+    visit_backup(tour)
     assert cluster.http.get("/metrics").headers["content-type"].startswith("text/plain")
     assert tour.visited | {"metrics"} == OPERATIONS.keys()
 
@@ -117,6 +118,19 @@ def visit_admin(tour: Tour) -> None:
     tour.call("createToken", "ok", {"name": "daily", "scopes": ["read"], "workspace": "w"})
     tour.call("listTokens", "ok")
     tour.call("revokeToken", "ok")
+
+
+def visit_backup(tour: Tour) -> None:
+    replicas = tour.call("backupInventory", "ok", {})["replicas"]
+    follower = next(each for each in replicas if not each["leads"])
+    bounds = follower["bounds"]
+    tour.call("backupBarrier", "moving", {"position": bounds["first"]})
+    replica = {"range": follower["range"], "bounds": bounds, "index": 0, "since_ms": 0}
+    tour.call("backupOpen", "ok", replica | {"export": 1, "salvage": False})
+    assert tour.call("backupRead", "ok", {"export": 1, "page": 0})["image"]
+    tour.call("backupClose", "ok", {"export": 1})
+    tour.call("backupRestore", "invalid", {"command": ""})
+    tour.call("backupToken", "invalid", {"name": "daily", "stored": "1"})
 
 
 @pytest.mark.parametrize(

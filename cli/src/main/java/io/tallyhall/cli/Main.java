@@ -3,6 +3,7 @@ package io.tallyhall.cli;
 import io.tallyhall.bench.BenchCommand;
 import io.tallyhall.bench.ChaosCommand;
 import io.tallyhall.bench.DemoCommand;
+import io.tallyhall.cli.remote.BackupCommands;
 import io.tallyhall.cli.remote.ClusterCommands;
 import io.tallyhall.cli.remote.ExportCommand;
 import io.tallyhall.cli.remote.KeyCommands;
@@ -49,6 +50,8 @@ import picocli.CommandLine.ScopeType;
       ClusterCommands.Drain.class,
       ClusterCommands.Remove.class,
       ClusterCommands.Vouch.class,
+      BackupCommands.TakeBackup.class,
+      BackupCommands.RestoreBackup.class,
       TokensCommand.class,
       DemoCommand.class,
       BenchCommand.class,

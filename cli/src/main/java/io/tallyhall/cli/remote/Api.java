@@ -45,6 +45,10 @@ final class Api {
     this.endpoints = endpoints;
   }
 
+  Endpoints endpoints() {
+    return endpoints;
+  }
+
   static ObjectNode body() {
     return JSON.createObjectNode();
   }
@@ -136,7 +140,7 @@ final class Api {
     }
   }
 
-  private static IOException interrupted(InterruptedException cause) {
+  static IOException interrupted(InterruptedException cause) {
     Thread.currentThread().interrupt();
     return new IOException("interrupted", cause);
   }

@@ -52,33 +52,46 @@ final class Bulk {
   /** The first failure stops the rest, and is thrown once the calls under way have ended. */
   static <T> void forEach(List<T> items, String noun, PrintWriter progress, Step<T> step)
       throws IOException {
-    AtomicInteger next = new AtomicInteger();
     AtomicInteger done = new AtomicInteger();
+    Supplier<String> count =
+        () -> TextTable.grouped(done.get()) + " of " + TextTable.grouped(items.size()) + " " + noun;
+    try (var ticker = Executors.newSingleThreadScheduledExecutor()) {
+      var _ =
+          ticker.scheduleAtFixedRate(() -> progress.println(count.get()), 1, 1, TimeUnit.SECONDS);
+      forEach(
+          items,
+          CALLS_AT_ONCE,
+          item -> {
+            step.run(item);
+            done.incrementAndGet();
+          });
+    } catch (IOException e) {
+      throw new IOException("stopped after " + count.get() + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** The same without progress, and with that many at a time. */
+  static <T> void forEach(List<T> items, int atOnce, Step<T> step) throws IOException {
+    AtomicInteger next = new AtomicInteger();
     AtomicReference<Exception> failure = new AtomicReference<>();
     Runnable worker =
         () -> {
           try {
             for (int i; failure.get() == null && (i = next.getAndIncrement()) < items.size(); ) {
               step.run(items.get(i));
-              done.incrementAndGet();
             }
           } catch (IOException | RuntimeException e) {
             failure.compareAndSet(null, e);
           }
         };
-    Supplier<String> count =
-        () -> TextTable.grouped(done.get()) + " of " + TextTable.grouped(items.size()) + " " + noun;
-    try (var ticker = Executors.newSingleThreadScheduledExecutor();
-        ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor()) {
-      var _ =
-          ticker.scheduleAtFixedRate(() -> progress.println(count.get()), 1, 1, TimeUnit.SECONDS);
-      for (int i = 0; i < CALLS_AT_ONCE; i++) {
+    try (ExecutorService workers = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < atOnce; i++) {
         workers.execute(worker);
       }
     }
     Exception first = failure.get();
     if (first != null) {
-      throw new IOException("stopped after " + count.get() + ": " + first.getMessage(), first);
+      throw first instanceof IOException known ? known : new IOException(first.getMessage(), first);
     }
   }
 }

@@ -8,6 +8,7 @@ import io.tallyhall.cluster.clock.MajorityClock;
 import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
+import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.JoinService;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.messaging.RangeMessageRouter;
@@ -45,6 +46,12 @@ public final class Cluster implements ReplicaListener {
     this.base = new BaseServices(environment, file.content().self(), file.content().settings());
     this.joinService =
         new JoinService(environment, settings.bootstrap(), base.transport, base.rpc, file);
+  }
+
+  /** The same on all members; 0 until this node has joined. */
+  public long id() {
+    JoinResponse joined = file.content().admission();
+    return joined == null ? 0 : joined.cluster();
   }
 
   public long selfId() {

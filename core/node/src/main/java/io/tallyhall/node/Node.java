@@ -8,6 +8,9 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryState;
 import io.tallyhall.cluster.load.Load;
+import io.tallyhall.node.backup.BackupReply;
+import io.tallyhall.node.backup.BackupRequest;
+import io.tallyhall.node.backup.BackupService;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.range.RangeService;
@@ -31,6 +34,7 @@ public final class Node {
   private final RecordStore records;
   private final RangeService ranges;
   private final ReplicaHost host;
+  private final BackupService backups;
 
   private Node(NodeSettings settings, Environment environment, Tuning tuning) throws IOException {
     cluster = new Cluster(settings.forCluster(tuning.placement()), environment);
@@ -56,6 +60,7 @@ public final class Node {
             tuning.replication(),
             cluster.pastRuns());
     ranges.start(host.memory(), tuning.expiringAtOnce());
+    backups = new BackupService(environment, cluster, host, ranges, records);
     host.listen(
         new ReplicaListener() {
           @Override
@@ -120,6 +125,11 @@ public final class Node {
   /** Replies exactly once, within a few minutes at most. */
   public void admin(AdminRequest request, Consumer<AdminReply> reply) {
     cluster.admin(request, reply);
+  }
+
+  /** Replies exactly once. */
+  public void backup(BackupRequest request, Consumer<BackupReply> reply) {
+    backups.handle(request, reply);
   }
 
   /** Gives the cluster's settings as soon as they are known, and after every change. */

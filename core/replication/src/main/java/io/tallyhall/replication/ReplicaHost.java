@@ -1,9 +1,12 @@
 package io.tallyhall.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.VouchOutcome;
@@ -201,6 +204,21 @@ public final class ReplicaHost {
     LocalReplica replica = replicas.get(group);
     AppliedState state = replica == null ? null : replica.state();
     return state == null ? null : state.machine();
+  }
+
+  /** Only for a group that has a replica here. */
+  public ReplicaProgress progress(long group) {
+    Raft raft = requireNonNull(replicas.get(group)).raft();
+    List<Entry> tail = raft.entriesAfter(raft.applied().index());
+    return new ReplicaProgress(
+        raft.applied().index(),
+        tail.isEmpty() ? raft.applied().term() : tail.getLast().term(),
+        raft.lastIndex(),
+        tail.stream()
+            .takeWhile(entry -> entry.kind() != AppliedState.SPLIT)
+            .filter(entry -> entry.kind() == AppliedState.COMMAND)
+            .map(Entry::command)
+            .toList());
   }
 
   public StateMemory memory() {

@@ -63,8 +63,13 @@ public final class PieceFile {
     if (!disk.list().contains(name)) {
       return Optional.empty();
     }
+    return Optional.of(readExisting(disk, name));
+  }
+
+  /** As {@link #read}, for a file that is known to be there. It changes nothing on the disk. */
+  public static List<byte[]> readExisting(Disk disk, String name) throws IOException {
     try (Disk.File file = disk.open(name)) {
-      return Optional.of(new Reader(file, name).readAll());
+      return new Reader(file, name).readAll();
     }
   }
 

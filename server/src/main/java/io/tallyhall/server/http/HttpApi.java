@@ -30,6 +30,7 @@ public final class HttpApi {
     DecisionEndpoints.addTo(routes);
     WorkspaceEndpoints.addTo(routes);
     AdminEndpoints.addTo(routes, node);
+    BackupEndpoints.addTo(routes, node);
     TokenEndpoints.addTo(routes, node, tokens);
     ProbeEndpoints.addTo(routes, node, metrics);
     ConsoleEndpoints.addTo(routes);

@@ -47,6 +47,7 @@ final class TokenEndpoints {
     routes.add("POST /v1/admin/tokens", admin, endpoints::make);
     routes.add("GET /v1/admin/tokens", admin, endpoints::list);
     routes.add("DELETE /v1/admin/tokens/{name}", admin, endpoints::revoke);
+    routes.add("POST /v1/admin/backup/token", admin, endpoints::restore);
   }
 
   private void make(HttpCall call) {
@@ -64,6 +65,19 @@ final class TokenEndpoints {
       String secret = StoredToken.newSecret();
       String value = new StoredToken(name, StoredToken.hash(secret), access).settingValue();
       store(call, name, value, new Made(name, secret));
+    }
+  }
+
+  /** Keeps a token of that name, which may be the one that the restore itself is using. */
+  private void restore(HttpCall call) {
+    JsonFields body = call.body().only("name", "stored");
+    String name = body.text("name");
+    Rules.checkName("name", name);
+    StoredToken.check(body.text("stored"));
+    if (exists(name)) {
+      call.reply(Responses.ok(Map.of("message", "kept the token named " + name)));
+    } else {
+      store(call, name, body.text("stored"), Map.of("message", "restored " + name));
     }
   }
 

@@ -15,27 +15,46 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A data folder, locked against a second process for as long as this is open. */
 public final class FolderDisk implements Disk, Closeable {
   private static final String LOCK_FILE = ".lock";
 
   private final Path folder;
-  private final FileChannel lock;
+  private final @Nullable FileChannel lock;
   private final FileStore store;
 
   public FolderDisk(Path path) throws IOException {
+    this(path, lock(path.toAbsolutePath().normalize()));
+  }
+
+  private FolderDisk(Path path, @Nullable FileChannel lock) throws IOException {
     folder = path.toAbsolutePath().normalize();
-    createDurably(folder);
     store = Files.getFileStore(folder);
-    lock =
+    this.lock = lock;
+  }
+
+  /** An existing folder whose files are opened only for reading. It takes no lock. */
+  public static FolderDisk readOnly(Path path) throws IOException {
+    if (!Files.isDirectory(path)) {
+      throw new IOException(path + " is not a folder");
+    }
+    return new FolderDisk(path, null);
+  }
+
+  private static FileChannel lock(Path folder) throws IOException {
+    createDurably(folder);
+    FileChannel lock =
         FileChannel.open(
             folder.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lock.tryLock() == null) {
       lock.close();
       throw new IOException("another process is using " + folder);
     }
+    return lock;
   }
 
   @Override
@@ -45,9 +64,12 @@ public final class FolderDisk implements Disk, Closeable {
           name,
           FileChannel.open(
               folder.resolve(name),
-              StandardOpenOption.CREATE,
-              StandardOpenOption.READ,
-              StandardOpenOption.WRITE));
+              lock == null
+                  ? Set.of(StandardOpenOption.READ)
+                  : Set.of(
+                      StandardOpenOption.CREATE,
+                      StandardOpenOption.READ,
+                      StandardOpenOption.WRITE)));
     } catch (IOException e) {
       throw explain(name, e);
     }
@@ -94,7 +116,9 @@ public final class FolderDisk implements Disk, Closeable {
 
   @Override
   public void close() throws IOException {
-    lock.close();
+    if (lock != null) {
+      lock.close();
+    }
   }
 
   /** A power cut must not take the folder itself, with everything that was synced inside it. */

@@ -4,6 +4,8 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeStats;
+import io.tallyhall.node.backup.BackupReply;
+import io.tallyhall.node.backup.BackupRequest;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -48,6 +50,11 @@ public final class RunningNode {
   public void admin(AdminRequest request, Executor replyOn, Consumer<AdminReply> reply) {
     thread.execute(
         () -> node.admin(request, result -> replyOn.execute(() -> reply.accept(result))));
+  }
+
+  public void backup(BackupRequest request, Executor replyOn, Consumer<BackupReply> reply) {
+    thread.execute(
+        () -> node.backup(request, result -> replyOn.execute(() -> reply.accept(result))));
   }
 
   public void readState(Executor replyOn, Consumer<State> reply) {

@@ -1,5 +1,6 @@
 package io.tallyhall.server.security;
 
+import io.tallyhall.api.InvalidRequestException;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -10,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -47,6 +49,22 @@ public record StoredToken(String name, String hash, Access.Granted access) {
     String scopes = access.scopes().stream().map(Scope::name).collect(Collectors.joining(","));
     return String.join(
         "\n", FORMAT, hash, scopes, Objects.requireNonNullElse(access.workspace(), ""));
+  }
+
+  /** Throws {@link InvalidRequestException} unless every node can read this setting's value. */
+  public static void check(String settingValue) {
+    try {
+      allIn(Map.of(KEY_PREFIX, settingValue));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+      throw new InvalidRequestException("stored must be a token as a backup has it");
+    }
+  }
+
+  /** The values of the tokens among {@code settings}. */
+  public static Map<String, String> valuesByName(Map<String, String> settings) {
+    Map<String, String> values = new TreeMap<>();
+    allIn(settings).forEach(token -> values.put(token.name(), token.settingValue()));
+    return values;
   }
 
   /** The tokens among {@code settings}. One of a later format grants nothing on this node. */

@@ -1,0 +1,66 @@
+package io.tallyhall.cli.backup;
+
+import io.tallyhall.api.Bounds;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a backup is made of. A file that it does not name is no part of it.
+ *
+ * @param id random, and new with every backup into the folder
+ * @param beganAtMs all that was acknowledged before this is in the parts that are {@code WHOLE}
+ * @param parts tile the keyspace, in order
+ * @param tokens by name, as the cluster stores them
+ */
+record BackupManifest(
+    int format,
+    long id,
+    long cluster,
+    long beganAtMs,
+    List<Part> parts,
+    List<RecordsFile> records,
+    Map<String, String> tokens) {
+  static final int FORMAT = 1;
+
+  /** Where a part came from. */
+  enum Source {
+    /** A range with a majority. */
+    WHOLE,
+    /** The best replica of a range without one. */
+    SURVIVOR,
+    /** The backup that was in the folder, which is newer than any replica that answered. */
+    EARLIER_BACKUP,
+    /** Nowhere. */
+    LOST
+  }
+
+  /**
+   * The state of some positions.
+   *
+   * @param timeMs of the last entry that it has
+   * @param image null if it is lost
+   */
+  record Part(Bounds bounds, Source source, long timeMs, @Nullable Image image) {}
+
+  /** Its {@code bounds} may be wider than those of the part that uses it. */
+  record Image(String file, Bounds bounds) {}
+
+  /** No record in it ended after {@code throughMs}. */
+  record RecordsFile(String file, long throughMs, long bytes) {}
+
+  List<String> files() {
+    Stream<String> images =
+        parts.stream().flatMap(part -> Stream.ofNullable(part.image())).map(Image::file);
+    return Stream.concat(images.distinct(), records.stream().map(RecordsFile::file)).toList();
+  }
+
+  List<Part> salvagedParts() {
+    return parts.stream().filter(part -> part.source() != Source.WHOLE).toList();
+  }
+
+  long newestMs() {
+    return parts.stream().mapToLong(Part::timeMs).max().orElseThrow();
+  }
+}

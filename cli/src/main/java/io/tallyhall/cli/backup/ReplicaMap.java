@@ -1,0 +1,152 @@
+package io.tallyhall.cli.backup;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.node.backup.BackupReply;
+import io.tallyhall.node.backup.BackupRequest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Where the replicas are, by the nodes' own word, which needs no directory. Thread-safe. */
+final class ReplicaMap {
+  record Replica(String node, BackupReply.ReplicaInfo info) {}
+
+  /** One try of a step; they count from 0. */
+  interface Attempt<T> {
+    T run(int number) throws IOException;
+  }
+
+  private static final long FIRST_PAUSE_MS = 10;
+  private static final long LONGEST_PAUSE_MS = 500;
+
+  /** Nodes are listed, and silent ones asked, again after this long. */
+  private static final long RELIST_MS = 10_000;
+
+  private final ClusterAccess cluster;
+  private final Map<String, BackupReply.Inventory> inventories = new TreeMap<>();
+  private final TreeMap<Position, List<Replica>> byFirst = new TreeMap<>();
+  private final Set<String> silent = new TreeSet<>();
+  private long listedMs;
+  private long clusterId;
+
+  ReplicaMap(ClusterAccess cluster) throws IOException {
+    this.cluster = cluster;
+    ask(cluster.nodes());
+    listedMs = cluster.millis();
+  }
+
+  /** Of the node with the newest settings. */
+  synchronized BackupReply.Inventory overview() {
+    return Collections.max(
+        inventories.values(), Comparator.comparingLong(BackupReply.Inventory::settingsVersion));
+  }
+
+  synchronized int ranges() {
+    return byFirst.size();
+  }
+
+  synchronized List<String> silentNodes() {
+    return List.copyOf(silent);
+  }
+
+  /**
+   * The replicas with that position, of the range that was split off last. Those of its ancestors
+   * are behind, since they have not applied the split.
+   */
+  synchronized List<Replica> replicasAt(Position position) {
+    for (List<Replica> replicas : byFirst.headMap(position, true).descendingMap().values()) {
+      List<Replica> covering =
+          replicas.stream().filter(each -> each.info().bounds().contains(position)).toList();
+      if (!covering.isEmpty()) {
+        return covering;
+      }
+    }
+    return List.of();
+  }
+
+  /** A deposed leader may still claim to lead, under an older term. */
+  Optional<Replica> findLeader(Position position) {
+    return replicasAt(position).stream()
+        .filter(replica -> replica.info().leads())
+        .max(Comparator.comparingLong(replica -> replica.info().lastTerm()));
+  }
+
+  Replica leader(Position position) throws ClusterAccess.Unavailable {
+    return findLeader(position)
+        .orElseThrow(() -> new ClusterAccess.Unavailable("a range has no leader"));
+  }
+
+  /** From that position to just before the next range that any node has. */
+  synchronized Bounds untilNextRange(Position position) {
+    Position next = byFirst.higherKey(position);
+    return new Bounds(position, next == null ? Position.MAX : next.previous());
+  }
+
+  /** Tries until the timeout, and asks the nodes for their replicas again between tries. */
+  <T> T retrying(Attempt<T> attempt) throws IOException {
+    long deadlineMs = Long.MAX_VALUE;
+    for (int number = 0; ; number++) {
+      try {
+        return attempt.run(number);
+      } catch (ClusterAccess.Unavailable e) {
+        // From the first failure, since a try may have worked for long.
+        deadlineMs = Math.min(deadlineMs, cluster.millis() + cluster.timeout().toMillis());
+        if (cluster.millis() >= deadlineMs) {
+          throw e;
+        }
+        cluster.pause(Math.min(LONGEST_PAUSE_MS, FIRST_PAUSE_MS << Math.min(number, 10)));
+        refresh();
+      }
+    }
+  }
+
+  private synchronized void refresh() throws IOException {
+    Set<String> nodes = new TreeSet<>(inventories.keySet());
+    boolean relist = cluster.millis() - listedMs >= RELIST_MS;
+    if (relist) {
+      nodes.addAll(cluster.nodes());
+    }
+    ask(nodes);
+    listedMs = relist ? cluster.millis() : listedMs;
+  }
+
+  private void ask(Collection<String> nodes) throws IOException {
+    String problem = "the cluster lists no node";
+    inventories.clear();
+    byFirst.clear();
+    for (String node : nodes) {
+      try {
+        add(node, cluster.call(node, new BackupRequest.Inventory(), BackupReply.Inventory.class));
+      } catch (ClusterAccess.Unavailable e) {
+        silent.add(node);
+        problem = String.valueOf(e.getMessage());
+      }
+    }
+    if (inventories.isEmpty()) {
+      throw new IOException("no node answers at its own http address: " + problem);
+    }
+  }
+
+  private void add(String node, BackupReply.Inventory inventory) throws IOException {
+    if (clusterId != 0 && inventory.cluster() != clusterId) {
+      throw new IOException("the address of " + node + " leads to another cluster");
+    }
+    clusterId = inventory.cluster();
+    silent.remove(node);
+    inventories.put(node, inventory);
+    for (BackupReply.ReplicaInfo info : inventory.replicas()) {
+      byFirst
+          .computeIfAbsent(info.bounds().first(), _ -> new ArrayList<>())
+          .add(new Replica(node, info));
+    }
+  }
+}

@@ -1,0 +1,122 @@
+package io.tallyhall.cli.remote;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.cli.backup.Backup;
+import io.tallyhall.cli.backup.ClusterAccess;
+import io.tallyhall.cli.backup.Restore;
+import io.tallyhall.server.runtime.FolderDisk;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Backing a cluster up, and restoring it. Each may safely be interrupted and run again. */
+public final class BackupCommands {
+  private BackupCommands() {}
+
+  @Command(
+      name = "backup",
+      description = "Copies a running cluster into a folder, adding to the backup there.")
+  public static final class TakeBackup extends RemoteCommand {
+    @Parameters(
+        paramLabel = "DIR",
+        description = "Empty, or with an earlier backup of this cluster.")
+    private @Nullable Path folder;
+
+    @Option(
+        names = "--mb-per-s",
+        paramLabel = "N",
+        description = "How fast the nodes are read, in all (${DEFAULT-VALUE}).")
+    private int megabytesPerSecond = 32;
+
+    @Option(
+        names = "--salvage",
+        description =
+            "Take each range that has lost its majority from its best surviving replica, which may lack the last decisions.")
+    private boolean salvage;
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      if (megabytesPerSecond < 1) {
+        throw new IllegalArgumentException("--mb-per-s must be 1 or more");
+      }
+      var options = new Backup.Options(megabytesPerSecond * 1_000_000L, salvage);
+      try (FolderDisk disk = new FolderDisk(requireNonNull(folder))) {
+        return ok(
+            Backup.take(
+                new HttpClusterAccess(api), disk, options, new SplittableRandom(), err()::println));
+      }
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      JsonNode backup = answer.path("backup");
+      out.printf(
+          "backed up %s ranges as of %s; copied %s bytes%n",
+          backup.path("ranges"),
+          backup.path("complete_until").asText(),
+          TextTable.grouped(answer.path("copied_bytes").asLong()));
+      if (!answer.path("silent_nodes").isEmpty()) {
+        out.println("did not answer: " + TextTable.text(answer.path("silent_nodes")));
+      }
+      showSalvaged(backup, out);
+    }
+  }
+
+  @Command(name = "restore", description = "Loads a backup into a new cluster of any size.")
+  public static final class RestoreBackup extends RemoteCommand {
+    @Parameters(paramLabel = "DIR", description = "Holds the backup, and is only read.")
+    private @Nullable Path folder;
+
+    @Option(names = "--check", description = "Only check the backup's files; needs no cluster.")
+    private boolean check;
+
+    @Override
+    JsonNode ask(Api api) throws IOException {
+      ClusterAccess cluster = new HttpClusterAccess(api);
+      try (FolderDisk disk = FolderDisk.readOnly(requireNonNull(folder))) {
+        return ok(
+            check
+                ? Map.of("backup", Restore.check(cluster, disk, err()::println))
+                : Restore.run(cluster, disk, err()::println));
+      }
+    }
+
+    @Override
+    void show(JsonNode answer, PrintWriter out) {
+      JsonNode backup = answer.path("backup");
+      String until = backup.path("complete_until").asText();
+      out.println(
+          check
+              ? "the backup as of " + until + " is sound"
+              : "restored; what was decided after " + until + " may be lost");
+      if (answer.path("ended_holds").asInt() > 0) {
+        out.println(
+            answer.path("ended_holds") + " holds no longer fitted their limits, and have expired");
+      }
+      showSalvaged(backup, out);
+    }
+  }
+
+  private static JsonNode ok(Object result) {
+    return Api.body()
+        .put("status", "ok")
+        .setAll(HttpClusterAccess.JSON.<ObjectNode>valueToTree(result));
+  }
+
+  private static void showSalvaged(JsonNode backup, PrintWriter out) {
+    if (!backup.path("salvaged").isEmpty()) {
+      out.println(
+          "These positions had no majority, and may lack decisions after their last entry:");
+      TextTable.print(out, backup.path("salvaged"), "source", "last_entry", "first", "last");
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.tallyhall.cli.remote;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.api.Status;
+import io.tallyhall.cli.backup.ClusterAccess;
+import io.tallyhall.node.backup.BackupReply;
+import io.tallyhall.node.backup.BackupRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** Reaches each node at the HTTP address that it advertises, with the scheme of {@code --url}. */
+final class HttpClusterAccess implements ClusterAccess {
+  static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .build();
+
+  private static final int TASKS_AT_ONCE = 4;
+
+  /** For the calls that a healthy node answers at once. */
+  private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Api api;
+  private final Endpoints endpoints;
+  private final String scheme;
+  private final Map<String, String> urls = new ConcurrentHashMap<>();
+
+  HttpClusterAccess(Api api) {
+    this.api = api;
+    endpoints = api.endpoints();
+    scheme = endpoints.bestFirst().getFirst().split("://", 2)[0];
+  }
+
+  /** While the directory is down a node lists only its own peers, so each is asked for more. */
+  @Override
+  public List<String> nodes() throws IOException {
+    if (!note(api.get("/v1/admin/nodes"))) {
+      Set<String> asked = new HashSet<>();
+      Queue<String> unasked = new ArrayDeque<>(endpoints.bestFirst());
+      do {
+        String url = unasked.poll();
+        if (url != null && asked.add(url)) {
+          try {
+            note(
+                send(
+                    url,
+                    url,
+                    new Call(Call.Kind.READ, "GET", "/v1/admin/nodes", Map.of(), null),
+                    SHORT_TIMEOUT));
+          } catch (Unavailable _) {
+            // It is reported as silent once it is asked for its replicas.
+          }
+        }
+        if (unasked.isEmpty()) {
+          urls.values().stream().filter(known -> !asked.contains(known)).forEach(unasked::add);
+        }
+      } while (!unasked.isEmpty());
+    }
+    return List.copyOf(urls.keySet());
+  }
+
+  @Override
+  public <R extends BackupReply> R call(String node, BackupRequest request, Class<R> reply)
+      throws IOException {
+    String path = "/v1/admin/backup/" + request.getClass().getSimpleName().toLowerCase(Locale.ROOT);
+    ObjectNode body = Api.body();
+    body.setAll(JSON.<ObjectNode>valueToTree(request));
+    boolean slow = request instanceof BackupRequest.Open || request instanceof BackupRequest.Read;
+    Call call = new Call(Call.Kind.CHANGE, "POST", path, Map.of(), body);
+    return JSON.treeToValue(
+        send(node, requireNonNull(urls.get(node)), call, slow ? timeout() : SHORT_TIMEOUT), reply);
+  }
+
+  @Override
+  public void restoreToken(String name, String stored) throws IOException {
+    api.send(
+        "POST", "/v1/admin/backup/token", Api.body().put("name", name).put("stored", stored), true);
+  }
+
+  @Override
+  public <T> void forEach(List<T> items, Task<T> task) throws IOException {
+    Bulk.forEach(items, TASKS_AT_ONCE, task::run);
+  }
+
+  @Override
+  public Duration timeout() {
+    return endpoints.timeout();
+  }
+
+  @Override
+  public long millis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
+  @Override
+  public void pause(long millis) throws IOException {
+    Api.pause(millis);
+  }
+
+  /** Returns whether the listing is complete. */
+  private boolean note(JsonNode listing) {
+    for (JsonNode node : listing.path("nodes")) {
+      urls.put(node.path("name").asText(), scheme + "://" + node.path("http").asText());
+    }
+    return listing.hasNonNull("directory_leader");
+  }
+
+  private JsonNode send(String node, String url, Call call, Duration timeout) throws IOException {
+    CompletableFuture<AttemptResult> attempt = endpoints.attempt(url, call);
+    try {
+      return switch (attempt.get(timeout.toMillis(), TimeUnit.MILLISECONDS)) {
+        case AttemptResult.Answered(JsonNode answer, boolean success) -> {
+          if (!success) {
+            Status status = Status.valueOf(answer.path("status").asText().toUpperCase(Locale.ROOT));
+            throw ClusterAccess.failure(node, status, answer.path("message").asText());
+          }
+          yield answer;
+        }
+        case AttemptResult.NotSent(String problem, _) -> throw new Unavailable(problem);
+        case AttemptResult.Lost(String problem) -> throw new Unavailable(problem);
+      };
+    } catch (TimeoutException | ExecutionException _) {
+      attempt.cancel(true);
+      throw new Unavailable(node + " did not answer in time");
+    } catch (InterruptedException e) {
+      throw Api.interrupted(e);
+    }
+  }
+}

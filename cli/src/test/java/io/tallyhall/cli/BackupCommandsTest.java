@@ -1,0 +1,196 @@
+package io.tallyhall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.ssl.JdkSslContext;
+import io.tallyhall.client.ClientSettings;
+import io.tallyhall.server.security.CertificateAuthority;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The runbook's backup and restore, on real processes with TLS and tokens. */
+@ExtendWith(TestCluster.Shared.class)
+class BackupCommandsTest {
+  private static final int BATCH = 200;
+  private static final int CALLERS = 3;
+  private static final long LIMIT = 1_000_000_000;
+
+  @TempDir Path dir;
+  private final AtomicInteger sent = new AtomicInteger();
+  private final Queue<Integer> acknowledged = new ConcurrentLinkedQueue<>();
+
+  @Test
+  void backupsUnderLoadAndSplitsRestoreIntoALargerClusterWithEveryKey() throws Exception {
+    Path backup = dir.resolve("backup");
+    Set<Integer> required;
+    String appToken;
+    try (TestCluster old = start("old", 3);
+        ExecutorService threads = Executors.newCachedThreadPool()) {
+      caller(old, "old", adminToken("old")).putLimit("hot", "tokens", LIMIT);
+      appToken =
+          run(old, "old", "tokens create app --scopes decide,admin --json")
+              .json()
+              .path("token")
+              .asText();
+      Http http = caller(old, "old", adminToken("old"));
+      AtomicBoolean loading = new AtomicBoolean(true);
+      List<Future<?>> work = new ArrayList<>();
+      try {
+        for (int i = 0; i < CALLERS; i++) {
+          work.add(threads.submit(() -> charge(http, loading)));
+        }
+        TestCluster.await("there are keys", () -> acknowledged.size() > 10 * BATCH);
+        work.add(threads.submit(() -> run(old, "old", "split hot 4").ok()));
+        run(old, "old", "backup " + backup).ok();
+        required = new HashSet<>(acknowledged);
+        work.add(threads.submit(() -> run(old, "old", "split hot 12").ok()));
+        assertThat(run(old, "old", "backup " + backup).ok()).startsWith("backed up ");
+      } finally {
+        loading.set(false);
+      }
+      for (Future<?> each : work) {
+        each.get();
+      }
+      assertThat(run(old, "old", "restore " + backup).err()).contains("restore into a new cluster");
+    }
+    assertThat(
+            CommandResult.against(
+                    "http://127.0.0.1:" + TestCluster.freePorts(1), "restore --check " + backup)
+                .ok())
+        .contains("is sound");
+
+    try (TestCluster fresh = start("fresh", 4)) {
+      assertThat(run(fresh, "fresh", "restore " + backup).ok()).contains("what was decided after");
+      Http app = caller(fresh, "fresh", appToken);
+      TestCluster.await(
+          "the old token works", () -> app.get("/v1/workspaces/hot/usage").code() == 200);
+      Set<Integer> replayed = resendAll(app);
+      assertThat(replayed.containsAll(required)).isTrue();
+      app.usage("hot")
+          .with("/usage/0/used", Integer.toString(replayed.size()))
+          .with("/usage/0/limit", Long.toString(LIMIT));
+      app.charge("hot", "rest", LIMIT - replayed.size()).expect(200, "allowed");
+      app.charge("hot", "more", 1).expect(429, "denied");
+      assertThat(run(fresh, "fresh", "backup " + backup).err()).contains("another cluster");
+    }
+  }
+
+  @Test
+  void badInputIsRefusedAndHarmsNoNode(TestCluster cluster) throws IOException {
+    Files.writeString(dir.resolve("notes.txt"), "mine");
+    assertThat(CommandResult.against(cluster.url(0), "backup " + dir).err()).contains("notes.txt");
+    assertThat(CommandResult.against(cluster.url(0), "backup " + dir + " --mb-per-s 0").code())
+        .isEqualTo(2);
+    assertThat(CommandResult.against(cluster.url(0), "restore " + dir).err())
+        .contains("no finished backup");
+    assertThat(CommandResult.against(cluster.url(0), "restore " + dir.resolve("typo")).err())
+        .contains("not a folder");
+    assertThat(dir.resolve("typo")).doesNotExist();
+
+    Http http = cluster.http(0);
+    http.post("/v1/admin/backup/restore", "{'command':'AAAA'}").expectInvalid("command");
+    http.post("/v1/admin/backup/barrier", "{'position':null}").expectInvalid("position");
+    http.post("/v1/admin/backup/read", "{'export':1}").expectInvalid("page");
+    http.post("/v1/admin/backup/read", "{'export':1,'page':0}").expect(404, "not_found");
+    http.post("/v1/admin/backup/token", "{'name':'x','stored':'1'}").expectInvalid("stored");
+    http.post("/v1/admin/backup/inventory", "{}").expect(200, "ok");
+  }
+
+  private void charge(Http http, AtomicBoolean loading) {
+    while (loading.get()) {
+      int first = sent.getAndAdd(BATCH);
+      JsonNode answers = batch(http, first, "");
+      for (int i = 0; i < BATCH; i++) {
+        if (answers.path(i).path("status").asText().equals("allowed")) {
+          acknowledged.add(first + i);
+        }
+      }
+    }
+  }
+
+  /** Returns the keys that replay. All others must be too old. */
+  private Set<Integer> resendAll(Http http) throws InterruptedException {
+    String firstSent = ",'first_sent_at':'%s'".formatted(Instant.now().minusSeconds(3_600));
+    Set<Integer> replayed = new HashSet<>();
+    for (int first = 0; first < sent.get(); first += BATCH) {
+      int from = first;
+      TestCluster.await(
+          "a batch is decided",
+          () -> {
+            JsonNode answers = batch(http, from, firstSent);
+            boolean decided = true;
+            for (int i = 0; i < BATCH; i++) {
+              String status = answers.path(i).path("status").asText();
+              if (status.equals("allowed")) {
+                assertThat(answers.path(i).path("replayed").asBoolean()).isTrue();
+                replayed.add(from + i);
+              } else {
+                assertThat(status).isIn("too_old", "busy", "moving", "unknown");
+                decided &= status.equals("too_old");
+              }
+            }
+            return decided;
+          });
+    }
+    return replayed;
+  }
+
+  private static JsonNode batch(Http http, int first, String fields) {
+    String requests =
+        IntStream.range(first, first + BATCH)
+            .mapToObj(
+                key ->
+                    "{'op':'charge','workspace':'hot','key':'k%d','amounts':{'tokens':1}%s}"
+                        .formatted(key, fields))
+            .collect(Collectors.joining(","));
+    return http.post("/v1/batch", "{'requests':[" + requests + "]}").json().path("answers");
+  }
+
+  private TestCluster start(String name, int nodes) throws Exception {
+    CertificateAuthority.issue(secrets(name), List.of(), List.of());
+    return TestCluster.start(
+        dir.resolve(name), nodes, "--credentials=" + secrets(name).resolve("node"));
+  }
+
+  private Http caller(TestCluster cluster, String name, String token) throws IOException {
+    var trust = (JdkSslContext) ClientSettings.trusting(secrets(name).resolve("ca.pem"));
+    HttpClient https = Http.builder().sslContext(trust.context()).build();
+    return new Http(https, cluster.url(0), List.of()).header("Authorization", "Bearer " + token);
+  }
+
+  private CommandResult run(TestCluster cluster, String name, String line) {
+    return CommandResult.against(
+        cluster.url(0),
+        "%s --ca %s --token-file %s"
+            .formatted(
+                line, secrets(name).resolve("ca.pem"), secrets(name).resolve("admin.token")));
+  }
+
+  private String adminToken(String name) throws IOException {
+    return Files.readString(secrets(name).resolve("admin.token")).strip();
+  }
+
+  private Path secrets(String name) {
+    return dir.resolve(name + "-secrets");
+  }
+}

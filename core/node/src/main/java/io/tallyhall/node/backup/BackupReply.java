@@ -1,0 +1,42 @@
+package io.tallyhall.node.backup;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Status;
+import java.util.List;
+import java.util.Map;
+
+/** The answer to a {@link BackupRequest}. */
+public sealed interface BackupReply {
+  /** After {@code BUSY}, {@code MOVING} or {@code NOT_FOUND}, another try may succeed. */
+  record Failed(Status status, String message) implements BackupReply {}
+
+  record Done() implements BackupReply {}
+
+  /**
+   * What one node has.
+   *
+   * @param settings the node's copy of the cluster's, with their {@code settingsVersion}
+   */
+  record Inventory(
+      long cluster,
+      long timeMs,
+      long retentionMs,
+      long settingsVersion,
+      Map<String, String> settings,
+      List<ReplicaInfo> replicas)
+      implements BackupReply {}
+
+  record ReplicaInfo(long range, Bounds bounds, boolean leads, long lastTerm, long lastIndex) {}
+
+  /** The range's entries up to {@code index} hold all that it acknowledged before the call. */
+  record Barrier(long range, long index) implements BackupReply {}
+
+  /** The image's bounds, and the time of its last entry. */
+  record Opened(Bounds bounds, long timeMs) implements BackupReply {}
+
+  /** Pieces of the image, then chunks of records. A page takes about 128 KB of reading. */
+  record Page(List<byte[]> image, List<byte[]> records, boolean last) implements BackupReply {}
+
+  /** Whether the range has finished this restore. */
+  record Restored(boolean finished) implements BackupReply {}
+}

@@ -1,0 +1,44 @@
+package io.tallyhall.node.backup;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.Command;
+
+/**
+ * A call to one particular node. Each may be repeated. In snake case, each is its own JSON body.
+ */
+public sealed interface BackupRequest {
+  /** Answered by {@link BackupReply.Inventory}. */
+  record Inventory() implements BackupRequest {}
+
+  /** For the leader of that position; answered by {@link BackupReply.Barrier}. */
+  record Barrier(Position position) implements BackupRequest {}
+
+  /**
+   * Freezes a replica's image and its records in one instant; answered by {@link
+   * BackupReply.Opened}.
+   *
+   * @param export chosen by the caller, to name it in later calls
+   * @param bounds only records within these are read
+   * @param index the replica must have applied this entry
+   * @param sinceMs only records that ended at or after this are read
+   * @param salvage whether to include the replica's entries that are not known to be committed
+   */
+  record Open(long export, long range, Bounds bounds, long index, long sinceMs, boolean salvage)
+      implements BackupRequest {}
+
+  /**
+   * Pages count from 0, and only the last may be read again; answered by {@link BackupReply.Page}.
+   */
+  record Read(long export, long page) implements BackupRequest {}
+
+  /** Answered by {@link BackupReply.Done}. */
+  record Close(long export) implements BackupRequest {}
+
+  /**
+   * For a range's leader; answered by {@link BackupReply.Restored}.
+   *
+   * @param command a {@link Command.Restore}, as it stands in the log
+   */
+  record Restore(byte[] command) implements BackupRequest {}
+}

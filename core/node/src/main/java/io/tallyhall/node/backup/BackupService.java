@@ -1,0 +1,277 @@
+package io.tallyhall.node.backup;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.cluster.Cluster;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.RestoreState;
+import io.tallyhall.platform.AgreedClock;
+import io.tallyhall.platform.Environment;
+import io.tallyhall.range.RangeMachine;
+import io.tallyhall.range.RangeService;
+import io.tallyhall.range.leader.LogStep;
+import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.replication.Replica;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaProgress;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.storage.KeyRecords;
+import io.tallyhall.storage.records.RecordStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers {@link BackupRequest}s from this node's replicas. */
+public final class BackupService {
+  private static final int MAX_EXPORTS = 4;
+  private static final int MAX_COMMAND_BYTES = Replica.MAX_COMMAND_BYTES / 2;
+  private static final long MAX_CLOCK_LAG_MS = 60_000;
+  private static final long IDLE_EXPORT_MS = 30_000;
+
+  private final Environment environment;
+  private final Cluster cluster;
+  private final ReplicaHost host;
+  private final RangeService ranges;
+  private final RecordStore records;
+  private final Map<Long, ReplicaExport> exports = new HashMap<>();
+  private final Set<Long> recentlyRead = new HashSet<>();
+
+  public BackupService(
+      Environment environment,
+      Cluster cluster,
+      ReplicaHost host,
+      RangeService ranges,
+      RecordStore records) {
+    this.environment = environment;
+    this.cluster = cluster;
+    this.host = host;
+    this.ranges = ranges;
+    this.records = records;
+  }
+
+  /** Replies exactly once. */
+  public void handle(BackupRequest request, Consumer<BackupReply> reply) {
+    switch (request) {
+      case BackupRequest.Inventory _ -> reply.accept(inventory());
+      case BackupRequest.Barrier barrier -> barrier(barrier.position(), reply);
+      case BackupRequest.Open open -> open(open, reply);
+      case BackupRequest.Read read -> read(read, reply);
+      case BackupRequest.Close close -> {
+        close(close.export());
+        reply.accept(new BackupReply.Done());
+      }
+      case BackupRequest.Restore restore -> restore(restore.command(), reply);
+    }
+  }
+
+  private BackupReply inventory() {
+    if (cluster.id() == 0) {
+      return busy("this node has not joined a cluster yet");
+    }
+    List<BackupReply.ReplicaInfo> replicas = new ArrayList<>();
+    for (ReplicaView view : host.views()) {
+      Bounds bounds = view.bounds();
+      if (bounds != null && view.group() != ReplicaHost.DIRECTORY) {
+        ReplicaProgress log = host.progress(view.group());
+        replicas.add(
+            new BackupReply.ReplicaInfo(
+                view.group(), bounds, view.serving(), log.lastTerm(), log.lastIndex()));
+      }
+    }
+    AgreedClock clock = cluster.agreedClock();
+    return new BackupReply.Inventory(
+        cluster.id(),
+        clock.isKnown() ? clock.millis() : environment.clock().wallMillis(),
+        cluster.retentionMs(),
+        cluster.sharedSettings().version(),
+        cluster.sharedSettings().values(),
+        replicas);
+  }
+
+  /** A leader has applied all that was acknowledged; the entry proves that it still leads. */
+  private void barrier(Position position, Consumer<BackupReply> reply) {
+    ProposalPipeline leader = ranges.pipelineAt(position);
+    if (leader == null) {
+      reply.accept(notLeader());
+    } else {
+      var barrier =
+          new BackupReply.Barrier(leader.range(), host.progress(leader.range()).applied());
+      log(leader, null, _ -> barrier, reply);
+    }
+  }
+
+  private void open(BackupRequest.Open request, Consumer<BackupReply> reply) {
+    close(request.export());
+    if (!(host.machine(request.range()) instanceof RangeMachine machine)
+        || !machine.ledger().bounds().contains(request.bounds().first())) {
+      reply.accept(new BackupReply.Failed(Status.MOVING, "this node has no such replica"));
+      return;
+    }
+    Ledger ledger = machine.ledger();
+    ReplicaProgress log = host.progress(request.range());
+    if (!request.bounds().contains(request.bounds().first())) {
+      reply.accept(new BackupReply.Failed(Status.INVALID, "bounds must not end before they begin"));
+    } else if (log.applied() < request.index()) {
+      reply.accept(busy("this replica is behind its leader"));
+    } else if (ledger.restoreState().isLoading()) {
+      reply.accept(
+          new BackupReply.Failed(Status.CONFLICT, "a restore into this cluster has not finished"));
+    } else if (exports.size() == MAX_EXPORTS) {
+      reply.accept(busy("this node serves " + MAX_EXPORTS + " backups already"));
+    } else {
+      ReplicaExport export = new ReplicaExport(request, ledger, records);
+      exports.put(request.export(), export);
+      closeOnceIdle(request.export(), export);
+      List<byte[]> tail = request.salvage() ? log.unapplied() : List.of();
+      export.open(ledger, tail, ranges.version1(), environment.workers(), reply);
+    }
+  }
+
+  private void read(BackupRequest.Read request, Consumer<BackupReply> reply) {
+    ReplicaExport export = exports.get(request.export());
+    if (export == null) {
+      reply.accept(new BackupReply.Failed(Status.NOT_FOUND, "no such export is open"));
+    } else {
+      recentlyRead.add(request.export());
+      export.read(request.page(), reply);
+    }
+  }
+
+  /** An interrupted backup must not keep an image in memory and merged files on disk. */
+  private void closeOnceIdle(long id, ReplicaExport export) {
+    environment
+        .timers()
+        .after(
+            IDLE_EXPORT_MS,
+            () -> {
+              if (!export.equals(exports.get(id))) {
+                return;
+              }
+              if (recentlyRead.remove(id)) {
+                closeOnceIdle(id, export);
+              } else {
+                close(id);
+              }
+            });
+  }
+
+  private void close(long id) {
+    recentlyRead.remove(id);
+    ReplicaExport export = exports.remove(id);
+    if (export != null) {
+      export.close();
+    }
+  }
+
+  private void restore(byte[] encoded, Consumer<BackupReply> reply) {
+    Command.Restore command;
+    try {
+      command = decode(encoded);
+    } catch (MalformedException | InvalidRequestException e) {
+      reply.accept(new BackupReply.Failed(Status.INVALID, "command: " + e.getMessage()));
+      return;
+    }
+    ProposalPipeline leader = ranges.pipelineAt(command.bounds().first());
+    if (leader == null) {
+      reply.accept(notLeader());
+    } else if (!leader.knowsTime()) {
+      reply.accept(busy("this node and its peers have not agreed on the time"));
+    } else if (command.timeMs() > leader.nowMs() + MAX_CLOCK_LAG_MS) {
+      reply.accept(
+          new BackupReply.Failed(
+              Status.CONFLICT, "the cluster's time is before the backup's; put the clocks right"));
+    } else if (!command.items().isEmpty() && !records.hasRoom()) {
+      reply.accept(
+          busy("no room for more key records; the cluster needs more disk or index memory"));
+    } else if (growsState(command) && host.memory().freeBytes(leader.range(), 1) <= 0) {
+      reply.accept(busy("no room for more workspaces or holds; the cluster needs more heap"));
+    } else {
+      log(leader, command, outcome -> replyTo(outcome, leader.ledger()), reply);
+    }
+  }
+
+  /** Refuses here what would stop every replica once it was logged. */
+  private static Command.Restore decode(byte[] encoded) {
+    Command.Restore command = Command.Restore.read(new ByteReader(encoded));
+    boolean tooLarge = encoded.length > MAX_COMMAND_BYTES;
+    for (RestoreItem item : command.items()) {
+      if (item instanceof RestoreItem.OfRecord(_, long endedAtMs, KeyRecord.LimitChange change)) {
+        ByteWriter payload = new ByteWriter();
+        change.write(endedAtMs, payload);
+        tooLarge |= payload.size() > KeyRecords.MAX_PAYLOAD_BYTES;
+      }
+    }
+    if (tooLarge) {
+      throw new MalformedException("it, or a record in it, is too large");
+    }
+    return command;
+  }
+
+  private static boolean growsState(Command.Restore command) {
+    return command.items().stream().anyMatch(item -> !(item instanceof RestoreItem.OfRecord));
+  }
+
+  private static BackupReply replyTo(Outcome outcome, Ledger ledger) {
+    if (outcome instanceof Outcome.Changed(Answer.Conflict conflict, _)) {
+      return new BackupReply.Failed(Status.CONFLICT, conflict.message());
+    }
+    return outcome == Outcome.Plain.DONE
+        ? new BackupReply.Restored(ledger.restoreState().phase() == RestoreState.Phase.FINISHED)
+        : new BackupReply.Failed(Status.MOVING, "the range has been split");
+  }
+
+  private void log(
+      ProposalPipeline leader,
+      @Nullable Command command,
+      Function<Outcome, BackupReply> answer,
+      Consumer<BackupReply> reply) {
+    long deadline = environment.clock().nanos() + ProposalPipeline.MAX_WAIT_NANOS;
+    leader.submit(
+        command,
+        new LogStep() {
+          @Override
+          public void applied(Outcome outcome) {
+            reply.accept(answer.apply(outcome));
+          }
+
+          @Override
+          public void abandoned(boolean proposed) {
+            reply.accept(notLeader());
+          }
+
+          @Override
+          public void shed() {
+            reply.accept(busy("the range's log is behind"));
+          }
+
+          @Override
+          public long deadlineNanos() {
+            return deadline;
+          }
+        });
+  }
+
+  private static BackupReply notLeader() {
+    return new BackupReply.Failed(Status.MOVING, "this node does not lead the range");
+  }
+
+  private static BackupReply busy(String why) {
+    return new BackupReply.Failed(Status.BUSY, why);
+  }
+}

@@ -1,0 +1,148 @@
+package io.tallyhall.node.backup;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.LedgerImage;
+import io.tallyhall.ledger.Version1;
+import io.tallyhall.platform.Workers;
+import io.tallyhall.range.leader.EntryBatch;
+import io.tallyhall.storage.KeyRecords;
+import io.tallyhall.storage.records.ExportedRecords;
+import io.tallyhall.storage.records.RecordExport;
+import io.tallyhall.storage.records.RecordStore;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's image, and exactly the records that go with it, read a page at a time. */
+final class ReplicaExport {
+  private static final int PAGE_BYTES = 128 << 10;
+
+  /** {@code records} are those of the entries that were applied only to this image. */
+  private record Encoded(long timeMs, Queue<byte[]> image, Queue<byte[]> records) {}
+
+  private final BackupRequest.Open request;
+  private final Bounds bounds;
+  private final RecordExport stored;
+  private @Nullable Encoded encoded;
+  private BackupReply.@Nullable Page lastPage;
+  private long nextPage;
+  private @Nullable Consumer<BackupReply> waiting;
+
+  ReplicaExport(BackupRequest.Open request, Ledger ledger, RecordStore records) {
+    this.request = request;
+    bounds = ledger.bounds();
+    Position last = Collections.min(List.of(bounds.last(), request.bounds().last()));
+    stored =
+        records.exportEnded(
+            new Bounds(request.bounds().first(), last), request.sinceMs(), ledger.timeMs());
+  }
+
+  /** Call it in the turn of the constructor. {@code tail} is applied to a copy of the ledger. */
+  void open(
+      Ledger ledger,
+      List<byte[]> tail,
+      Version1 version1,
+      Workers workers,
+      Consumer<BackupReply> reply) {
+    waiting = reply;
+    LedgerImage image = ledger.freeze();
+    long timeMs = ledger.timeMs();
+    workers.submit(
+        Workers.Lane.FLUSH,
+        () -> encode(image, timeMs, tail, version1),
+        done -> {
+          encoded = done;
+          reply(new BackupReply.Opened(bounds, done.timeMs()));
+        },
+        this::failed);
+  }
+
+  void read(long page, Consumer<BackupReply> reply) {
+    if (lastPage != null && page == nextPage - 1) {
+      reply.accept(lastPage);
+    } else if (waiting != null || encoded == null) {
+      reply.accept(new BackupReply.Failed(Status.BUSY, "an earlier call is under way"));
+    } else if (page != nextPage) {
+      reply.accept(new BackupReply.Failed(Status.INVALID, "page must be " + nextPage));
+    } else {
+      waiting = reply;
+      readNext(encoded);
+    }
+  }
+
+  void close() {
+    stored.close();
+    reply(new BackupReply.Failed(Status.NOT_FOUND, "the export was closed"));
+  }
+
+  private Encoded encode(LedgerImage image, long timeMs, List<byte[]> tail, Version1 version1) {
+    Queue<byte[]> pieces = new ArrayDeque<>();
+    Queue<byte[]> records = new ArrayDeque<>();
+    image.encode(pieces::add);
+    if (tail.isEmpty()) {
+      return new Encoded(timeMs, pieces, records);
+    }
+    Ledger.RecordSink sink =
+        (position, endedAtMs, record) -> {
+          if (request.bounds().contains(position)) {
+            ByteWriter payload = new ByteWriter();
+            record.write(endedAtMs, payload);
+            records.add(
+                ExportedRecords.chunkOf(
+                    position, new KeyRecords.Stored(endedAtMs, payload.toArray())));
+          }
+        };
+    Ledger copy = LedgerImage.restore(bounds, sink, version1, pieces.iterator());
+    tail.forEach(entry -> EntryBatch.applyEncoded(entry, copy, version1));
+    pieces.clear();
+    copy.freeze().encode(pieces::add);
+    return new Encoded(copy.timeMs(), pieces, records);
+  }
+
+  private void readNext(Encoded rest) {
+    if (!rest.image().isEmpty()) {
+      send(new BackupReply.Page(takePage(rest.image()), List.of(), false));
+    } else if (!rest.records().isEmpty()) {
+      send(new BackupReply.Page(List.of(), takePage(rest.records()), false));
+    } else {
+      stored.next(
+          chunk -> send(new BackupReply.Page(List.of(), chunk.stream().toList(), chunk.isEmpty())),
+          this::failed);
+    }
+  }
+
+  private static List<byte[]> takePage(Queue<byte[]> pieces) {
+    List<byte[]> page = new ArrayList<>();
+    for (int bytes = 0; bytes < PAGE_BYTES && !pieces.isEmpty(); bytes += page.getLast().length) {
+      page.add(pieces.remove());
+    }
+    return page;
+  }
+
+  private void send(BackupReply.Page page) {
+    lastPage = page;
+    nextPage++;
+    reply(page);
+  }
+
+  private void failed(IOException cause) {
+    reply(new BackupReply.Failed(Status.NOT_FOUND, String.valueOf(cause.getMessage())));
+  }
+
+  private void reply(BackupReply reply) {
+    Consumer<BackupReply> caller = waiting;
+    waiting = null;
+    if (caller != null) {
+      caller.accept(reply);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.tallyhall.server.http;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.node.backup.BackupReply;
+import io.tallyhall.node.backup.BackupRequest;
+import io.tallyhall.server.runtime.RunningNode;
+import io.tallyhall.server.security.Scope;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** The calls that {@code tallyhall backup} and {@code restore} make to particular nodes. */
+final class BackupEndpoints {
+  private static final JsonMapper JSON =
+      JsonMapper.builder()
+          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .enable(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+          .build();
+
+  private BackupEndpoints() {}
+
+  static void addTo(Routes routes, RunningNode node) {
+    for (Class<?> type : BackupRequest.class.getPermittedSubclasses()) {
+      routes.add(
+          "POST /v1/admin/backup/" + type.getSimpleName().toLowerCase(Locale.ROOT),
+          Routes.Guard.of(Scope.ADMIN),
+          call ->
+              node.backup(
+                  parse(call.content(), type.asSubclass(BackupRequest.class)),
+                  call.thread(),
+                  reply -> call.reply(response(reply))));
+    }
+  }
+
+  private static BackupRequest parse(byte[] body, Class<? extends BackupRequest> type) {
+    var snakeCase = new PropertyNamingStrategies.SnakeCaseStrategy();
+    JsonFields.parse(body)
+        .only(
+            Stream.of(type.getRecordComponents())
+                .map(field -> snakeCase.translate(field.getName()))
+                .toList());
+    try {
+      return JSON.readValue(body, type);
+    } catch (JacksonException e) {
+      throw new InvalidRequestException(JsonFields.shorten(e.getOriginalMessage()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static FullHttpResponse response(BackupReply reply) {
+    return reply instanceof BackupReply.Failed failed
+        ? Responses.refusal(failed.status(), failed.message())
+        : Responses.ok(reply);
+  }
+}
