@@ -128,3 +128,13 @@ The command did look for damage first, but in the list of the learner's *replica
 that range left. The question itself then made an empty one, which answered. It was missed because the test of this
 case damaged a node that kept its replica, and because the check and the answer were separate messages. Now the answer says
 whether its sender is damaged, and such an answer does not count.
+
+## Two ways for a new node not to join
+
+Each came up once or twice in 100,000 seeds, and neither gave a wrong answer.
+
+- Seeds 33061315 and 33140262 at `d7c90c7`. With two of its three seeds gone, a joiner paused for up to a minute before each next
+  seed, and after a pause of its process it skipped a seed without asking it. The long back-off was made for thousands of
+  applicants, and no test had a dead seed. It now follows the number of founders, and a seed's time starts when it is asked.
+- Seed 32023371 at `8d54a19`. A node that had not joined yet refused to start on a damaged log, and blamed its identity files.
+  It has no replica to lose, so it now starts.

@@ -53,6 +53,23 @@ class BootstrapTest {
   }
 
   @Test
+  void aNodeThatWasCutOffForLongSoonFindsTheOneSeedThatIsLeft() {
+    TestCluster cluster = TestCluster.ready(6);
+    for (String seed : List.of("n2", "n3")) {
+      cluster.node(seed).kill();
+      cluster.run(120_000);
+    }
+    for (int joiner = 7; joiner < 13; joiner++) {
+      TestNode node = cluster.plan(1).node("n" + joiner);
+      cluster.cutOff.add(node);
+      node.start();
+      cluster.run(100_000);
+      cluster.cutOff.remove(node);
+      cluster.await(node.name + " has joined", 45_000, node::isReady);
+    }
+  }
+
+  @Test
   void foundingSurvivesAPowerCutAtAnyMoment() {
     for (int millis = 0; millis < 260; millis += 7) {
       TestCluster cluster = new TestCluster().plan(3);

@@ -96,6 +96,22 @@ class MixedFilesTest {
   }
 
   @Test
+  void aNodeThatHasNotJoinedYetStartsOnADamagedLog() throws IOException {
+    MemoryCluster cluster = new MemoryCluster(three.names, 5, 5);
+    cluster.start("c", new MemoryDisk(new SplittableRandom(5)));
+    cluster.run(1_000);
+    MemoryDisk disk = cluster.kill("c");
+    disk.list().stream().filter(name -> name.startsWith("log-")).forEach(log -> disk.rot(log, 20));
+
+    cluster.start("c", disk);
+    for (String name : List.of(NODE, "b")) {
+      cluster.start(name, new MemoryDisk(new SplittableRandom(6)));
+    }
+    cluster.awaitReady();
+    assertThat(cluster.anyKnowsTheTime()).isTrue();
+  }
+
+  @Test
   void theOnlyReplicaRefusesUnlessItIsWhole() throws IOException {
     List<String> kinds = Stream.concat(Stream.of(IDENTITY), KINDS.stream()).toList();
     List<List<Swap>> cases = new ArrayList<>(combinations(kinds, ages(lone)));

@@ -16,9 +16,14 @@ final class SeedSelector {
   private static final long LEAST_BACKOFF_MILLIS = 2_000;
   private static final long LONGEST_BACKOFF_MILLIS = 60_000;
 
+  /** In a small cluster, a silent seed is more likely gone than crowded. */
+  private static final long LONGEST_BACKOFF_WHEN_FEW_MILLIS = 6_000;
+
   private final List<String> seeds;
   private final RandomGenerator random;
+  private final long longestBackoffMillis;
   private int chosen;
+  private boolean asked;
   private long quietUntilMillis;
   private long backoffMillis;
 
@@ -30,22 +35,31 @@ final class SeedSelector {
     this.quietUntilMillis = nowMillis + random.nextLong(spreadMillis);
     // If that was not enough, there may be several joiners for each founder.
     this.backoffMillis = Math.clamp(3 * spreadMillis, LEAST_BACKOFF_MILLIS, LONGEST_BACKOFF_MILLIS);
+    this.longestBackoffMillis =
+        Math.clamp(30 * spreadMillis, LONGEST_BACKOFF_WHEN_FEW_MILLIS, LONGEST_BACKOFF_MILLIS);
   }
 
   /** Null while it should ask nobody. */
   @Nullable String next(long nowMillis) {
-    if (nowMillis - quietUntilMillis > TIMEOUT_MILLIS) {
+    if (asked && nowMillis - quietUntilMillis > TIMEOUT_MILLIS) {
+      asked = false;
       chosen = (chosen + 1) % seeds.size();
       quietUntilMillis = nowMillis + random.nextLong(backoffMillis);
-      backoffMillis = Math.min(3 * backoffMillis, LONGEST_BACKOFF_MILLIS);
+      backoffMillis = Math.min(3 * backoffMillis, longestBackoffMillis);
     }
-    return nowMillis < quietUntilMillis ? null : seeds.get(chosen);
+    if (!asked && nowMillis >= quietUntilMillis) {
+      // The seed's time starts now, even if this process was paused.
+      asked = true;
+      quietUntilMillis = nowMillis;
+    }
+    return asked ? seeds.get(chosen) : null;
   }
 
   /** However late the answer is, that seed now has the connections. */
   void answered(String address, long nowMillis) {
     if (seeds.contains(address)) {
       chosen = seeds.indexOf(address);
+      asked = true;
       quietUntilMillis = nowMillis;
     }
   }

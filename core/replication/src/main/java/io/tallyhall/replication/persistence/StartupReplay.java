@@ -86,7 +86,7 @@ public final class StartupReplay {
     }
     found.damage().ifPresent(this::noteDamage);
 
-    if (!past.joined() && (lostState || !replicas.isEmpty())) {
+    if (!past.joined() && !replicas.isEmpty()) {
       // A node that has forgotten its cluster would take its replicas into another, or found one.
       throw wrongIdentity("are older than the other files");
     }
