@@ -84,3 +84,20 @@ Reporting the lag by second showed that the generator alone missed the 10 ms tar
 run. Connecting every caller to every node beforehand would have hidden work that the servers really face. Instead throwaway callers with a
 wrong route run that code first, which brought the lag to 2 to 7 ms in three runs. Having the JIT compile untaken branches
 (`-XX:PerMethodTrapLimit=0`) made no difference beyond the noise.
+
+## Parts of a run on many machines
+
+Eight generators' part files together passed 64 MiB, and merging 80 took six minutes. Sums over shared workspaces were kept
+by 50 µs, as JSON maps, although the clocks may differ by 10 ms. They are now kept by a quarter of the clock error, or more
+coarsely once parts times workspaces would pass a million steps, and written as varints. That weakens only the checks
+on short-lived breaches. 150 copies of one real part of `fleet.json` merged in 17 s on four busy cores.
+
+A part that is late could have made the others wait, through a barrier in the cluster. But faults from outside are timed by
+`--start-at`, so the start stays fixed. Each part instead accounts for its own share of the history, with the time at which it
+was charged, and replays only that share.
+
+## What a call costs the generator
+
+On a busy machine, a generator thread took 5.5 µs for each charge of `peer-hot.json` at 75,000 a second. For each arrival of
+`one-range.json`, which is 1.6 calls, it took 11 to 14 µs. The profile is flat: no method has a tenth, and the client, the audit
+and the generator share the time. Nothing was tuned. Callers are instead divided among threads by their calls rather than their arrivals.

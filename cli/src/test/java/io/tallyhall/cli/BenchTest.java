@@ -94,6 +94,30 @@ class BenchTest {
   }
 
   @Test
+  void otherCallersAndStepsRunOverTlsWithACleanAudit() throws IOException {
+    JsonNode report =
+        passes(
+            "bench",
+            "../workloads/every-feature.json",
+            "--duration=8",
+            "--warmup=0",
+            "--tls",
+            "--set=groups.hot.client.protocol=http",
+            "--set=groups.shifting.client.protocol=unpaced",
+            "--set=events=[]",
+            "--event={\"at_s\":2,\"do\":\"surge\",\"group\":\"shifting\",\"factor\":4,\"for_s\":2}",
+            "--event={\"at_s\":5,\"do\":\"slow\",\"server\":\"leader:hot\",\"delay_ms\":30,\"for_s\":2}",
+            "--set=before=[{\"do\":\"add_nodes\",\"count\":1},{\"do\":\"expect\",\"that\":\"ready\",\"within_s\":120}]",
+            QUICK_START,
+            NO_WARM_UP);
+    assertThat(report.get("nodes").asInt()).isEqualTo(4);
+    assertThat(report.at("/groups/hot/settlements/answered").asLong()).isPositive();
+    assertThat(report.at("/groups/hot/recoveries")).hasSize(2);
+    JsonNode decided = report.at("/groups/shifting/by_second/decided");
+    assertThat(decided.get(3).asLong()).isGreaterThan(2 * decided.get(1).asLong());
+  }
+
+  @Test
   void promisesHoldUnderRandomFaults() throws IOException {
     JsonNode report =
         passes("chaos", "--seconds=30", "--scale=0.2", "--nodes=3", QUICK_START, NO_WARM_UP);

@@ -36,8 +36,8 @@ public final class Generator implements AutoCloseable {
   /** A selector sleeps in whole milliseconds, so a thread of its own paces the lanes. */
   private static final long PACE_NANOS = 150_000;
 
-  /** A request costs a lane some 3 us, so a busier caller is made into several. */
-  private static final int MOST_PER_S_PER_CALLER = 150_000;
+  /** A call costs a lane 5 to 8 us, so a busier caller is made into several. */
+  private static final int MOST_CALLS_PER_S_PER_CALLER = 100_000;
 
   private static final double MOST_UNEVEN = 1.4;
   private static final int UNMEASURED_UNDER_WAY = 16_384;
@@ -101,7 +101,9 @@ public final class Generator implements AutoCloseable {
   private int mostLanes(GroupPlan group) {
     int byCallers = callers(group) / (group.group.client().hedge() == null ? 1 : 2);
     double peak = group.group.rate().peak() * plan.scale / plan.part.of();
-    return Math.max(byCallers, (int) Math.ceil(peak / MOST_PER_S_PER_CALLER));
+    return Math.max(
+        byCallers,
+        (int) Math.ceil(peak * group.group.callsPerArrival() / MOST_CALLS_PER_S_PER_CALLER));
   }
 
   private int callers(GroupPlan group) {

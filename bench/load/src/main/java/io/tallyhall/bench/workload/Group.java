@@ -112,6 +112,14 @@ public record Group(
         0);
   }
 
+  /** With the settlements and resends that follow, but without retries. */
+  public double callsPerArrival() {
+    double keyed = mix.charge() + mix.reserve() + mix.record();
+    return 1
+        + (holds == null ? 0 : mix.reserve() * (holds.commit() + holds.release()))
+        + keyed * client.resendList().stream().mapToDouble(Client.Resend::share).sum();
+  }
+
   /** The spread that the file fixes, or 0 if the service decides. */
   public int shards() {
     return limits.stream().map(Limit::shards).filter(Objects::nonNull).reduce(0, Math::max);
