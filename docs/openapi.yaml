@@ -1383,11 +1383,12 @@ components:
     BackupOpened:
       type: object
       additionalProperties: false
-      required: [status, bounds, time_ms]
+      required: [status, bounds, time_ms, next_since_ms]
       properties:
         status: { enum: [ok] }
         bounds: { $ref: "#/components/schemas/RawBounds" }
         time_ms: { $ref: "#/components/schemas/Long" }
+        next_since_ms: { $ref: "#/components/schemas/Long" }
     BackupPage:
       type: object
       additionalProperties: false

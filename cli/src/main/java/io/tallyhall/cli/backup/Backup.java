@@ -173,12 +173,7 @@ public final class Backup {
     Bounds rest = new Bounds(first, Position.MAX);
     var open =
         new BackupRequest.Open(
-            random.nextLong(),
-            barrier.range(),
-            rest,
-            barrier.index(),
-            copiedThroughMs(first),
-            false);
+            random.nextLong(), barrier.range(), rest, barrier.index(), sinceMs(first), false);
     return keep(copier.copy(node, open), rest, Source.WHOLE);
   }
 
@@ -198,11 +193,11 @@ public final class Backup {
     for (Replica survivor : survivors) {
       var open =
           new BackupRequest.Open(
-              random.nextLong(), survivor.info().range(), wanted, 0, copiedThroughMs(first), true);
+              random.nextLong(), survivor.info().range(), wanted, 0, sinceMs(first), true);
       try {
         ReplicaCopier.Copy copy = copier.copy(survivor.node(), open);
         return old != null && old.timeMs() > copy.timeMs()
-            ? new Part(wanted, Source.EARLIER_BACKUP, old.timeMs(), old.image())
+            ? new Part(wanted, Source.EARLIER_BACKUP, old.timeMs(), old.nextSinceMs(), old.image())
             : keep(copy, wanted, Source.SURVIVOR);
       } catch (ClusterAccess.Unavailable e) {
         failure = e;
@@ -212,22 +207,24 @@ public final class Backup {
       throw failure;
     }
     return old == null
-        ? new Part(wanted, Source.LOST, 0, null)
-        : new Part(wanted, Source.EARLIER_BACKUP, old.timeMs(), old.image());
+        ? new Part(wanted, Source.LOST, 0, 0, null)
+        : new Part(wanted, Source.EARLIER_BACKUP, old.timeMs(), old.nextSinceMs(), old.image());
   }
 
   private Part keep(ReplicaCopier.Copy copy, Bounds wanted, Source source) {
     records.addAll(copy.records());
-    return new Part(upTo(wanted, copy.image().bounds()), source, copy.timeMs(), copy.image());
+    return new Part(
+        upTo(wanted, copy.image().bounds()),
+        source,
+        copy.timeMs(),
+        copy.nextSinceMs(),
+        copy.image());
   }
 
-  /**
-   * A range's time never falls, and its children inherit it. So whichever replica was copied
-   * before, it gave every record that ended before its time.
-   */
-  private long copiedThroughMs(Position first) {
+  /** A range's time never falls and its children inherit it, so this holds for any replica. */
+  private long sinceMs(Position first) {
     Part old = earlierPartAt(first);
-    return old == null ? 0 : old.timeMs();
+    return old == null ? 0 : old.nextSinceMs();
   }
 
   private @Nullable Part earlierPartAt(Position position) {

@@ -40,9 +40,10 @@ record BackupManifest(
    * The state of some positions.
    *
    * @param timeMs of the last entry that it has
+   * @param nextSinceMs every record that it lacks ended at or after this
    * @param image null if it is lost
    */
-  record Part(Bounds bounds, Source source, long timeMs, @Nullable Image image) {}
+  record Part(Bounds bounds, Source source, long timeMs, long nextSinceMs, @Nullable Image image) {}
 
   /** Its {@code bounds} may be wider than those of the part that uses it. */
   record Image(String file, Bounds bounds) {}

@@ -12,7 +12,7 @@ import java.util.List;
 /** Copies replicas into a backup's folder, one at a time and at a bounded rate. */
 final class ReplicaCopier {
   /** What was written of one replica. */
-  record Copy(Image image, long timeMs, List<RecordsFile> records) {}
+  record Copy(Image image, long timeMs, long nextSinceMs, List<RecordsFile> records) {}
 
   private static final int FILE_BYTES = 16 << 20;
 
@@ -82,6 +82,7 @@ final class ReplicaCopier {
         return new Copy(
             new Image(folder.write(backup, "image", image), opened.bounds()),
             opened.timeMs(),
+            opened.nextSinceMs(),
             files);
       }
       pace(sizeOf(page.image()) + sizeOf(records));

@@ -78,6 +78,27 @@ class BackupTest {
   }
 
   @Test
+  void aFollowerThatIsBehindIsNotCopied() throws IOException {
+    source.cutPower("n2");
+    source.pause(3_000);
+    runLoad(300);
+    List<String> opened = new ArrayList<>();
+    // It runs only while it is asked, so it never catches up.
+    source.onCall =
+        (node, request) -> {
+          if (!node.equals("n2")) {
+            source.cutPower("n2");
+          } else if (!source.cluster.isRunning(node)) {
+            source.start(node);
+          }
+          opened.addAll(request instanceof BackupRequest.Open ? List.of(node) : List.of());
+        };
+    backUp();
+    assertThat(opened).contains("n2");
+    assertRestores();
+  }
+
+  @Test
   void aBackupKeepsToItsRate() throws IOException {
     long began = source.millis();
     AtomicInteger pages = new AtomicInteger();
@@ -124,12 +145,12 @@ class BackupTest {
     }
     source.onCall = (_, _) -> {};
     source.pause(31_000);
-    List<String> openedOn = new ArrayList<>();
+    List<String> readFrom = new ArrayList<>();
     source.onCall =
         (node, request) ->
-            openedOn.addAll(request instanceof BackupRequest.Read ? List.of(node) : List.of());
+            readFrom.addAll(request instanceof BackupRequest.Read ? List.of(node) : List.of());
     backUp();
-    assertThat(openedOn).containsAll(source.names);
+    assertThat(readFrom).containsAll(source.names);
   }
 
   @Test

@@ -8,7 +8,6 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.node.Node;
 import io.tallyhall.platform.fake.MemoryDisk;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -101,11 +100,7 @@ class BackupUnderLoadTest {
     String name = source.names.get(source.random.nextInt(source.names.size()));
     if (source.cluster.isReady()) {
       source.cutPower(name);
-      try {
-        source.start(name);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      source.start(name);
     }
   }
 }

@@ -19,6 +19,7 @@ import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.ReplicationSettings;
 import io.tallyhall.storage.StorageSettings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,8 +72,12 @@ final class MemoryAccess implements ClusterAccess {
     await("readiness", cluster::isReady);
   }
 
-  void start(String name) throws IOException {
-    cluster.start(name, disks.get(name), random.split());
+  void start(String name) {
+    try {
+      cluster.start(name, disks.get(name), random.split());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void cutPower(String name) {

@@ -53,6 +53,11 @@ public final class Ledger {
     return timeMs;
   }
 
+  /** No later record is stored under an earlier time. Incremental backups rely on that. */
+  public long nextRecordsFromMs() {
+    return timeMs;
+  }
+
   public Accounts accounts() {
     return accounts;
   }

@@ -31,8 +31,8 @@ public sealed interface BackupReply {
   /** The range's entries up to {@code index} hold all that it acknowledged before the call. */
   record Barrier(long range, long index) implements BackupReply {}
 
-  /** The image's bounds, and the time of its last entry. */
-  record Opened(Bounds bounds, long timeMs) implements BackupReply {}
+  /** The image's bounds, the time of its last entry, and the {@code sinceMs} of the next backup. */
+  record Opened(Bounds bounds, long timeMs, long nextSinceMs) implements BackupReply {}
 
   /** Pieces of the image, then chunks of records. A page takes about 128 KB of reading. */
   record Page(List<byte[]> image, List<byte[]> records, boolean last) implements BackupReply {}

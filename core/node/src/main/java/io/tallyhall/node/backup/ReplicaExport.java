@@ -56,12 +56,13 @@ final class ReplicaExport {
     waiting = reply;
     LedgerImage image = ledger.freeze();
     long timeMs = ledger.timeMs();
+    long nextSinceMs = ledger.nextRecordsFromMs();
     workers.submit(
         Workers.Lane.FLUSH,
         () -> encode(image, timeMs, tail, version1),
         done -> {
           encoded = done;
-          reply(new BackupReply.Opened(bounds, done.timeMs()));
+          reply(new BackupReply.Opened(bounds, done.timeMs(), nextSinceMs));
         },
         this::failed);
   }

@@ -34,6 +34,34 @@ class RecordShippingTest {
   }
 
   @Test
+  void anExportByTimeHasBothEndsAndNothingThatWasPutAfterItBegan() throws IOException {
+    long now = source.now();
+    List<Position> wanted = new ArrayList<>();
+    for (int i = 0; i < 400; i++) {
+      Position position = source.anyPosition();
+      source.put(position, now + i % 4);
+      if (i % 4 == 1 || i % 4 == 2) {
+        wanted.add(position);
+      }
+    }
+    RecordExport export = source.store.exportEnded(Bounds.ALL, now + 1, now + 2);
+    for (int i = 0; i < 400; i++) {
+      source.put(source.anyPosition(), now + 2);
+    }
+    List<Position> found = new ArrayList<>();
+    source.drain(export).forEach(chunk -> ExportedRecords.forEach(chunk, (at, _) -> found.add(at)));
+    assertThat(found).containsExactlyInAnyOrderElementsOf(wanted);
+  }
+
+  @Test
+  void anExportThatSkipsMostOfAFileStillReadsItInSmallSteps() throws IOException {
+    source.putMany(2_000);
+    source.flush();
+    List<byte[]> chunks = source.drain(source.store.exportEnded(Bounds.ALL, 0, 1));
+    assertThat(chunks).hasSizeGreaterThan(10).allMatch(ExportedRecords::isEmpty);
+  }
+
+  @Test
   void anExportOutlivesTheMergingAndExpiryOfItsFiles() throws IOException {
     Map<Position, String> records = source.putMany(500);
     RecordExport export = source.store.export(Bounds.ALL, 0);
