@@ -11,6 +11,11 @@ public sealed interface Request {
   /** Where the request is decided. This hashes, so compute it once. */
   Position position();
 
+  /** Whether it is about a hold that exists already, and so goes first under overload. */
+  default boolean settles() {
+    return this instanceof Decide decide && decide.op().settles();
+  }
+
   /** A request about one workspace. Unless it has a key it goes to the workspace's home. */
   sealed interface OnWorkspace extends Request {
     String workspace();

@@ -2,10 +2,23 @@ package io.tallyhall.routing;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Route;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One try at a request. It may visit several nodes, but only after each turned it away. */
 final class Attempt {
+  /** Where an attempt stands at the node that it is aimed at. */
+  enum State {
+    UNSENT,
+    /** Answered while still in the queue, which skips it. */
+    WITHDRAWN,
+    SENT,
+    /** Its answer is still awaited, but so late that it holds up no other attempt. */
+    LAPSED
+  }
+
   final Request request;
   final Position position;
   final long deadlineNanos;
@@ -17,7 +30,18 @@ final class Attempt {
   /** The nodes that have turned it away. */
   List<Destination> visited = List.of();
 
+  /** The cached route when it began to wait for a window. */
+  @Nullable Route queuedBy;
+
+  State state = State.UNSENT;
+  int sweepsSinceSent;
   boolean overdue;
+
+  /** Identical attempts that wait for this one's answer. */
+  List<Attempt> joined = List.of();
+
+  /** It joined an attempt that had left already, whose answer may be older than itself. */
+  boolean joinedLate;
 
   Attempt(
       Request request,
@@ -30,6 +54,20 @@ final class Attempt {
     this.deadlineNanos = deadlineNanos;
     this.listener = listener;
     this.direct = direct;
+  }
+
+  void join(Attempt original) {
+    joinedLate = original.state != State.UNSENT;
+    if (original.joined.isEmpty()) {
+      original.joined = new ArrayList<>(2);
+    }
+    original.joined.add(this);
+  }
+
+  List<Attempt> takeJoined() {
+    List<Attempt> taken = joined;
+    joined = List.of();
+    return taken;
   }
 
   void markOverdue() {

@@ -11,6 +11,6 @@ public interface AttemptListener {
    */
   void answered(Answer answer);
 
-  /** At most once: the budget ran out or the node fell silent. The answer is still to come. */
+  /** At most once: its time ran out or the node fell silent. The answer is still to come. */
   default void overdue() {}
 }

@@ -210,7 +210,7 @@ public final class Resender {
       } else if (inDoubt()) {
         end(Router.unknown("an attempt was under way, and no decision came in time"));
       } else {
-        end(lastRefusal != null ? lastRefusal : Router.busy("time ran out before it was sent"));
+        end(lastRefusal != null ? lastRefusal : Router.NEVER_SENT);
       }
     }
   }

@@ -9,49 +9,46 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
 import java.util.ArrayList;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes single attempts, aimed by cached routes. An attempt goes on to another node only when it
- * certainly did nothing at the last one, so it is never in two places, and never repeated here.
+ * certainly did nothing at the last one, so it is never in two places, and never repeated here. It
+ * waits while its node's window is full, and joins an identical attempt that is under way.
  */
 public final class Router {
-  /** How long past its budget an attempt's answer is still awaited. */
+  /** How long past its timeout an attempt's answer is still awaited. */
   public static final long LATE_ANSWER_MS = 10_000;
 
   static final long SWEEP_NANOS = MILLISECONDS.toNanos(25);
 
-  /** A quiet node is pinged; only one that ignores the ping too is taken for gone. */
-  private static final int SWEEPS_BEFORE_PING = 6;
-
-  private static final int SWEEPS_BEFORE_SILENT = 20;
-  private static final long PING_GAP_NANOS = MILLISECONDS.toNanos(50);
-  private static final long LOOKUP_TIMEOUT_NANOS = MILLISECONDS.toNanos(1_000);
+  private static final long LOOKUP_TIMEOUT_MS = 1_000;
   private static final int MAX_HOPS = 4;
   private static final long BUSY_RETRY_MS = 10;
 
+  private static final Answer WINDOW_FULL = busy("the node took no more requests in time");
+  private static final Answer WITHDRAWN = busy("a finish-only resend came before it was sent");
+  private static final Answer NO_ROUTE = busy("no route was found in time");
+  static final Answer.Retry NEVER_SENT = busy("time ran out before it was sent");
+
   private final Transport transport;
   private final Scheduler scheduler;
-  private final RandomGenerator random;
-  private final List<String> seeds;
   private final int maxInFlight;
   private final RouteMap routes = new RouteMap();
-  private final Map<String, Destination> links = new LinkedHashMap<>();
+  private final Destinations nodes;
   private List<Attempt> awaitingRoutes = new ArrayList<>();
   private long lastId;
   private int inFlight;
   private boolean lookingUp;
   private boolean sweepScheduled;
-  private String lastTrouble = "";
 
   /**
    * @param seeds {@code host:port} of at least one node
-   * @param maxInFlight attempts beyond this many are answered {@code busy} at once
+   * @param maxInFlight attempts beyond this many, sent or waiting, are answered {@code busy} at
+   *     once
    */
   public Router(
       Transport transport,
@@ -59,14 +56,12 @@ public final class Router {
       RandomGenerator random,
       List<String> seeds,
       int maxInFlight) {
-    if (seeds.isEmpty()) {
-      throw new IllegalArgumentException("at least one node address is needed");
-    }
     this.transport = transport;
     this.scheduler = scheduler;
-    this.random = random;
-    this.seeds = List.copyOf(seeds);
     this.maxInFlight = maxInFlight;
+    this.nodes =
+        new Destinations(
+            scheduler, random, seeds, node -> askForRoutes(node, Position.MAX, answer -> {}));
   }
 
   /**
@@ -89,7 +84,7 @@ public final class Router {
       awaitingRoutes.add(attempt);
       lookUp(position);
     } else {
-      send(aim(route, null), attempt, timeoutMs);
+      offer(nodes.aim(route, null), attempt, timeoutMs);
     }
   }
 
@@ -105,39 +100,52 @@ public final class Router {
 
   /** From the transport: an answer arrived. */
   public void answered(String address, long id, Answer answer) {
-    Destination link = link(address);
-    link.heard = true;
-    link.trouble = null;
-    Attempt attempt = link.unanswered.remove(id);
+    Destination node = nodes.at(address);
+    node.heard = true;
+    node.trouble = null;
+    Attempt attempt = node.window.answered(id);
     if (answer instanceof Answer.Routes found) {
       found.routes().forEach(this::learn);
-    } else if (answer instanceof Answer.Retry retry) {
-      if (retry.route() != null) {
-        learn(retry.route());
-      }
-      if (attempt != null && retry.status() == Status.MOVING && retry.retryAfterMs() == 0) {
-        redirect(attempt, link, retry);
-        return;
-      }
+    } else if (answer instanceof Answer.Retry retry && retry.route() != null) {
+      learn(retry.route());
     }
-    if (attempt != null) {
+    sendWaiting(node);
+    if (attempt == null) {
+      return;
+    }
+    if (answer instanceof Answer.Retry retry
+        && retry.status() == Status.MOVING
+        && retry.retryAfterMs() == 0) {
+      redirect(attempt, node, retry);
+    } else {
       finish(attempt, answer);
     }
+  }
+
+  /** From the transport: how many attempts that node's connection may have unanswered. */
+  public void resizeWindow(String address, int window) {
+    Destination node = nodes.at(address);
+    node.window.resize(window);
+    sendWaiting(node);
   }
 
   /** From the transport: the connection ended, and whatever is unanswered may have arrived. */
   public void broken(String address) {
     Answer lost = unknown("the connection to " + address + " broke");
-    link(address).takeAll().forEach(attempt -> finish(attempt, lost));
+    SendWindow window = nodes.at(address).window;
+    List<Attempt> unsent = window.takeWaiting();
+    window.takeUnanswered().forEach(attempt -> finish(attempt, lost));
+    unsent.forEach(this::aimAgain);
   }
 
   /** From the transport: no connection could be made, so nothing that is unanswered arrived. */
   public void unreachable(String address, String reason) {
-    Destination link = link(address);
-    suspect(link, address + ": " + reason);
-    link.nextPingNanos = scheduler.nanos() + PING_GAP_NANOS;
+    Destination node = nodes.at(address);
+    nodes.unreachable(node, reason);
     Answer.Retry refusal = noNodeReached();
-    link.takeAll().forEach(attempt -> redirect(attempt, link, refusal));
+    List<Attempt> unsent = node.window.takeWaiting();
+    node.window.takeUnanswered().forEach(attempt -> redirect(attempt, node, refusal));
+    unsent.forEach(this::aimAgain);
   }
 
   /** Sends on an attempt that did nothing at {@code from}, or else ends it with the refusal. */
@@ -156,84 +164,37 @@ public final class Router {
     boolean pointsAtTrouble =
         hint != null
             && hint.leader() != null
-            && link(hint.leader()).trouble != null
+            && nodes.at(hint.leader()).trouble != null
             && !attempt.visited.isEmpty();
     if (attempt.visited.isEmpty()) {
       attempt.visited = new ArrayList<>(MAX_HOPS + 1);
     }
     attempt.visited.add(from);
-    Destination next = aim(route, from);
+    Destination next = nodes.aim(route, from);
     if (route != null && attempt.visited.contains(next)) {
-      next = unvisitedReplica(route, attempt, next);
+      Destination unvisited = nodes.unvisitedReplica(route, attempt.visited);
+      next = unvisited != null ? unvisited : next;
     }
+    List<Attempt> joined = attempt.takeJoined();
     if (next == null || pointsAtTrouble || attempt.visited.size() > MAX_HOPS || timeoutMs <= 0) {
       lookUp(attempt.position);
       finish(attempt, refusal);
     } else {
-      send(next, attempt, timeoutMs);
+      offer(next, attempt, timeoutMs);
     }
+    joined.forEach(this::aimAgain);
   }
 
-  /** Two former replicas may point at each other for ever, while only the third knows better. */
-  private @Nullable Destination unvisitedReplica(
-      Route route, Attempt attempt, @Nullable Destination otherwise) {
-    for (String address : route.replicas()) {
-      Destination replica = link(address);
-      if (!attempt.visited.contains(replica) && usable(replica, null)) {
-        return replica;
-      }
+  /** For an attempt that was not sent to the node that it was last aimed at. */
+  private void aimAgain(Attempt attempt) {
+    List<Attempt> joined = attempt.takeJoined();
+    long timeoutMs = remainingMs(attempt);
+    if (timeoutMs <= 0) {
+      finish(attempt, NEVER_SENT);
+    } else {
+      offer(nodes.aim(routes.get(attempt.position), null), attempt, timeoutMs);
     }
-    return otherwise;
-  }
-
-  /** The leader, else the replica after {@code avoid}, else any node; never one in trouble. */
-  private @Nullable Destination aim(@Nullable Route route, @Nullable Destination avoid) {
-    if (route == null) {
-      return anyNode(avoid);
-    }
-    if (route.leader() != null) {
-      Destination leader = link(route.leader());
-      if (usable(leader, avoid)) {
-        return leader;
-      }
-    }
-    Destination replica = oneOf(route.replicas(), avoid);
-    return replica != null ? replica : anyNode(avoid);
-  }
-
-  private @Nullable Destination anyNode(@Nullable Destination avoid) {
-    Destination seed = oneOf(seeds, avoid);
-    return seed != null ? seed : oneOf(List.copyOf(links.keySet()), avoid);
-  }
-
-  private @Nullable Destination oneOf(List<String> addresses, @Nullable Destination avoid) {
-    int count = addresses.size();
-    int avoided = avoid == null ? -1 : addresses.indexOf(avoid.address);
-    int start = avoided >= 0 || count == 0 ? avoided + 1 : random.nextInt(count);
-    for (int i = 0; i < count; i++) {
-      Destination link = link(addresses.get((start + i) % count));
-      if (usable(link, avoid)) {
-        return link;
-      }
-    }
-    return null;
-  }
-
-  /** Wanting a node in trouble is what has it pinged, so an idle client sends nothing. */
-  private boolean usable(Destination link, @Nullable Destination avoid) {
-    if (link.trouble != null) {
-      ping(link);
-      return false;
-    }
-    return !link.equals(avoid);
-  }
-
-  private void ping(Destination link) {
-    long now = scheduler.nanos();
-    if (now - link.nextPingNanos >= 0) {
-      link.nextPingNanos = now + (link.unanswered.isEmpty() ? 1 : 10) * PING_GAP_NANOS;
-      scheduler.after(0, () -> askForRoutes(link, Position.MAX, answer -> {}));
-    }
+    joined.forEach(this::aimAgain);
   }
 
   /** One look-up at a time serves every attempt that lacks a route. */
@@ -243,7 +204,7 @@ public final class Router {
     }
     lookingUp = true;
     askForRoutes(
-        anyNode(null),
+        nodes.aim(null, null),
         position,
         new AttemptListener() {
           private boolean ended;
@@ -264,11 +225,11 @@ public final class Router {
   }
 
   private void askForRoutes(
-      @Nullable Destination link, Position position, AttemptListener listener) {
-    long deadline = scheduler.nanos() + LOOKUP_TIMEOUT_NANOS;
+      @Nullable Destination node, Position position, AttemptListener listener) {
+    long deadline = scheduler.nanos() + MILLISECONDS.toNanos(LOOKUP_TIMEOUT_MS);
     Attempt question =
         new Attempt(new Request.FindRoutes(position), position, deadline, listener, true);
-    send(link, question, NANOSECONDS.toMillis(LOOKUP_TIMEOUT_NANOS));
+    offer(node, question, LOOKUP_TIMEOUT_MS);
   }
 
   /** If the look-up failed, attempts go to any node, which serves them or says who does. */
@@ -278,34 +239,84 @@ public final class Router {
     List<Attempt> waiting = awaitingRoutes;
     awaitingRoutes = new ArrayList<>();
     for (Attempt attempt : waiting) {
-      Route route = routes.get(attempt.position);
-      long timeoutMs = remainingMs(attempt);
-      if (timeoutMs <= 0) {
-        finish(attempt, busy("no route was found in time"));
-      } else if (route == null && helped) {
+      if (remainingMs(attempt) <= 0) {
+        finish(attempt, NO_ROUTE);
+      } else if (helped && routes.get(attempt.position) == null) {
         awaitingRoutes.add(attempt);
         lookUp(attempt.position);
       } else {
-        send(aim(route, null), attempt, timeoutMs);
+        aimAgain(attempt);
       }
     }
   }
 
-  private void send(@Nullable Destination link, Attempt attempt, long timeoutMs) {
-    if (link == null) {
+  /** Pings and look-ups pass a full window, or a busy node would be taken for gone. */
+  private void offer(@Nullable Destination node, Attempt attempt, long timeoutMs) {
+    if (node == null) {
       finish(attempt, noNodeReached());
       return;
     }
-    link.unanswered.put(++lastId, attempt);
+    attempt.state = Attempt.State.UNSENT;
+    SendWindow window = node.window;
+    if (window.join(attempt)) {
+      return;
+    }
+    Attempt withdrawn = window.withdrawOriginalOf(attempt);
+    if (attempt.direct || window.hasRoomFor(attempt)) {
+      send(node, attempt, timeoutMs);
+    } else {
+      attempt.queuedBy = routes.get(attempt.position);
+      window.enqueue(attempt, scheduler.nanos());
+      scheduleSweep();
+    }
+    if (withdrawn != null) {
+      finish(withdrawn, WITHDRAWN);
+    }
+  }
+
+  private void sendWaiting(Destination node) {
+    SendWindow window = node.window;
+    if (window.hasWaiting()) {
+      long now = scheduler.nanos();
+      for (Attempt next; (next = window.poll(now)) != null; ) {
+        long timeoutMs = remainingMs(next, now);
+        if (timeoutMs > 0 && Objects.equals(next.queuedBy, routes.get(next.position))) {
+          send(node, next, timeoutMs);
+        } else {
+          window.forget(next);
+          aimAgain(next);
+        }
+      }
+    }
+    for (Attempt expired : window.takeExpired()) {
+      List<Attempt> joined = expired.takeJoined();
+      finish(expired, WINDOW_FULL);
+      joined.forEach(this::aimAgain);
+    }
+  }
+
+  private void send(Destination node, Attempt attempt, long timeoutMs) {
+    node.window.sent(++lastId, attempt);
     scheduleSweep();
-    transport.send(link.address, lastId, timeoutMs, attempt.request, attempt.position);
+    transport.send(node.address, lastId, timeoutMs, attempt.request, attempt.position);
   }
 
   private void finish(Attempt attempt, Answer answer) {
     if (!attempt.direct) {
       inFlight--;
     }
+    // A late report from a sweep must not follow the answer.
+    attempt.overdue = true;
+    List<Attempt> joined = attempt.takeJoined();
     attempt.listener.answered(answer);
+    for (int i = 0; i < joined.size(); i++) {
+      Answer shared = Joins.share(answer, joined.get(i));
+      if (shared == null) {
+        aimAgain(joined.get(i));
+      } else {
+        finish(joined.get(i), shared);
+      }
+    }
   }
 
   private void scheduleSweep() {
@@ -315,68 +326,45 @@ public final class Router {
     }
   }
 
-  /** One timer for all attempts. Silence is counted in sweeps, so our own pause is not theirs. */
+  /** One timer for all attempts. */
   private void sweep() {
     sweepScheduled = false;
     long now = scheduler.nanos();
-    List<Runnable> endings = new ArrayList<>();
-    for (Destination link : links.values()) {
-      link.silentSweeps = link.heard || link.unanswered.isEmpty() ? 0 : link.silentSweeps + 1;
-      link.heard = false;
-      if (link.silentSweeps == SWEEPS_BEFORE_PING) {
-        link.nextPingNanos = now;
-        ping(link);
-      } else if (link.silentSweeps == SWEEPS_BEFORE_SILENT) {
-        suspect(link, link.address + " does not answer");
-      }
-      findOverdue(link, now, endings);
-      if (!link.unanswered.isEmpty()) {
+    for (Destination node : nodes.all()) {
+      nodes.checkSilence(node, now);
+      if (node.window.owesAnswers() || node.window.hasWaiting()) {
+        sweep(node, now);
         scheduleSweep();
       }
     }
-    for (Iterator<Attempt> waiting = awaitingRoutes.iterator(); waiting.hasNext(); ) {
-      Attempt attempt = waiting.next();
-      if (now - attempt.deadlineNanos >= 0) {
-        waiting.remove();
-        endings.add(() -> finish(attempt, busy("no route was found in time")));
-      }
-    }
-    endings.forEach(Runnable::run);
+    List<Attempt> late = new ArrayList<>();
+    awaitingRoutes.removeIf(attempt -> now - attempt.deadlineNanos >= 0 && late.add(attempt));
+    late.forEach(attempt -> finish(attempt, NO_ROUTE));
   }
 
-  private void findOverdue(Destination link, long now, List<Runnable> endings) {
-    for (Iterator<Attempt> attempts = link.unanswered.values().iterator(); attempts.hasNext(); ) {
-      Attempt attempt = attempts.next();
-      long lateNanos = now - attempt.deadlineNanos;
-      if (lateNanos >= MILLISECONDS.toNanos(LATE_ANSWER_MS)) {
-        attempts.remove();
-        endings.add(() -> finish(attempt, unknown(link.address + " did not answer")));
-      } else if (!attempt.overdue && (lateNanos >= 0 || link.trouble != null)) {
-        endings.add(attempt::markOverdue);
-      }
+  private void sweep(Destination node, long now) {
+    boolean silent = node.trouble != null;
+    SendWindow.Findings found =
+        node.window.sweep(now, silent, MILLISECONDS.toNanos(LATE_ANSWER_MS));
+    if (silent) {
+      node.window.takeWaiting().forEach(this::aimAgain);
     }
-  }
-
-  private void suspect(Destination link, String trouble) {
-    link.trouble = trouble;
-    lastTrouble = trouble;
-  }
-
-  private Destination link(String address) {
-    Destination link = links.get(address);
-    if (link == null) {
-      link = new Destination(address, scheduler.nanos());
-      links.put(address, link);
-    }
-    return link;
+    sendWaiting(node);
+    found.unjoined().forEach(this::aimAgain);
+    found.lost().forEach(attempt -> finish(attempt, unknown(node.address + " did not answer")));
+    found.overdue().forEach(Attempt::markOverdue);
   }
 
   private long remainingMs(Attempt attempt) {
-    return NANOSECONDS.toMillis(attempt.deadlineNanos - scheduler.nanos() + 999_999);
+    return remainingMs(attempt, scheduler.nanos());
+  }
+
+  private static long remainingMs(Attempt attempt, long nowNanos) {
+    return NANOSECONDS.toMillis(attempt.deadlineNanos - nowNanos + 999_999);
   }
 
   private Answer.Retry noNodeReached() {
-    return busy("no node could be reached (" + lastTrouble + ")");
+    return busy("no node could be reached (" + nodes.lastTrouble() + ")");
   }
 
   static Answer.Retry busy(String cause) {

@@ -5,9 +5,9 @@ import io.tallyhall.api.Request;
 
 /**
  * Carries requests to nodes. It reports back, on the routing thread, through {@link
- * Router#answered}, {@link Router#broken} and {@link Router#unreachable}. It may lose or delay a
- * request or an answer. If it duplicates a request, {@code moving} no longer speaks for both
- * copies, so it must not.
+ * Router#answered}, {@link Router#resizeWindow}, {@link Router#broken} and {@link
+ * Router#unreachable}. It may lose or delay a request or an answer. If it duplicates a request,
+ * {@code moving} no longer speaks for both copies, so it must not.
  */
 public interface Transport {
   /**

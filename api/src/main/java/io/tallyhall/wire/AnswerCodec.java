@@ -40,6 +40,12 @@ public final class AnswerCodec {
   private static final int ROUTES = 16;
   private static final int GRANTS = 17;
 
+  /** The frame's last {@code Retry} again, with another delay. Only within a frame. */
+  static final int SAME_RETRY = 18;
+
+  /** Not an answer, but sent among them. */
+  static final int FLOW_CONTROL = 19;
+
   private AnswerCodec() {}
 
   public static void write(Answer answer, ByteWriter out) {
@@ -116,11 +122,10 @@ public final class AnswerCodec {
 
   /** Throws {@link MalformedException} or {@link InvalidRequestException} on bad bytes. */
   public static Answer read(ByteReader in) {
-    return read(Hello.VERSION, in);
+    return read(Hello.VERSION, in.u8(), in);
   }
 
-  static Answer read(int version, ByteReader in) {
-    int tag = in.u8();
+  static Answer read(int version, int tag, ByteReader in) {
     return switch (tag) {
       case ALLOWED -> new Answer.Allowed(in.varint(), readHold(in), in.bool());
       case DENIED -> new Answer.Denied(in.varint(), in.string(), in.varint(), in.bool());

@@ -3,6 +3,8 @@ package io.tallyhall.wire;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteWriter;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Gathers one connection's requests, or its answers, into frames. For one thread. */
 public final class FrameWriter {
@@ -15,6 +17,7 @@ public final class FrameWriter {
   private final ByteWriter scratch = new ByteWriter();
   private ByteWriter out = new ByteWriter();
   private int frameStart = NO_FRAME;
+  private Answer.@Nullable Retry lastRetryInFrame;
 
   /** Takes whole frames, lengths included. It must copy them before it returns. */
   public interface Sink {
@@ -37,8 +40,25 @@ public final class FrameWriter {
     out.raw(scratch.array(), 0, scratch.size());
   }
 
+  /** In a storm the refusals differ only in their delay, and take a few bytes each. */
   public void answer(long id, Answer answer) {
-    AnswerCodec.write(answer, version, frame().varint(id));
+    frame().varint(id);
+    if (version >= 2 && answer instanceof Answer.Retry retry) {
+      if (repeatsLast(retry)) {
+        out.u8(AnswerCodec.SAME_RETRY).varint(retry.retryAfterMs());
+        return;
+      }
+      lastRetryInFrame = retry;
+    }
+    AnswerCodec.write(answer, version, out);
+  }
+
+  /** Version 1 has no flow control, and is sent nothing. */
+  public void flowControl(FlowControl flow) {
+    if (version >= 2) {
+      frame().varint(0).u8(AnswerCodec.FLOW_CONTROL);
+      out.varint(flow.window()).varint(flow.paceMicros());
+    }
   }
 
   public boolean isEmpty() {
@@ -65,12 +85,22 @@ public final class FrameWriter {
     }
   }
 
+  private boolean repeatsLast(Answer.Retry retry) {
+    Answer.Retry last = lastRetryInFrame;
+    return last != null
+        && last.status() == retry.status()
+        && last.message().equals(retry.message())
+        && Objects.equals(last.route(), retry.route());
+  }
+
   private ByteWriter frame() {
+    if (frameStart != NO_FRAME && out.size() - frameStart >= FULL_FRAME_BYTES) {
+      Frames.end(out, frameStart);
+      frameStart = NO_FRAME;
+    }
     if (frameStart == NO_FRAME) {
       frameStart = Frames.begin(out);
-    } else if (out.size() - frameStart >= FULL_FRAME_BYTES) {
-      Frames.end(out, frameStart);
-      frameStart = Frames.begin(out);
+      lastRetryInFrame = null;
     }
     return out;
   }

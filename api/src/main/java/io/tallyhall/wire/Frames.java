@@ -21,7 +21,7 @@ public final class Frames {
   /** Enough for a full page of holds that each name the most meters. */
   public static final int MAX_ANSWER_FRAME_BYTES = 8 << 20;
 
-  /** A longer time budget is cut to this. */
+  /** A longer timeout is cut to this. */
   public static final long MAX_TIMEOUT_MS = 60_000;
 
   /** Takes the requests of a frame, in order. */
@@ -40,6 +40,8 @@ public final class Frames {
   /** Takes the answers of a frame, in order. */
   public interface AnswerHandler {
     void answer(long id, Answer answer);
+
+    default void flowControl(FlowControl flow) {}
   }
 
   private Frames() {}
@@ -83,15 +85,31 @@ public final class Frames {
   public static void readAnswers(
       int version, byte[] body, int offset, int length, AnswerHandler handler) {
     ByteReader in = new ByteReader(body, offset, length);
+    Answer.Retry lastRetry = null;
     while (in.remaining() > 0) {
       long id = in.varint();
-      Answer answer;
-      try {
-        answer = AnswerCodec.read(version, in);
-      } catch (InvalidRequestException e) {
-        throw new MalformedException("an answer breaks a rule: " + e.getMessage());
+      int tag = in.u8();
+      if (tag == AnswerCodec.FLOW_CONTROL && version >= 2) {
+        handler.flowControl(
+            new FlowControl(in.upTo(Integer.MAX_VALUE), in.upTo(FlowControl.MAX_PACE_MICROS)));
+      } else if (tag == AnswerCodec.SAME_RETRY && version >= 2 && lastRetry != null) {
+        handler.answer(
+            id,
+            new Answer.Retry(
+                lastRetry.status(), lastRetry.message(), in.varint(), lastRetry.route()));
+      } else {
+        Answer answer = readAnswer(version, tag, in);
+        lastRetry = answer instanceof Answer.Retry retry ? retry : lastRetry;
+        handler.answer(id, answer);
       }
-      handler.answer(id, answer);
+    }
+  }
+
+  private static Answer readAnswer(int version, int tag, ByteReader in) {
+    try {
+      return AnswerCodec.read(version, tag, in);
+    } catch (InvalidRequestException e) {
+      throw new MalformedException("an answer breaks a rule: " + e.getMessage());
     }
   }
 

@@ -48,6 +48,7 @@ final class RoutingFixture implements Transport, Scheduler {
   static RoutingFixture ledByA() {
     RoutingFixture stage = new RoutingFixture();
     stage.router.learn(route(1, "a"));
+    stage.router.resizeWindow("a", 1_000);
     stage.responsive.addAll(NODES);
     return stage;
   }

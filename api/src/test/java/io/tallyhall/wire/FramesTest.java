@@ -149,6 +149,52 @@ class FramesTest {
   }
 
   @Test
+  void aStormOfRefusalsTakesAFewBytesEachAndFlowControlTravelsAmongThem() {
+    FlowControl flow = new FlowControl(30, 4_000);
+    FrameWriter writer = new FrameWriter();
+    List<Object> written = new ArrayList<>(List.of(flow));
+    writer.flowControl(flow);
+    for (int id = 0; id < 10_000; id++) {
+      String message = Answer.Retry.nothingCharged(id == 5_000 ? "busy: other" : "busy");
+      Answer refusal = new Answer.Retry(Status.BUSY, message, id % 100, null);
+      writer.answer(id, refusal);
+      written.add(refusal);
+    }
+    assertThat(writer.size()).isLessThan(41_000);
+
+    List<Object> read = new ArrayList<>();
+    Frames.AnswerHandler handler =
+        new Frames.AnswerHandler() {
+          @Override
+          public void answer(long id, Answer answer) {
+            read.add(answer);
+          }
+
+          @Override
+          public void flowControl(FlowControl update) {
+            read.add(update);
+          }
+        };
+    writer.drainTo(
+        (bytes, offset, length) -> {
+          for (ByteBuffer frames = ByteBuffer.wrap(bytes, offset, length);
+              frames.hasRemaining(); ) {
+            byte[] body = new byte[frames.getInt()];
+            frames.get(body);
+            Frames.readAnswers(body, 0, body.length, handler);
+          }
+        });
+    assertThat(read).isEqualTo(written);
+  }
+
+  @Test
+  void versionOneIsSentNoFlowControl() {
+    FrameWriter writer = new FrameWriter(1);
+    writer.flowControl(new FlowControl(30, 4_000));
+    assertThat(writer.isEmpty()).isTrue();
+  }
+
+  @Test
   void versionOneKeepsItsBytes() {
     Request charge = Request.Decide.charge("w", "k", Amounts.of("t", 300));
     assertThat(HexFormat.of().formatHex(requestBodies(List.of(charge)).get(0)))

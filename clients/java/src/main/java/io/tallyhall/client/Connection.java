@@ -14,8 +14,10 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.routing.Router;
+import io.tallyhall.wire.FlowControl;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import io.tallyhall.wire.Hello;
@@ -29,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  * One connection to one node, from its first request until it closes. Requests wait for the node's
  * hello, so a connection that fails before then has left nothing in doubt.
  */
-final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+final class Connection extends SimpleChannelInboundHandler<ByteBuf>
+    implements Frames.AnswerHandler {
   /** The router pings a node that owes answers, so one this quiet is unused or gone. */
   private static final long IDLE_SECONDS = 15;
 
@@ -45,7 +48,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Router router;
   private final Runnable forget;
   private final FrameWriter requests = new FrameWriter();
-  private final Runnable flush = this::flush;
+  private final PacedFlush pacedFlush;
   private @Nullable Channel channel;
   private boolean greeted;
   private boolean ended;
@@ -55,6 +58,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     this.loop = loop;
     this.router = router;
     this.forget = forget;
+    this.pacedFlush = new PacedFlush(loop, this::flush);
   }
 
   static InetSocketAddress parseAddress(String address) {
@@ -94,8 +98,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
   }
 
   void send(long id, long timeoutMs, Request request) {
-    if (greeted && requests.isEmpty()) {
-      loop.execute(flush);
+    if (greeted) {
+      pacedFlush.request();
     }
     requests.request(id, timeoutMs, request);
   }
@@ -111,8 +115,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
     byte[] body = ByteBufUtil.getBytes(frame);
     if (greeted) {
-      Frames.readAnswers(
-          body, 0, body.length, (id, answer) -> router.answered(address, id, answer));
+      Frames.readAnswers(body, 0, body.length, this);
       return;
     }
     int version = Hello.read(body, 0, body.length).version();
@@ -122,6 +125,17 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     } else {
       end("it speaks protocol version " + version + ", and this client " + Hello.VERSION);
     }
+  }
+
+  @Override
+  public void answer(long id, Answer answer) {
+    router.answered(address, id, answer);
+  }
+
+  @Override
+  public void flowControl(FlowControl flow) {
+    pacedFlush.setGapMicros(flow.paceMicros());
+    router.resizeWindow(address, flow.window());
   }
 
   @Override

@@ -66,6 +66,8 @@ public final class LoopClient implements AutoCloseable {
   /** Sends whatever is meant for {@code address} to a node in this process instead. */
   public void linkLocally(String address, LocalNode node) {
     localNodes.put(address, node);
+    // A window saves packets, and a local node has none.
+    router.resizeWindow(address, Integer.MAX_VALUE);
   }
 
   /** Closes the connections, and makes no more. The loop is left running. */

@@ -3,6 +3,7 @@ package io.tallyhall.server.binary;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -13,12 +14,15 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.client.PacedFlush;
+import io.tallyhall.node.admission.FlowController;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.NodeLink;
 import io.tallyhall.server.security.Access;
 import io.tallyhall.server.security.StoredToken;
 import io.tallyhall.server.security.Tokens;
+import io.tallyhall.wire.FlowControl;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import io.tallyhall.wire.Hello;
@@ -40,6 +44,9 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** Gathered answers are not yet counted as this caller's memory, so more are sent at once. */
   private static final int MAX_GATHERED_BYTES = 256 << 10;
 
+  /** From one connection in one round of the I/O thread; answers leave only between rounds. */
+  private static final int MAX_READ_BYTES = 16 << 10;
+
   private static final Access NO_ROOM =
       new Access.None(
           new Answer.Retry(
@@ -52,8 +59,8 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final NodeLink node;
   private final Tokens tokens;
   private final boolean admitted;
-  private final ReadLag lag;
-  private final Runnable flush = this::flush;
+  private final FlowController.Connection flow;
+  private final PacedFlush pacedFlush;
   private FrameWriter answers = new FrameWriter();
   private int version;
   private boolean greeted;
@@ -66,13 +73,18 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     this.node = node;
     this.tokens = tokens;
     this.admitted = admitted;
-    this.lag = ReadLag.watch(channel, node.clock());
+    this.flow = node.flow().open();
+    this.pacedFlush = new PacedFlush(channel.eventLoop(), this::flush);
   }
 
   /** A connection that is not {@code admitted} is answered {@code busy}, and soon closed. */
   public static void serve(
       Channel channel, CallerMemory.Share memory, NodeLink node, Tokens tokens, boolean admitted) {
     var connection = new BinaryConnection(channel, node, tokens, admitted);
+    channel
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(256, 2_048, MAX_READ_BYTES).maxMessagesPerRead(1));
     int length = Frames.LENGTH_BYTES;
     channel
         .pipeline()
@@ -97,6 +109,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
       greet(Hello.read(body, 0, body.length));
     } else {
       access = admitted ? tokens.accessOf(tokenHash) : NO_ROOM;
+      flow.frameRead();
       Frames.readRequests(version, body, 0, body.length, this);
     }
   }
@@ -104,12 +117,12 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   /** In a storm most requests are refused, and decoding them would leave no time for the rest. */
   @Override
   public boolean answersUnread(long id, long timeoutMs, ByteReader request) {
-    long leftMs = timeoutMs - lag.millis();
-    if (!node.isCrowded(leftMs) || !(access instanceof Access.Granted)) {
+    flow.requestRead(timeoutMs);
+    if (!node.isCrowded(timeoutMs) || !(access instanceof Access.Granted)) {
       return false;
     }
     Op op = RequestCodec.readOp(request);
-    Answer refusal = op == null ? null : node.refuseUnread(op, request.string(), leftMs);
+    Answer refusal = op == null ? null : node.refuseUnread(op, request.string(), timeoutMs);
     if (refusal != null) {
       answer(id, refusal);
     }
@@ -120,8 +133,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   public void request(long id, long timeoutMs, Request request) {
     Answer refusal = access.refuse(request);
     if (refusal == null) {
-      long leftMs = Math.max(0, timeoutMs - lag.millis());
-      node.attempt(request, request.position(), leftMs, answer -> answer(id, answer));
+      node.attempt(request, request.position(), timeoutMs, answer -> answer(id, answer));
     } else {
       answer(id, refusal);
     }
@@ -161,11 +173,21 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
       return;
     }
     if (answers.isEmpty()) {
-      channel.eventLoop().execute(flush);
+      updateFlow();
+      pacedFlush.request();
     }
     answers.answer(id, answer);
     if (answers.size() > MAX_GATHERED_BYTES) {
       flush();
+    }
+  }
+
+  /** The answers to one frame are mostly ready together, so half the pace seldom delays them. */
+  private void updateFlow() {
+    FlowControl update = flow.update();
+    if (update != null) {
+      answers.flowControl(update);
+      pacedFlush.setGapMicros(update.paceMicros() / 2);
     }
   }
 

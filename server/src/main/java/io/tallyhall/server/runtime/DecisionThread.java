@@ -25,21 +25,16 @@ import org.jctools.queues.MpscUnboundedArrayQueue;
  */
 public final class DecisionThread implements Executor {
 
-  /** As many as the ranges start in a turn, so that a hiccup is made up for in plain order. */
-  private static final int REQUESTS_PER_TURN = 512;
-
-  /** Once requests have waited this long, more are taken, since the ranges queue them fairly. */
-  private static final long OVERDUE_NANOS = 8_000_000;
-
-  private static final int OVERDUE_REQUESTS_PER_TURN = 2_048;
+  /** More than the ranges start in a turn: what they cannot start, they queue fairly. */
+  private static final int REQUESTS_PER_TURN = 4_096;
 
   private static final int URGENT_TASKS_PER_TURN = 1_024;
 
   /** Keeps the loop's own sums of nanoseconds from overflowing. */
   private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
 
-  /** Requests that {@code action} starts. Those of a {@code flood} wait behind all others. */
-  record Batch(int requests, long sinceNanos, boolean flood, Runnable action) {}
+  /** Requests that {@code action} starts. */
+  record Batch(int requests, Runnable action) {}
 
   private final Clock clock;
   private final Linger linger;
@@ -49,7 +44,7 @@ public final class DecisionThread implements Executor {
   private final ManualIoEventLoop sockets = Sockets.manualLoop();
   private final Queue<Runnable> urgent = new MpscUnboundedArrayQueue<>(1_024);
   private final Queue<Batch> batches = new MpscUnboundedArrayQueue<>(1_024);
-  private final Queue<Batch> floods = new MpscUnboundedArrayQueue<>(1_024);
+
   private final AtomicInteger waitingRequests = new AtomicInteger();
   private final AtomicBoolean asleep = new AtomicBoolean();
   private final Queue<Runnable> handovers = new ArrayDeque<>();
@@ -91,7 +86,7 @@ public final class DecisionThread implements Executor {
   /** Never refused: each {@link NodeLink} bounds how many it has waiting. */
   void submit(Batch batch) {
     waitingRequests.addAndGet(batch.requests());
-    (batch.flood() ? floods : batches).add(batch);
+    batches.add(batch);
     wake();
   }
 
@@ -119,7 +114,7 @@ public final class DecisionThread implements Executor {
     while (true) {
       long startNanos = clock.nanos();
       runUrgent();
-      int taken = runRequests(floods, startNanos, runRequests(batches, startNanos, 0));
+      int taken = runRequests();
       waitingRequests.addAndGet(-taken);
       long dueNanos = turn.getAsLong();
       sockets.runNonBlockingTasks(0);
@@ -145,15 +140,10 @@ public final class DecisionThread implements Executor {
     }
   }
 
-  /** Returns how many the turn has taken. Each queue gives at least a batch, so neither starves. */
-  private static int runRequests(Queue<Batch> queue, long nowNanos, int takenBefore) {
-    int taken = takenBefore;
-    for (Batch batch; (batch = queue.peek()) != null; queue.remove()) {
-      boolean overdue = nowNanos - batch.sinceNanos() > OVERDUE_NANOS;
-      int most = overdue ? OVERDUE_REQUESTS_PER_TURN : REQUESTS_PER_TURN;
-      if (taken > takenBefore && taken + batch.requests() > most) {
-        break;
-      }
+  /** Returns how many it took. */
+  private int runRequests() {
+    int taken = 0;
+    for (Batch batch; taken < REQUESTS_PER_TURN && (batch = batches.poll()) != null; ) {
       taken += batch.requests();
       batch.action().run();
     }
@@ -183,7 +173,7 @@ public final class DecisionThread implements Executor {
   }
 
   private boolean hasInput() {
-    return !urgent.isEmpty() || !batches.isEmpty() || !floods.isEmpty();
+    return !urgent.isEmpty() || !batches.isEmpty();
   }
 
   private void wake() {

@@ -4,11 +4,11 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.client.LocalNode;
+import io.tallyhall.node.admission.ConcurrencyLimiter;
+import io.tallyhall.node.admission.FlowController;
 import io.tallyhall.platform.Clock;
-import io.tallyhall.range.leader.RetrySchedule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeLink implements LocalNode {
   private static final int MAX_BATCH = 256;
-
-  /** Requests a second that a node this crowded can be expected to take back, per I/O thread. */
-  private static final int SPARE_RATE = 50_000;
 
   /** Hears of every answer, on the I/O thread. */
   public interface Observer {
@@ -42,9 +39,7 @@ public final class NodeLink implements LocalNode {
 
   // The I/O thread's.
   private final ConcurrencyLimiter limiter;
-  private final RetrySchedule retrySchedule = new RetrySchedule();
-  private final Outbox usual = new Outbox(false);
-  private final Outbox flood = new Outbox(true);
+  private List<Attempt> admitted = new ArrayList<>();
   private List<Attempt> refused = new ArrayList<>();
   private long askedNanos;
   private boolean inRound;
@@ -56,13 +51,12 @@ public final class NodeLink implements LocalNode {
     this.node = node;
     this.ioThread = ioThread;
     this.clock = clock;
-    this.limiter = new ConcurrencyLimiter(clock.nanos());
+    this.limiter = new ConcurrencyLimiter(clock.nanos(), ConcurrencyLimiter.MOST_ROOM);
     this.observer = observer;
-    retrySchedule.setSpareRate(SPARE_RATE);
   }
 
-  public Clock clock() {
-    return clock;
+  public FlowController flow() {
+    return limiter.flow();
   }
 
   /** Called, and answered later, on the I/O thread. */
@@ -70,12 +64,12 @@ public final class NodeLink implements LocalNode {
   public void attempt(Request request, Position position, long timeoutMs, Consumer<Answer> answer) {
     beginRound();
     Attempt attempt = new Attempt(request, position, askedNanos, timeoutMs, answer);
-    if (limiter.admits(
-        attempt.counter,
-        timeoutMs,
-        request instanceof Request.Decide decide && decide.op().settles())) {
-      limiter.enter(attempt.counter, attempt.weight);
-      (limiter.floods(attempt.counter) ? flood : usual).add(attempt);
+    if (limiter.admits(attempt.workspace, timeoutMs, request.settles())) {
+      limiter.enter(attempt.workspace, attempt.weight);
+      admitted.add(attempt);
+      if (admitted.size() == MAX_BATCH) {
+        sendAdmitted();
+      }
     } else {
       refused.add(attempt);
     }
@@ -88,12 +82,12 @@ public final class NodeLink implements LocalNode {
 
   /** On the I/O thread: the answer to a decision that there is no room for, or else null. */
   public @Nullable Answer refuseUnread(Op op, String workspace, long timeoutMs) {
-    if (limiter.admits(ConcurrencyLimiter.counterOf(workspace), timeoutMs, op.settles())) {
+    if (limiter.admits(ConcurrencyLimiter.hashOf(workspace), timeoutMs, op.settles())) {
       return null;
     }
     beginRound();
     observer.refusedUnread(op);
-    return refusal(askedNanos);
+    return limiter.refusal(askedNanos);
   }
 
   private void beginRound() {
@@ -105,21 +99,24 @@ public final class NodeLink implements LocalNode {
     }
   }
 
-  private Answer refusal(long nowNanos) {
-    return retrySchedule.refusal(Status.BUSY, "busy", nowNanos, nowNanos);
-  }
-
   private void endRound() {
     inRound = false;
-    usual.send();
-    flood.send();
+    sendAdmitted();
     if (!refused.isEmpty()) {
       List<Attempt> batch = refused;
       refused = new ArrayList<>();
       long now = clock.nanos();
       for (Attempt attempt : batch) {
-        attempt.deliver(refusal(now), now);
+        attempt.deliver(limiter.refusal(now), now);
       }
+    }
+  }
+
+  private void sendAdmitted() {
+    if (!admitted.isEmpty()) {
+      List<Attempt> batch = admitted;
+      admitted = new ArrayList<>();
+      node.thread().submit(new DecisionThread.Batch(batch.size(), () -> start(batch)));
     }
   }
 
@@ -143,37 +140,10 @@ public final class NodeLink implements LocalNode {
     long now = clock.nanos();
     // In a short loop of its own, so that the cache misses on the other thread's answers overlap.
     for (Answered each : batch) {
-      limiter.leave(
-          each.attempt().counter, each.attempt().weight, !(each.answer() instanceof Answer.Retry));
+      limiter.leave(each.attempt().workspace, each.attempt().weight, each.answer());
     }
     for (Answered each : batch) {
       each.attempt().deliver(each.answer(), now);
-    }
-  }
-
-  /** Attempts on their way to one of the decision thread's queues. */
-  private final class Outbox {
-    private final boolean isFlood;
-    private List<Attempt> asked = new ArrayList<>();
-
-    Outbox(boolean isFlood) {
-      this.isFlood = isFlood;
-    }
-
-    void add(Attempt attempt) {
-      asked.add(attempt);
-      if (asked.size() == MAX_BATCH) {
-        send();
-      }
-    }
-
-    void send() {
-      if (!asked.isEmpty()) {
-        List<Attempt> batch = asked;
-        asked = new ArrayList<>();
-        Runnable start = () -> start(batch);
-        node.thread().submit(new DecisionThread.Batch(batch.size(), askedNanos, isFlood, start));
-      }
     }
   }
 
@@ -183,7 +153,7 @@ public final class NodeLink implements LocalNode {
   private final class Attempt implements Consumer<Answer> {
     final Request request;
     final Position position;
-    final int counter;
+    final int workspace;
     final int weight;
     final long arrivedNanos;
     final long timeoutMs;
@@ -198,9 +168,7 @@ public final class NodeLink implements LocalNode {
         Consumer<Answer> caller) {
       this.request = request;
       this.position = position;
-      this.counter =
-          ConcurrencyLimiter.counterOf(
-              request instanceof Request.OnWorkspace named ? named.workspace() : "");
+      this.workspace = ConcurrencyLimiter.hashOf(request);
       this.weight = ConcurrencyLimiter.weightOf(request);
       this.arrivedNanos = arrivedNanos;
       this.timeoutMs = timeoutMs;

@@ -13,14 +13,14 @@ class DecisionThreadTest {
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
 
   @Test
-  void workersGoBeforeClientsThenFloodsAndResultsLeaveAfterTheTurn() throws InterruptedException {
-    thread.submit(new DecisionThread.Batch(1, 0, true, () -> events.add("flood")));
+  void workersGoBeforeClientsAndResultsLeaveAfterTheTurn() throws InterruptedException {
+
     Runnable request =
         () -> {
           events.add("request");
           thread.afterTurn(() -> events.add("answer"));
         };
-    thread.submit(new DecisionThread.Batch(1, 0, false, request));
+    thread.submit(new DecisionThread.Batch(1, request));
     thread.execute(() -> events.add("callback"));
     thread.start(
         () -> {
@@ -28,7 +28,7 @@ class DecisionThreadTest {
           return Long.MAX_VALUE;
         },
         () -> 0);
-    for (String expected : List.of("callback", "request", "flood", "turn", "answer")) {
+    for (String expected : List.of("callback", "request", "turn", "answer")) {
       assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo(expected);
     }
   }

@@ -26,7 +26,8 @@ final class CallCheck {
       Answer answer = call.answer();
       if (answer != null
           && !(answer instanceof Answer.Retry)
-          && key.attempts.stream().noneMatch(attempt -> answer.equals(attempt.answer()))) {
+          && key.attempts.stream()
+              .noneMatch(attempt -> !attempt.equals(call) && repeats(answer, call, attempt))) {
         throw new Violation("router", "no node gave this answer\n  " + call);
       }
       inDoubt |=
@@ -35,6 +36,21 @@ final class CallCheck {
     if (!inDoubt && key.decision == Status.ALLOWED) {
       throw new Violation("P6", "charged, though every caller was told moving or busy" + key);
     }
+  }
+
+  /** A call that joined an identical attempt hears that attempt's decision as a replay. */
+  private static boolean repeats(Answer answer, Exchange call, Exchange attempt) {
+    return answer.equals(attempt.answer())
+        || (call.request().equals(attempt.request())
+            && answer.equals(
+                switch (attempt.answer()) {
+                  case Answer.Allowed a -> new Answer.Allowed(a.decidedAtMs(), a.hold(), true);
+                  case Answer.Denied a ->
+                      new Answer.Denied(a.decidedAtMs(), a.limit(), a.resetsAtMs(), true);
+                  case Answer.Committed a ->
+                      new Answer.Committed(a.amounts(), a.shortfall(), true, a.decidedAtMs());
+                  case null, default -> null;
+                }));
   }
 
   private static boolean writes(Request request) {

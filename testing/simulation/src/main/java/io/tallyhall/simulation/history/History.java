@@ -1,5 +1,8 @@
 package io.tallyhall.simulation.history;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.audit.CompleteHistory;
@@ -30,6 +33,7 @@ public final class History {
   private final Map<List<String>, List<Exchange>> callsByKey = new HashMap<>();
   private final LoggedPeriods periods = new LoggedPeriods();
   private final Map<Exchange, Exchange> callsByAttempt = new LinkedHashMap<>();
+  private final Map<Exchange, List<Exchange>> attemptsByCall = new HashMap<>();
 
   public LoggedPeriods periods() {
     return periods;
@@ -39,6 +43,23 @@ public final class History {
   public void addAttempt(Exchange attempt, Exchange call) {
     addAttempt(attempt);
     callsByAttempt.put(attempt, call);
+    attemptsByCall.computeIfAbsent(call, _ -> new ArrayList<>()).add(attempt);
+  }
+
+  /**
+   * For a call that has just ended. If none of its own attempts got its answer, it joined another
+   * call's, and must keep every promise as an attempt does.
+   */
+  public boolean addIfJoined(Exchange call) {
+    Answer answer = requireNonNull(call.answer());
+    boolean joined =
+        !(answer instanceof Answer.Retry)
+            && attemptsByCall.getOrDefault(call, List.of()).stream()
+                .noneMatch(attempt -> answer.equals(attempt.answer()));
+    if (joined) {
+      addAttempt(call);
+    }
+    return joined;
   }
 
   void addAttempt(Exchange attempt) {

@@ -1,6 +1,5 @@
 package io.tallyhall.simulation.load;
 
-import static io.tallyhall.simulation.world.World.MILLI;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
@@ -9,6 +8,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.audit.history.Exchange;
+import io.tallyhall.node.admission.FlowController;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.routing.Router;
 import io.tallyhall.routing.Scheduler;
@@ -19,6 +19,7 @@ import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.SimulatedProcess;
 import io.tallyhall.simulation.world.World;
+import io.tallyhall.wire.FlowControl;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import java.util.HashMap;
@@ -47,6 +48,7 @@ public final class Caller implements Transport, Scheduler {
   private final IdentityHashMap<Position, Exchange> callsByPosition = new IdentityHashMap<>();
 
   private final Map<Long, Exchange> callsByAttemptId = new HashMap<>();
+
   private int unanswered;
 
   public Caller(World world, SimulatedCluster cluster, History history) {
@@ -60,16 +62,25 @@ public final class Caller implements Transport, Scheduler {
   }
 
   public void call(Request request, long timeoutMs, Consumer<Answer> done) {
-    Exchange call = new Exchange(request, world.stamp());
+    // As the resender will stamp it.
+    Request stamped =
+        request instanceof Request.Decide decide && decide.firstSentAtMs() == 0
+            ? decide.firstSentAt(wallMillis())
+            : request;
+    Exchange call = new Exchange(stamped, world.stamp());
     history.addCall(call);
     Position position = request.position();
     callsByPosition.put(position, call);
+
     resender.send(
         request,
         position,
         timeoutMs,
         answer -> {
           call.finish(answer, world.stamp());
+          if (history.addIfJoined(call)) {
+            world.reached("answer shared with a joined resend");
+          }
           done.accept(answer);
         });
   }
@@ -116,11 +127,12 @@ public final class Caller implements Transport, Scheduler {
   }
 
   /** Belongs to the process that its first frame reaches, and ends with it. */
-  private final class Connection implements Frames.RequestHandler {
+  private final class Connection implements Frames.RequestHandler, Frames.AnswerHandler {
     private final String address;
     private final Machine machine;
     private final Set<Exchange> underWay = new LinkedHashSet<>();
     private @Nullable SimulatedProcess process;
+    private FlowController.@Nullable Connection flow;
     private boolean ended;
 
     Connection(String address) {
@@ -131,10 +143,12 @@ public final class Caller implements Transport, Scheduler {
     void arrive(byte[] body) {
       if (process == null && !ended && machine.process() != null) {
         process = machine.process();
+        flow = requireNonNull(process).flow().open();
         requireNonNull(process).onExit(this::end);
         requireNonNull(process).onDeath(() -> List.copyOf(underWay).forEach(a -> finish(a, DIED)));
       }
       if (process != null && process.isAlive()) {
+        requireNonNull(flow).frameRead();
         Frames.readRequests(body, 0, body.length, this);
       } else if (machine.refusesConnections() || machine.process() != null) {
         end();
@@ -144,8 +158,9 @@ public final class Caller implements Transport, Scheduler {
     @Override
     public void request(long id, long timeoutMs, Request request) {
       SimulatedProcess server = requireNonNull(process);
+      requireNonNull(flow).requestRead(timeoutMs);
       server.input(
-          node -> {
+          _ -> {
             Exchange attempt = new Exchange(request, world.stamp());
             Exchange call = callsByAttemptId.remove(id);
             if (call != null) {
@@ -154,10 +169,9 @@ public final class Caller implements Transport, Scheduler {
             underWay.add(attempt);
             unanswered++;
             world.trace(() -> machine.name() + " gets " + request);
-            node.attempt(
+            server.attempt(
                 request,
-                request.position(),
-                server.nanos() + timeoutMs * MILLI,
+                timeoutMs,
                 answer -> {
                   finish(attempt, answer);
                   world.trace(() -> machine.name() + " answers " + attempt);
@@ -181,11 +195,27 @@ public final class Caller implements Transport, Scheduler {
     }
 
     private void reply(long id, Answer answer) {
-      byte[] body = frame(writer -> writer.answer(id, answer));
-      cluster.network().carry(() -> Frames.readAnswers(body, 0, body.length, this::answered));
+      FlowControl update = requireNonNull(flow).update();
+      byte[] body =
+          frame(
+              writer -> {
+                if (update != null) {
+                  writer.flowControl(update);
+                }
+                writer.answer(id, answer);
+              });
+      cluster.network().carry(() -> Frames.readAnswers(body, 0, body.length, this));
     }
 
-    private void answered(long id, Answer answer) {
+    @Override
+    public void flowControl(FlowControl update) {
+      if (equals(connections.get(address))) {
+        router.resizeWindow(address, update.window());
+      }
+    }
+
+    @Override
+    public void answer(long id, Answer answer) {
       if (equals(connections.get(address))) {
         router.answered(address, id, answer);
       }

@@ -47,7 +47,17 @@ final class Callers {
 
   /** Gives up after a random time, which is sometimes shorter than a decision takes. */
   void call(Request request, Consumer<Answer> done) {
-    send(new Pending(request), random.scaleBetween(2, MAX_TIMEOUT_MS), _ -> true, done);
+    Caller caller = random.pick(callers);
+    if (request instanceof Request.Decide decide && random.chance(0.15)) {
+      // An identical copy from the same caller can join the first, sent or not.
+      Request same = decide.firstSentAtMs() == 0 ? decide.firstSentAt(world.epochMillis()) : decide;
+      Pending copy = new Pending(same);
+      pending.add(copy);
+      callOnce(caller, new Pending(same), done);
+      world.after(random.scaleBetween(1, 50 * MILLI), () -> callOnce(caller, copy, _ -> {}));
+    } else {
+      callOnce(caller, new Pending(request), done);
+    }
   }
 
   /** Resends for as long as it takes to get more than "try again". */
@@ -58,6 +68,7 @@ final class Callers {
   /** The same, until the answer is also a wanted one. */
   void askUntilDecided(Request request, Predicate<Answer> wanted, Consumer<Answer> done) {
     send(
+        random.pick(callers),
         new Pending(request),
         MAX_TIMEOUT_MS,
         a -> !(a instanceof Answer.Retry) && wanted.test(a),
@@ -86,23 +97,26 @@ final class Callers {
         .collect(Collectors.joining());
   }
 
-  private void send(Pending call, long timeoutMs, Predicate<Answer> ends, Consumer<Answer> done) {
+  private void callOnce(Caller caller, Pending call, Consumer<Answer> done) {
+    send(caller, call, random.scaleBetween(2, MAX_TIMEOUT_MS), _ -> true, done);
+  }
+
+  private void send(
+      Caller caller, Pending call, long timeoutMs, Predicate<Answer> ends, Consumer<Answer> done) {
     pending.add(call);
-    random
-        .pick(callers)
-        .call(
-            call.request,
-            timeoutMs,
-            answer -> {
-              count(call.request, answer);
-              call.lastAnswer = answer;
-              if (ends.test(answer)) {
-                pending.remove(call);
-                done.accept(answer);
-              } else {
-                world.after(200 * MILLI, () -> send(call, timeoutMs, ends, done));
-              }
-            });
+    caller.call(
+        call.request,
+        timeoutMs,
+        answer -> {
+          count(call.request, answer);
+          call.lastAnswer = answer;
+          if (ends.test(answer)) {
+            pending.remove(call);
+            done.accept(answer);
+          } else {
+            world.after(200 * MILLI, () -> send(random.pick(callers), call, timeoutMs, ends, done));
+          }
+        });
   }
 
   private void count(Request request, Answer answer) {

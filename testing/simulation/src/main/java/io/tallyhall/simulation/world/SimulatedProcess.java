@@ -4,8 +4,12 @@ import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.Tuning;
+import io.tallyhall.node.admission.ConcurrencyLimiter;
+import io.tallyhall.node.admission.FlowController;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Network;
@@ -27,6 +31,7 @@ public final class SimulatedProcess implements Workers, Clock {
   private final World world;
   private final Machine machine;
   private final SeededRandom random;
+  private final ConcurrencyLimiter limiter;
   private final long[] laneClearAt = new long[Lane.values().length];
   private final Queue<Runnable> whilePaused = new ArrayDeque<>();
   private final List<Runnable> onExit = new ArrayList<>();
@@ -43,6 +48,9 @@ public final class SimulatedProcess implements Workers, Clock {
     this.machine = machine;
     this.random = world.newRandom();
     this.nanosOrigin = random.between(0, 1L << 50);
+    // A few hundred requests must fill the limiter, and the callers' windows.
+    this.limiter =
+        new ConcurrencyLimiter(nanos(), random.pickInt(2, 8, ConcurrencyLimiter.MOST_ROOM));
   }
 
   void open(Network network, Tuning tuning) {
@@ -73,6 +81,31 @@ public final class SimulatedProcess implements Workers, Clock {
 
   public boolean isAlive() {
     return alive;
+  }
+
+  public FlowController flow() {
+    return limiter.flow();
+  }
+
+  /** From within {@link #input}: an attempt passes the limiter, or is refused. */
+  public void attempt(Request request, long timeoutMs, Consumer<Answer> caller) {
+    int workspace = ConcurrencyLimiter.hashOf(request);
+    int weight = ConcurrencyLimiter.weightOf(request);
+    limiter.adapt(nanos());
+    if (!limiter.admits(workspace, timeoutMs, request.settles())) {
+      caller.accept(limiter.refusal(nanos()));
+      return;
+    }
+    limiter.enter(workspace, weight);
+    node()
+        .attempt(
+            request,
+            request.position(),
+            nanos() + timeoutMs * MILLI,
+            answer -> {
+              limiter.leave(workspace, weight, answer);
+              caller.accept(answer);
+            });
   }
 
   /** Gives the decision thread something to do, followed by a turn. */

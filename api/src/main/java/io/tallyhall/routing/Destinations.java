@@ -1,0 +1,141 @@
+package io.tallyhall.routing;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tallyhall.api.Route;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** The nodes that a router knows: which of them seem alive, and which one to try for a route. */
+final class Destinations {
+  /** A quiet node is pinged; only one that ignores the ping too is taken for gone. */
+  private static final int SWEEPS_BEFORE_PING = 6;
+
+  private static final int SWEEPS_BEFORE_SILENT = 20;
+  private static final long PING_GAP_NANOS = MILLISECONDS.toNanos(50);
+
+  private final Scheduler scheduler;
+  private final RandomGenerator random;
+  private final List<String> seeds;
+  private final Consumer<Destination> sendPing;
+  private final Map<String, Destination> byAddress = new LinkedHashMap<>();
+  private String lastTrouble = "";
+
+  Destinations(
+      Scheduler scheduler,
+      RandomGenerator random,
+      List<String> seeds,
+      Consumer<Destination> sendPing) {
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException("at least one node address is needed");
+    }
+    this.scheduler = scheduler;
+    this.random = random;
+    this.seeds = List.copyOf(seeds);
+    this.sendPing = sendPing;
+  }
+
+  Destination at(String address) {
+    Destination node = byAddress.get(address);
+    if (node == null) {
+      node = new Destination(address, scheduler.nanos());
+      byAddress.put(address, node);
+    }
+    return node;
+  }
+
+  List<Destination> all() {
+    return List.copyOf(byAddress.values());
+  }
+
+  String lastTrouble() {
+    return lastTrouble;
+  }
+
+  /** The leader, else the replica after {@code avoid}, else any node; never one in trouble. */
+  @Nullable Destination aim(@Nullable Route route, @Nullable Destination avoid) {
+    if (route == null) {
+      return any(avoid);
+    }
+    if (route.leader() != null) {
+      Destination leader = at(route.leader());
+      if (usable(leader, avoid)) {
+        return leader;
+      }
+    }
+    Destination replica = oneOf(route.replicas(), avoid);
+    return replica != null ? replica : any(avoid);
+  }
+
+  /** Two former replicas may point at each other for ever, while only the third knows better. */
+  @Nullable Destination unvisitedReplica(Route route, List<Destination> visited) {
+    for (String address : route.replicas()) {
+      Destination replica = at(address);
+      if (!visited.contains(replica) && usable(replica, null)) {
+        return replica;
+      }
+    }
+    return null;
+  }
+
+  void unreachable(Destination node, String reason) {
+    suspect(node, node.address + ": " + reason);
+    node.nextPingNanos = scheduler.nanos() + PING_GAP_NANOS;
+  }
+
+  /** Once in each sweep. Silence is counted in sweeps, so that our own pause is not theirs. */
+  void checkSilence(Destination node, long nowNanos) {
+    node.silentSweeps = node.heard || !node.window.owesAnswers() ? 0 : node.silentSweeps + 1;
+    node.heard = false;
+    if (node.silentSweeps == SWEEPS_BEFORE_PING) {
+      node.nextPingNanos = nowNanos;
+      ping(node);
+    } else if (node.silentSweeps == SWEEPS_BEFORE_SILENT) {
+      suspect(node, node.address + " does not answer");
+    }
+  }
+
+  private @Nullable Destination any(@Nullable Destination avoid) {
+    Destination seed = oneOf(seeds, avoid);
+    return seed != null ? seed : oneOf(List.copyOf(byAddress.keySet()), avoid);
+  }
+
+  private @Nullable Destination oneOf(List<String> addresses, @Nullable Destination avoid) {
+    int count = addresses.size();
+    int avoided = avoid == null ? -1 : addresses.indexOf(avoid.address);
+    int start = avoided >= 0 || count == 0 ? avoided + 1 : random.nextInt(count);
+    for (int i = 0; i < count; i++) {
+      Destination node = at(addresses.get((start + i) % count));
+      if (usable(node, avoid)) {
+        return node;
+      }
+    }
+    return null;
+  }
+
+  /** A node in trouble is pinged only when it is wanted, so an idle client sends nothing. */
+  private boolean usable(Destination node, @Nullable Destination avoid) {
+    if (node.trouble != null) {
+      ping(node);
+      return false;
+    }
+    return !node.equals(avoid);
+  }
+
+  private void ping(Destination node) {
+    long now = scheduler.nanos();
+    if (now - node.nextPingNanos >= 0) {
+      node.nextPingNanos = now + (node.window.owesAnswers() ? 10 : 1) * PING_GAP_NANOS;
+      scheduler.after(0, () -> sendPing.accept(node));
+    }
+  }
+
+  private void suspect(Destination node, String trouble) {
+    node.trouble = trouble;
+    lastTrouble = trouble;
+  }
+}

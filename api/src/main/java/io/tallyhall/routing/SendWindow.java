@@ -1,0 +1,201 @@
+package io.tallyhall.routing;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.fairness.FairQueue;
+import io.tallyhall.api.fairness.FairShares;
+import io.tallyhall.routing.Attempt.State;
+import io.tallyhall.wire.FlowControl;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts for one node: those sent, as many as its window allows, and those that wait here. A
+ * backlog costs the node nothing while it is in the client, which also knows when to drop it.
+ */
+final class SendWindow {
+  private static final int COUNTER_BITS = 9;
+
+  /** About a second. */
+  private static final int SWEEPS_BEFORE_LAPSE = 40;
+
+  private final Map<Long, Attempt> unanswered = new LinkedHashMap<>();
+  private final Map<Position, Attempt> joinable = new HashMap<>();
+  private final FairShares shares = new FairShares(COUNTER_BITS);
+  private final List<Attempt> expired = new ArrayList<>();
+  private final FairQueue<Attempt> waiting = new FairQueue<>(this::expire);
+  private int window = FlowControl.INITIAL.window();
+
+  void resize(int newWindow) {
+    window = Math.max(1, newWindow);
+  }
+
+  boolean owesAnswers() {
+    return !unanswered.isEmpty();
+  }
+
+  boolean hasWaiting() {
+    return !waiting.isEmpty();
+  }
+
+  /** True if the attempt now waits for an identical one. Otherwise later ones may wait for it. */
+  boolean join(Attempt attempt) {
+    if (!Joins.mayJoin(attempt.request)) {
+      return false;
+    }
+    Attempt original = joinable.put(attempt.position, attempt);
+    if (original == null
+        || !original.request.equals(attempt.request)
+        || (original.state == State.UNSENT && attempt.deadlineNanos - original.deadlineNanos < 0)) {
+      return false;
+    }
+    joinable.put(attempt.position, original);
+    attempt.join(original);
+    return true;
+  }
+
+  /** Takes out the unsent charge or reserve that this finish-only resend means to close. */
+  @Nullable Attempt withdrawOriginalOf(Attempt attempt) {
+    if (waiting.isEmpty()
+        || !(attempt.request instanceof Request.Decide resend && resend.finishOnly())) {
+      return null;
+    }
+    Attempt original = joinable.get(attempt.position);
+    if (original == null
+        || original.state != State.UNSENT
+        || !(original.request instanceof Request.Decide first && first.op() == resend.op())) {
+      return null;
+    }
+    joinable.remove(attempt.position);
+    original.state = State.WITHDRAWN;
+    return original;
+  }
+
+  boolean hasRoomFor(Attempt attempt) {
+    long workspace = attempt.position.workspace();
+    return shares.admits(workspace, window) && !waiting.holds(workspace);
+  }
+
+  /** It may wait for three quarters of its time; the node needs the rest. */
+  void enqueue(Attempt attempt, long nowNanos) {
+
+    long expiresAt = nowNanos + (attempt.deadlineNanos - nowNanos) / 4 * 3;
+    waiting.add(
+        attempt, attempt.position.workspace(), attempt.request.settles(), nowNanos, expiresAt);
+  }
+
+  /** The next waiting attempt that there is room for. See {@link #takeExpired} afterwards. */
+  @Nullable Attempt poll(long nowNanos) {
+    Attempt next = null;
+    while (shares.admitsAny(window)
+        && (next = waiting.poll(nowNanos, workspace -> shares.admits(workspace, window))) != null
+        && next.state == State.WITHDRAWN) {
+      next = null;
+    }
+    return next;
+  }
+
+  /** An attempt leaves for another node, or ends, without having been sent here. */
+  void forget(Attempt attempt) {
+    joinable.remove(attempt.position, attempt);
+  }
+
+  void sent(long id, Attempt attempt) {
+    unanswered.put(id, attempt);
+    attempt.sweepsSinceSent = 0;
+    attempt.state = attempt.direct ? State.LAPSED : State.SENT;
+    if (!attempt.direct) {
+      shares.enter(attempt.position.workspace(), 1);
+    }
+  }
+
+  @Nullable Attempt answered(long id) {
+    Attempt attempt = unanswered.remove(id);
+    if (attempt != null) {
+      lapse(attempt);
+    }
+    return attempt;
+  }
+
+  /** The connection has ended, and its window with it. */
+  List<Attempt> takeUnanswered() {
+    List<Attempt> all = new ArrayList<>(unanswered.values());
+    unanswered.clear();
+    all.forEach(this::lapse);
+    window = FlowControl.INITIAL.window();
+    return all;
+  }
+
+  List<Attempt> takeWaiting() {
+    List<Attempt> all = waiting.takeAll();
+    all.removeIf(attempt -> attempt.state == State.WITHDRAWN);
+    all.forEach(this::forget);
+    return all;
+  }
+
+  /** The attempts whose time ran out in the queue. */
+  List<Attempt> takeExpired() {
+    if (expired.isEmpty()) {
+      return List.of();
+    }
+    List<Attempt> all = List.copyOf(expired);
+    expired.clear();
+    return all;
+  }
+
+  /** What a sweep found. The router acts on it afterwards, since listeners may call back. */
+  record Findings(List<Attempt> overdue, List<Attempt> unjoined, List<Attempt> lost) {
+    Findings() {
+      this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    }
+  }
+
+  /**
+   * @param silent the node seems gone, so every attempt is overdue
+   * @param lostAfterNanos how long past its deadline an answer is still awaited
+   */
+  Findings sweep(long nowNanos, boolean silent, long lostAfterNanos) {
+    Findings found = new Findings();
+    waiting.expire(nowNanos);
+    for (Iterator<Attempt> attempts = unanswered.values().iterator(); attempts.hasNext(); ) {
+      Attempt attempt = attempts.next();
+      boolean lost = nowNanos - attempt.deadlineNanos >= lostAfterNanos;
+      if (lost || silent || ++attempt.sweepsSinceSent > SWEEPS_BEFORE_LAPSE) {
+        lapse(attempt);
+        found.unjoined().addAll(attempt.takeJoined());
+      }
+      if (lost) {
+        attempts.remove();
+        found.lost().add(attempt);
+      } else if (!attempt.overdue && (silent || nowNanos - attempt.deadlineNanos >= 0)) {
+        found.overdue().add(attempt);
+      }
+      for (Attempt joined : attempt.joined) {
+        if (!joined.overdue && nowNanos - joined.deadlineNanos >= 0) {
+          found.overdue().add(joined);
+        }
+      }
+    }
+    return found;
+  }
+
+  private void lapse(Attempt attempt) {
+    if (attempt.state == State.SENT) {
+      attempt.state = State.LAPSED;
+      shares.leave(attempt.position.workspace(), 1);
+      forget(attempt);
+    }
+  }
+
+  private void expire(Attempt attempt) {
+    if (attempt.state != State.WITHDRAWN) {
+      forget(attempt);
+      expired.add(attempt);
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.tallyhall.node.admission;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.api.fairness.FairShares;
+import io.tallyhall.range.leader.RetrySchedule;
+
+/**
+ * Bounds the unanswered attempts to as many as the node has shown that it can answer before their
+ * callers give up. Beyond that, the workspaces with most of them are refused on the spot, which
+ * costs the decision thread nothing.
+ */
+public final class ConcurrencyLimiter {
+  /** However fast the node. Settlements and quiet workspaces may add as many again. */
+  public static final int MOST_ROOM = 32_768;
+
+  private static final int LEAST_ROOM = 256;
+
+  /** A longer queue adds only delay, however patient the callers. */
+  private static final long MOST_PATIENCE_MS = 250;
+
+  /** The rest is for deciding and answering. */
+  private static final double PATIENCE_SPENT_WAITING = 0.75;
+
+  /** Assumed until the node has shown more. */
+  private static final double LEAST_ANSWERS_PER_MS = 40;
+
+  /** Refused requests a second that a full node can be expected to take back. */
+  private static final int SPARE_RATE = 50_000;
+
+  private static final long INTERVAL_NANOS = 40_000_000;
+  private static final double PEAK_MEMORY_NANOS = 10e9;
+  private static final int COUNTER_BITS = 14;
+
+  /** For an answer with a row for each limit, or a page of routes. */
+  private static final int LIST_WEIGHT = 8;
+
+  private final int mostRoom;
+  private final FairShares shares = new FairShares(COUNTER_BITS);
+  private final RetrySchedule retrySchedule = new RetrySchedule();
+  private final FlowController flow = new FlowController(this::room);
+  private double peakAnswersPerMs = LEAST_ANSWERS_PER_MS;
+
+  private long intervalStartNanos;
+  private int served;
+  private long attemptsMet;
+  private long roomMet;
+  private boolean refusedAny;
+
+  /**
+   * @param mostRoom {@link #MOST_ROOM}, except in simulation
+   */
+  public ConcurrencyLimiter(long nowNanos, int mostRoom) {
+    this.intervalStartNanos = nowNanos;
+    this.mostRoom = mostRoom;
+    retrySchedule.setSpareRate(SPARE_RATE);
+  }
+
+  /** Not from the position, so that a refusal need not work one out. */
+  public static int hashOf(String workspace) {
+    return workspace.hashCode();
+  }
+
+  public static int hashOf(Request request) {
+    return hashOf(request instanceof Request.OnWorkspace named ? named.workspace() : "");
+  }
+
+  /** A request with a large answer counts as many, which bounds the answers' memory too. */
+  public static int weightOf(Request request) {
+    return switch (request) {
+      case Request.Decide _ -> 1;
+      case Request.ListHolds page -> page.max();
+      case Request.ListWorkspaces page -> page.max();
+      default -> LIST_WEIGHT;
+    };
+  }
+
+  public FlowController flow() {
+    return flow;
+  }
+
+  /** Call before each batch of attempts. */
+  public void adapt(long nowNanos) {
+    long elapsed = nowNanos - intervalStartNanos;
+    if (elapsed >= INTERVAL_NANOS) {
+      double faded = peakAnswersPerMs * PEAK_MEMORY_NANOS / (PEAK_MEMORY_NANOS + elapsed);
+      peakAnswersPerMs = Math.max(LEAST_ANSWERS_PER_MS, Math.max(faded, served * 1e6 / elapsed));
+      flow.adapt(elapsed, (double) attemptsMet / Math.max(1, roomMet), refusedAny);
+      intervalStartNanos = nowNanos;
+      served = 0;
+      attemptsMet = 0;
+      roomMet = 0;
+      refusedAny = false;
+    }
+  }
+
+  /** Whether it matters which workspace a caller with that much patience asks about. */
+  public boolean isCrowded(long timeoutMs) {
+    return shares.total() >= room(timeoutMs);
+  }
+
+  /** Settlements free budget and memory, so they are the last to be refused. */
+  public boolean admits(int workspace, long timeoutMs, boolean settles) {
+    int room = room(timeoutMs);
+    boolean admits =
+        shares.total() < 2 * mostRoom && shares.admits(workspace, settles ? 2 * room : room);
+    attemptsMet += shares.total();
+    roomMet += room;
+    refusedAny |= !admits;
+    return admits;
+  }
+
+  /** The answer to an attempt that was not admitted, with its own time to come back. */
+  public Answer refusal(long nowNanos) {
+    return retrySchedule.refusal(Status.BUSY, "busy", nowNanos, nowNanos);
+  }
+
+  public void enter(int workspace, int weight) {
+    shares.enter(workspace, weight);
+  }
+
+  public void leave(int workspace, int weight, Answer answer) {
+    shares.leave(workspace, weight);
+    served += answer instanceof Answer.Retry ? 0 : 1;
+  }
+
+  private int room(long timeoutMs) {
+    double waitMs = PATIENCE_SPENT_WAITING * Math.min(timeoutMs, MOST_PATIENCE_MS);
+    return Math.min(mostRoom, Math.max(LEAST_ROOM, (int) (peakAnswersPerMs * waitMs)));
+  }
+}

@@ -1,0 +1,95 @@
+package io.tallyhall.node.admission;
+
+import io.tallyhall.wire.FlowControl;
+import java.util.function.LongToIntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sets each connection's pace and window. The pace keeps frames within what a thread and its
+ * machine's kernel can afford, since a packet costs more than several decisions. The windows keep
+ * the limiter half full at most, so that a backlog waits at its callers and nothing is refused.
+ */
+public final class FlowController {
+  private static final double FRAMES_PER_SECOND = Integer.getInteger("frames", 25_000);
+
+  /** Callers' timers tick in milliseconds. */
+  private static final int PACE_STEP_MICROS = 1_000;
+
+  private static final int MOST_PACE_MICROS = 8_000;
+  private static final double FULLEST = 0.5;
+  private static final int LEAST_WINDOW = 8;
+
+  private final LongToIntFunction roomForTimeout;
+  private double paceMicros;
+  private int announcedPaceMicros;
+
+  /** The part of the room that one connection may take. Few want it all, so the parts exceed 1. */
+  private double share = FULLEST;
+
+  private long interval;
+  private int frames;
+  private int activeConnections;
+
+  FlowController(LongToIntFunction roomForTimeout) {
+    this.roomForTimeout = roomForTimeout;
+  }
+
+  public Connection open() {
+    return new Connection();
+  }
+
+  /**
+   * Ends an interval.
+   *
+   * @param fullness how much of its room the average attempt found taken
+   */
+  void adapt(long elapsedNanos, double fullness, boolean refusedAny) {
+    double excess = Math.min(2, frames * 1e9 / elapsedNanos / FRAMES_PER_SECOND);
+    paceMicros = Math.clamp(paceMicros * excess, PACE_STEP_MICROS / 2.0, MOST_PACE_MICROS);
+    announcedPaceMicros = (int) (paceMicros / PACE_STEP_MICROS) * PACE_STEP_MICROS;
+
+    double equalShare = FULLEST / Math.max(1, activeConnections);
+    double growth = Math.clamp(FULLEST / Math.max(fullness, 0.01), 0.5, 1.25);
+    share = refusedAny ? equalShare : Math.clamp(share * growth, equalShare, FULLEST);
+
+    interval++;
+    frames = 0;
+    activeConnections = 0;
+  }
+
+  /** What one connection has sent, and has been told. */
+  public final class Connection {
+    private static final double SMOOTHING = 1.0 / 16;
+
+    private FlowControl told = FlowControl.INITIAL;
+    private long lastActiveInterval = -1;
+    private double usualTimeoutMs = Double.NaN;
+
+    private Connection() {}
+
+    public void frameRead() {
+      frames++;
+      activeConnections += lastActiveInterval == interval ? 0 : 1;
+      lastActiveInterval = interval;
+    }
+
+    public void requestRead(long timeoutMs) {
+      usualTimeoutMs =
+          Double.isNaN(usualTimeoutMs)
+              ? timeoutMs
+              : usualTimeoutMs + (timeoutMs - usualTimeoutMs) * SMOOTHING;
+    }
+
+    /** What to send with the next answers; null if the caller's last orders are near enough. */
+    public @Nullable FlowControl update() {
+      int room = roomForTimeout.applyAsInt((long) usualTimeoutMs);
+      int window = Math.max(Math.min(LEAST_WINDOW, room), (int) (share * room));
+      if (announcedPaceMicros == told.paceMicros()
+          && Math.abs(window - told.window()) <= told.window() / 8) {
+        return null;
+      }
+      told = new FlowControl(window, announcedPaceMicros);
+      return told;
+    }
+  }
+}
