@@ -10,6 +10,7 @@ import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.history.Finding;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,6 +83,9 @@ public final class History {
    */
   public void check() {
     callsByAttempt.forEach((attempt, call) -> CallCheck.check(call, attempt));
+    attemptsByWorkspace
+        .values()
+        .forEach(all -> all.sort(Comparator.comparingLong(Exchange::start)));
     CompleteHistory audit = new CompleteHistory(SETTINGS, periods::calendar);
     attemptsByWorkspace.forEach(
         (workspace, attempts) ->
