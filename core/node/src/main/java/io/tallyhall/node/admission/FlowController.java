@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * the limiter half full at most, so that a backlog waits at its callers and nothing is refused.
  */
 public final class FlowController {
-  private static final double FRAMES_PER_SECOND = Integer.getInteger("frames", 25_000);
+  private static final double FRAMES_PER_SECOND = 25_000;
 
   /** Callers' timers tick in milliseconds. */
   private static final int PACE_STEP_MICROS = 1_000;
