@@ -46,7 +46,7 @@ public final class FlowController {
   void adapt(long elapsedNanos, double fullness, boolean refusedAny) {
     double excess = Math.min(2, frames * 1e9 / elapsedNanos / FRAMES_PER_SECOND);
     paceMicros = Math.clamp(paceMicros * excess, PACE_STEP_MICROS / 2.0, MOST_PACE_MICROS);
-    announcedPaceMicros = (int) (paceMicros / PACE_STEP_MICROS) * PACE_STEP_MICROS;
+    announcedPaceMicros = ((int) (paceMicros / PACE_STEP_MICROS)) * PACE_STEP_MICROS;
 
     double equalShare = FULLEST / Math.max(1, activeConnections);
     double growth = Math.clamp(FULLEST / Math.max(fullness, 0.01), 0.5, 1.25);
