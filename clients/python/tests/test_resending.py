@@ -42,7 +42,7 @@ def test_no_refusal_speaks_for_an_attempt_in_doubt(doubt: object, later: object)
 def test_a_call_that_never_arrived_is_busy_and_its_key_stays_open() -> None:
     script = Script(httpx.ConnectError("refused"))
     assert script.client(timeout=0.1).charge("w", ONE).status == "busy"
-    assert not any(body["finish_only"] for body in script.bodies())
+    assert not any("finish_only" in body for body in script.bodies())
 
 
 def test_a_hint_is_obeyed(monkeypatch: pytest.MonkeyPatch) -> None:
@@ -67,7 +67,7 @@ def test_a_change_of_limit_in_doubt_is_resent_under_a_key_of_its_own() -> None:
 def test_a_refusal_after_doubt_is_followed_at_once_by_finish_only() -> None:
     script = Script(LOST, refusal("no_limit"), {"status": "voided"})
     assert script.client().charge("w", ONE).status == "voided"
-    assert [body["finish_only"] for body in script.bodies()] == [False, False, True]
+    assert [body.get("finish_only") for body in script.bodies()] == [None, None, True]
 
 
 @pytest.mark.parametrize(

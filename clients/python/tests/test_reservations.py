@@ -28,9 +28,12 @@ def test_a_cancelled_task_still_commits_what_it_used() -> None:
     assert script.bodies()[1]["amounts"] == {"tokens": 4}
 
 
-@pytest.mark.parametrize("turns", range(12))
+@pytest.mark.parametrize("turns", range(40))
 def test_a_loop_that_ends_at_any_moment_leaves_no_hold(turns: int) -> None:
-    script = Script(LOST, ALLOWED, RELEASED) if turns % 2 else Script(ALLOWED, RELEASED)
+    def node(body: Any) -> object:
+        return ALLOWED if "amounts" in body else RELEASED
+
+    script = Script(LOST, node) if turns % 2 else Script(node)
 
     async def stream() -> None:
         async with script.async_client().reservation("w", NINE):

@@ -33,16 +33,28 @@ import {
 
 type Ok<Result> = Answer<{ status: "ok" } & Result>;
 
+const COMMON: Argument[] = ["includeUsage", "firstSentAt"];
 const OPTIONS: Record<Decide, Argument[]> = {
-  charge: ["key", "finishOnly"],
-  reserve: ["key", "finishOnly", "ttlMs", "owner"],
-  record: ["key"],
-  commit: [],
-  release: [],
-  extend: [],
-  check: [],
-  lookup: [],
+  charge: ["key", "finishOnly", ...COMMON],
+  reserve: ["key", "finishOnly", "ttlMs", "owner", ...COMMON],
+  record: ["key", ...COMMON],
+  commit: COMMON,
+  release: COMMON,
+  extend: COMMON,
+  check: COMMON,
+  lookup: COMMON,
 };
+
+let lastInstant = { ms: 0, text: "" };
+
+/** Formatting a date costs as much as the rest of building a call, so the last one is kept. */
+function nowAsText(): string {
+  const ms = Date.now();
+  if (ms !== lastInstant.ms) {
+    lastInstant = { ms, text: new Date(ms).toISOString() };
+  }
+  return lastInstant.text;
+}
 
 /** The API's calls. Every one resolves to an answer, whatever the network does. */
 export class Calls {
@@ -170,28 +182,25 @@ export class Calls {
     options: RecordOptions = {},
   ): Promise<Result> {
     const key = OPTIONS[op].includes("key") ? (options?.key ?? crypto.randomUUID()) : required.key;
-    const answer = await this.#ask<AnyAnswer>(() => ({
-      op,
-      method: "POST",
-      body: {
-        key,
-        first_sent_at: new Date().toISOString(),
-        ...fieldsOf(required, Object.keys(required) as Argument[]),
-        ...fieldsOf(options, [...OPTIONS[op], "includeUsage", "firstSentAt"]),
-      },
-    }));
-    const admits = op === "charge" || op === "reserve" || op === "check";
-    return { ...answer, key, ...(admits && { allowed: answer.status === "allowed" }) } as Result;
+    const answer = await this.#ask<Fields>(() => {
+      const body = { key, first_sent_at: nowAsText() };
+      fieldsOf(required, Object.keys(required) as Argument[], body);
+      return { op, method: "POST", body: fieldsOf(options, OPTIONS[op], body) };
+    });
+    answer.key = key;
+    if (op === "charge" || op === "reserve" || op === "check") {
+      answer.allowed = answer.status === "allowed";
+    }
+    return answer as Result;
   }
 
-  async #ask<Result>(build: () => Call): Promise<Result> {
+  #ask<Result>(build: () => Call): Promise<Result> {
     try {
-      return (await this.#send(build())) as Result;
+      return this.#send(build()) as Promise<Result>;
     } catch (error) {
-      if (error instanceof InvalidArgument) {
-        return { status: "invalid", message: error.message } as Result;
-      }
-      throw error;
+      return error instanceof InvalidArgument
+        ? Promise.resolve({ status: "invalid", message: error.message } as Result)
+        : Promise.reject(error);
     }
   }
 }

@@ -5,6 +5,7 @@ import { type Call, type Op, workspaceOf } from "./request.js";
 export interface AnyAnswer {
   status: string;
   message?: string;
+  replayed?: true;
 }
 
 type Body = Record<string, unknown>;
@@ -75,15 +76,22 @@ const STATUSES_BY_OP: Record<Op, Status[]> = {
 };
 
 /** A reply that is not this call's answer gives `unknown`: the node may have acted. */
-export function readReply(code: number, text: string, url: string, call: Call): AnyAnswer {
-  const body = parse(text);
+export function readBody(
+  body: Body,
+  code: number,
+  url: string,
+  call: Call,
+  text: string,
+): AnyAnswer {
   if (!echoes(body, call)) {
     return undecided("unknown", `${url} gave the answer to another request`);
   }
-  const excerpt = () => JSON.stringify(text.slice(0, 200));
   return isAnswer(body, code, call)
     ? body
-    : undecided("unknown", `${url} gave HTTP ${code}, not an answer: ${excerpt()}`);
+    : undecided(
+        "unknown",
+        `${url} gave HTTP ${code}, not an answer: ${JSON.stringify(text.slice(0, 200))}`,
+      );
 }
 
 export function readFailure(error: unknown, url: string): AnyAnswer {
@@ -101,7 +109,7 @@ export function undecided(status: Undecided["status"], message: string): Undecid
   return { status, message, retry_after_ms: 0 };
 }
 
-function parse(text: string): Body {
+export function parse(text: string): Body {
   try {
     return Object(JSON.parse(text));
   } catch {

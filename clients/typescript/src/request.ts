@@ -17,6 +17,10 @@ export interface Call {
   body?: Fields;
 }
 
+const SETTLEMENTS: Op[] = ["commit", "release", "extend", "record"];
+/** Repeating one of these gives the same answer. A read or an extension depends on its time. */
+const JOINABLE: Op[] = ["charge", "reserve", "commit", "release", "record"];
+
 /** Becomes an `invalid` answer, as if a node had refused the request. */
 export class InvalidArgument extends Error {}
 
@@ -44,27 +48,35 @@ const TYPES = {
 
 export type Argument = keyof typeof TYPES;
 
-/** A request's fields from the arguments of these names. Any other name is refused, as a likely typo. */
-export function fieldsOf(given: object, names: readonly Argument[]): Fields {
-  check(isRecord(given), `options must be an object, not ${show(given)}`);
-  for (const name of Object.keys(given)) {
-    check(names.includes(name as Argument), `${name} is not an option of this call`);
+const WIRE_NAMES = Object.fromEntries(
+  Object.keys(TYPES).map((name) => [name, name.replace(/[A-Z]/g, "_$&").toLowerCase()]),
+) as Record<Argument, string>;
+
+/** Adds the arguments of these names to `fields`. Any other name is refused, as a likely typo. */
+export function fieldsOf(given: object, names: readonly Argument[], fields: Fields = {}): Fields {
+  if (!isRecord(given)) {
+    refuse(`options must be an object, not ${show(given)}`);
   }
-  const values = given as Fields;
-  return Object.fromEntries(
-    names
-      .filter((name) => values[name] !== undefined)
-      .map((name) => [name.replace(/[A-Z]/g, "_$&").toLowerCase(), encode(name, values[name])]),
-  );
+  for (const name of Object.keys(given)) {
+    if (!names.includes(name as Argument)) {
+      refuse(`${name} is not an option of this call`);
+    }
+  }
+  for (const name of names) {
+    const value = (given as Fields)[name];
+    if (value !== undefined) {
+      fields[WIRE_NAMES[name]] = encode(name, value);
+    }
+  }
+  return fields;
 }
 
 /** Refuses a segment that would change which endpoint the URL means. */
 export function segmentsOf(...segments: string[]): string[] {
   for (const segment of segments) {
-    check(
-      typeof segment === "string" && !/^\.{0,2}$|\p{Surrogate}/u.test(segment),
-      `${show(segment)} cannot be the name of a workspace or a limit`,
-    );
+    if (typeof segment !== "string" || /^\.{0,2}$|\p{Surrogate}/u.test(segment)) {
+      refuse(`${show(segment)} cannot be the name of a workspace or a limit`);
+    }
   }
   return segments;
 }
@@ -85,28 +97,49 @@ export function isRead({ method, op }: Call): boolean {
   return method === "GET" || op === "check" || op === "lookup";
 }
 
+export function isFinishOnly(call: Call): boolean {
+  return call.body?.finish_only === true;
+}
+
+/** It finishes what an earlier call began, so it goes before new work. */
+export function settles(call: Call): boolean {
+  return SETTLEMENTS.includes(call.op) || isFinishOnly(call);
+}
+
+/** Calls may share one request only if they have the same join key. */
+export function joinKeyOf({ op, body }: Call): string | undefined {
+  return JOINABLE.includes(op) && !body?.include_usage ? (body?.key as string) : undefined;
+}
+
 function encode(name: Argument, value: unknown): unknown {
   const type = TYPES[name];
   if (type === "Date") {
-    const isInstant = tagOf(value) === "Date" && !Number.isNaN(Number(value));
-    check(isInstant, `${name} must be a valid Date, not ${show(value)}`);
+    if (tagOf(value) !== "Date" || Number.isNaN(Number(value))) {
+      refuse(`${name} must be a valid Date, not ${show(value)}`);
+    }
     return (value as Date).toISOString();
   }
   if (type === "object") {
-    check(isRecord(value), `${name} must be an object of numbers, not ${show(value)}`);
-    const entries = Object.entries(value as object);
-    for (const [meter, amount] of entries) {
-      check(Number.isFinite(amount), `${name}.${meter} must be a number, not ${show(amount)}`);
+    if (!isRecord(value)) {
+      refuse(`${name} must be an object of numbers, not ${show(value)}`);
     }
-    return Object.fromEntries(entries);
+    const copy: Fields = { ...(value as object) };
+    for (const meter of Object.keys(copy)) {
+      if (!Number.isFinite(copy[meter])) {
+        refuse(`${name}.${meter} must be a number, not ${show(copy[meter])}`);
+      }
+    }
+    return copy;
   }
-  check(typeof value === type, `${name} must be a ${type}, not ${show(value)}`);
+  if (typeof value !== type) {
+    refuse(`${name} must be a ${type}, not ${show(value)}`);
+  }
   return value;
 }
 
 /** Not an array, a `Map` or a promise, whose contents JSON would lose. */
 function isRecord(value: unknown): boolean {
-  return tagOf(value) === "Object";
+  return Object.prototype.toString.call(value) === "[object Object]";
 }
 
 function tagOf(value: unknown): string {
@@ -120,8 +153,6 @@ function show(value: unknown): string {
   return value == null || typeof value === "number" ? String(value) : `this ${tagOf(value)}`;
 }
 
-function check(holds: boolean, problem: string): void {
-  if (!holds) {
-    throw new InvalidArgument(problem);
-  }
+function refuse(problem: string): never {
+  throw new InvalidArgument(problem);
 }

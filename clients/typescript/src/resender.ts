@@ -1,18 +1,19 @@
+import { Batcher } from "./batching/batcher.js";
+import type { Attempt } from "./batching/entry.js";
+import { Nodes } from "./nodes.js";
 import type { ClientOptions } from "./options.js";
-import { type AnyAnswer, isUndecided, readFailure, readReply, undecided } from "./replies.js";
-import { type Call, isRead, pathOf } from "./request.js";
-import { Semaphore } from "./semaphore.js";
+import { type AnyAnswer, isUndecided, undecided } from "./replies.js";
+import { type Call, isRead } from "./request.js";
 
 const OPTIONS = ["token", "timeoutMs", "fetch"];
 
-/** `fetch` opens a connection for every request under way, without limit. */
-const CONNECTIONS = 128;
-const ATTEMPT_MS = 2_000;
 const FINISH_MS = 2_000;
 const FIRST_PAUSE_MS = 10;
 const MAX_PAUSE_MS = 500;
 /** A shorter attempt would probably time out, and end `unknown` instead of `busy`. */
 const MIN_ATTEMPT_MS = 50;
+/** For the same reason an attempt waits in the client for only this share of its time. */
+const MAX_SHARE_UNSENT = 0.9;
 
 /** These apply to one attempt only. An earlier attempt may still take effect. */
 const REFUSALS = new Set([
@@ -25,14 +26,10 @@ const REFUSALS = new Set([
   "forbidden",
 ]);
 
-/** Repeats a call until it is answered. Stays with one node until it fails, then tries the next. */
+/** Repeats a call until it is answered. */
 export class Resender {
-  readonly #urls: string[];
-  readonly #headers = new Headers({ "content-type": "application/json" });
   readonly #timeoutMs: number;
-  readonly #fetch: typeof fetch;
-  readonly #slots = new Semaphore(CONNECTIONS);
-  #node: number;
+  readonly #batcher: () => Batcher;
 
   constructor(urls: string | readonly string[], options: ClientOptions) {
     const unknown = Object.keys(options).find((name) => !OPTIONS.includes(name));
@@ -41,83 +38,75 @@ export class Resender {
         `${unknown} is not an option of a client, which takes ${OPTIONS.join(", ")}`,
       );
     }
-    this.#urls = [urls].flat().map((url) => url.replace(/\/$/, ""));
-    if (this.#urls.length === 0 || !this.#urls.every((url) => /^https?:\/\//.test(url))) {
-      throw new TypeError(`give one or more URLs such as http://127.0.0.1:7400, not "${urls}"`);
-    }
+    const nodes = new Nodes(urls);
     this.#timeoutMs = options.timeoutMs ?? 10_000;
     if (typeof this.#timeoutMs !== "number" || !(this.#timeoutMs > 0)) {
       throw new RangeError("timeoutMs must be a positive number");
     }
+    const headers = new Headers({ "content-type": "application/json" });
     if (options.token !== undefined) {
-      this.#headers.set("authorization", `Bearer ${options.token.trim()}`);
+      headers.set("authorization", `Bearer ${options.token.trim()}`);
     }
-    this.#fetch = options.fetch ?? fetch;
-    this.#node = Math.floor(Math.random() * this.#urls.length);
+    const http = { fetch: options.fetch ?? fetch, headers };
+    const shared = new Batcher(nodes, http);
+    this.#batcher = isolatesRequests() ? () => new Batcher(nodes, http) : () => shared;
   }
 
   async send(call: Call): Promise<AnyAnswer> {
-    let answer = await this.#resend(call, this.#timeoutMs, false);
+    const answer = await this.#resend(call, this.#timeoutMs, false);
     if (answer.status === "unknown" && (call.op === "charge" || call.op === "reserve")) {
       const finish = { ...call, body: { ...call.body, finish_only: true } };
-      answer = await this.#resend(finish, Math.min(this.#timeoutMs, FINISH_MS), true);
+      return this.#resend(finish, Math.min(this.#timeoutMs, FINISH_MS), true);
     }
     return answer;
   }
 
   async #resend(call: Call, timeoutMs: number, startsInDoubt: boolean): Promise<AnyAnswer> {
     const deadline = performance.now() + timeoutMs;
-    const headers = new Headers(this.#headers);
-    if (call.method === "PUT" || call.method === "DELETE") {
-      // So that a late copy of a change of limit cannot undo a later change.
-      headers.set("idempotency-key", crypto.randomUUID());
-    }
-    const request = { method: call.method, headers, body: JSON.stringify(call.body) };
+    const content = JSON.stringify(call.body);
+    // So that a late copy of a change of limit cannot undo a later change.
+    const changeId =
+      call.method === "PUT" || call.method === "DELETE" ? crypto.randomUUID() : undefined;
     let inDoubt = startsInDoubt;
+    let leftMs = timeoutMs;
     for (let backoffMs = FIRST_PAUSE_MS; ; backoffMs = Math.min(2 * backoffMs, MAX_PAUSE_MS)) {
-      let node = this.#node;
-      const attempt = () => {
-        node = this.#node;
-        return this.#attempt(`${this.#urls[node]}`, call, request, deadline - performance.now());
-      };
-      const answer =
-        (await this.#slots.run(attempt, deadline - performance.now())) ??
-        undecided("busy", "every connection is in use");
+      const sendBy = deadline - Math.min(leftMs, 3_600_000) * (1 - MAX_SHARE_UNSENT);
+      let attempt!: Attempt;
+      const answer = await new Promise<AnyAnswer>((end) => {
+        attempt = {
+          call,
+          content,
+          changeId,
+          sendBy,
+          deadline,
+          inDoubt,
+          dropped: false,
+          joinedAfterSend: false,
+          end,
+        };
+        this.#batcher().add(attempt);
+      });
+      inDoubt = attempt.inDoubt || answer.status === "unknown";
       if (!isUndecided(answer)) {
         return inDoubt && !resolvesDoubt(answer, call) ? stillInDoubt(answer) : answer;
       }
-      inDoubt ||= answer.status === "unknown";
-      this.#node = (node + 1) % this.#urls.length;
       const pauseMs = Math.max(answer.retry_after_ms, (backoffMs * (1 + Math.random())) / 2);
-      const leftMs = deadline - performance.now() - pauseMs;
-      if (leftMs < MIN_ATTEMPT_MS) {
+      leftMs = deadline - performance.now() - pauseMs;
+      if (attempt.dropped || leftMs < MIN_ATTEMPT_MS) {
         return inDoubt && answer.status !== "unknown" ? stillInDoubt(answer) : answer;
       }
       await new Promise((resolve) => setTimeout(resolve, pauseMs));
     }
   }
+}
 
-  async #attempt(
-    url: string,
-    call: Call,
-    request: RequestInit,
-    leftMs: number,
-  ): Promise<AnyAnswer> {
-    const send = this.#fetch;
-    try {
-      const response = await send(url + pathOf(call), {
-        ...request,
-        // A redirect is never followed. Edge runtimes throw on "error" before they send.
-        redirect: "manual",
-        signal: AbortSignal.timeout(
-          Math.ceil(Math.min(Math.max(leftMs, MIN_ATTEMPT_MS), ATTEMPT_MS)),
-        ),
-      });
-      return readReply(response.status, await response.text(), url, call);
-    } catch (error) {
-      return readFailure(error, url);
-    }
-  }
+/**
+ * Cloudflare Workers and Vercel's edge runtime cancel a request's fetches and timers when it ends.
+ * There a call must not wait for a batch that another request started.
+ */
+function isolatesRequests(): boolean {
+  const { navigator } = globalThis as { navigator?: { userAgent?: string } };
+  return navigator?.userAgent === "Cloudflare-Workers" || "EdgeRuntime" in globalThis;
 }
 
 /** True if the answer comes from the key's record, which also governs a late attempt. */

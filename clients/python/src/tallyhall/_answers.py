@@ -102,18 +102,32 @@ class Refused(Exception):
         return "{}: {}".format(*self.args)
 
 
+_FIELDS: dict[type, set[str]] = {
+    kind: {each.name for each in fields(kind)} for kind in (Answer, Usage, Limit)
+}
+_DEFAULTS = vars(Answer("ok"))
+
+
 def parse_answer(body: dict[str, Any], key: str | None) -> Answer:
     if "version" in body:
         body = {"status": body["status"], "limits": [body]}
+    values = {**_DEFAULTS, "amounts": {}, "committed": {}, "shortfall": {}}
+    _read_fields(Answer, body, values)
+    values["key"] = key
     for name, kind in (("usage", Usage), ("limits", Limit)):
         if name in body:
-            body[name] = [kind(**_known_fields(kind, item)) for item in body[name]]
-    return Answer(**_known_fields(Answer, body | {"key": key}))
+            values[name] = [kind(**_read_fields(kind, item, {})) for item in body[name]]
+    # A frozen dataclass's constructor would take longer than all the rest of this function.
+    answer = object.__new__(Answer)
+    object.__setattr__(answer, "__dict__", values)
+    return answer
 
 
-def _known_fields(kind: type[Answer | Usage | Limit], body: dict[str, Any]) -> dict[str, Any]:
+def _read_fields(kind: type, body: dict[str, Any], values: dict[str, Any]) -> dict[str, Any]:
     """Leaves out fields that a newer server added, and parses instants."""
-    values = {each.name: body[each.name] for each in fields(kind) if each.name in body}
-    for name in _INSTANTS & values.keys():
-        values[name] = values[name] and datetime.fromisoformat(values[name])
+    known = _FIELDS[kind]
+    for name in body:
+        if name in known:
+            value = body[name]
+            values[name] = datetime.fromisoformat(value) if name in _INSTANTS and value else value
     return values

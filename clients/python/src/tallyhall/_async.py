@@ -5,28 +5,28 @@ import os
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Self
+from urllib.request import getproxies
 
 import httpx
 
 from tallyhall._answers import Amounts, Answer
-from tallyhall._base import NETWORK_ERRORS, BaseClient
+from tallyhall._base import BaseClient
+from tallyhall._batching.batcher import Batcher
+from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
 from tallyhall._hold_keeper import HoldKeeper, KeeperSteps, Result, Wait
-from tallyhall._replies import Outcome
-from tallyhall._resending import Send
+from tallyhall._http.async_sender import AsyncSender, HttpxPool, Pool
+from tallyhall._http.direct_pool import DirectPool
 from tallyhall._reservations import AsyncReservation, Awaited
-
-# httpx inspects every open connection at each request, so a few serve one thread best.
-_CONNECTIONS = 8
 
 
 @dataclass
 class _LoopState:
     """Connections and tasks, which belong to one event loop in one process."""
 
-    pool: httpx.AsyncClient
-    slots: asyncio.Semaphore = field(default_factory=lambda: asyncio.Semaphore(_CONNECTIONS))
+    sender: AsyncSender
     kept: dict[asyncio.Task[None], HoldKeeper[asyncio.Event]] = field(default_factory=dict)
 
 
@@ -93,7 +93,7 @@ class AsyncClient(BaseClient[Awaited]):
             keeper.close()
         if state.kept:
             await asyncio.wait(state.kept)
-        await state.pool.aclose()
+        await state.sender.pool.aclose()
 
     async def __aenter__(self) -> Self:
         return self
@@ -145,56 +145,31 @@ class AsyncClient(BaseClient[Awaited]):
     async def _drive(
         self, steps: KeeperSteps[Result], keeper: HoldKeeper[asyncio.Event] | None = None
     ) -> Result:
-        outcome: Outcome = None
+        answer = None
         while True:
             try:
-                step = steps.send(outcome)
+                step = steps.send(answer)
             except StopIteration as end:
                 result: Result = end.value
                 return result
             try:
-                outcome = await self._take(step, keeper)
-            except NETWORK_ERRORS as error:
-                outcome = error
+                if isinstance(step, Attempt):
+                    answer = await self._loop_state().sender.send(step)
+                elif isinstance(step, Wait):
+                    assert keeper
+                    with suppress(TimeoutError):
+                        async with asyncio.timeout(step.seconds):
+                            await keeper.woken.wait()
+                    keeper.woken.clear()
+                else:
+                    await asyncio.sleep(step)
             except asyncio.CancelledError:
                 if keeper is None or (task := asyncio.current_task()) is None:
                     raise
                 # `asyncio.run` cancels every task as it ends, and waits for them.
                 task.uncancel()
                 keeper.close()
-                outcome = InterruptedError("the task was cancelled")
-
-    async def _take(
-        self, step: Send | Wait | float, keeper: HoldKeeper[asyncio.Event] | None
-    ) -> Outcome:
-        if isinstance(step, Send):
-            return await self._send(step)
-        if isinstance(step, Wait):
-            assert keeper
-            with suppress(TimeoutError):
-                async with asyncio.timeout(step.seconds):
-                    await keeper.woken.wait()
-            keeper.woken.clear()
-        else:
-            await asyncio.sleep(step)
-        return None
-
-    async def _send(self, step: Send) -> httpx.Response:
-        """Calls queue here, since httpx's own queue costs more per call the longer it is."""
-        state = self._loop_state()
-        try:
-            async with asyncio.timeout(step.timeout):
-                await state.slots.acquire()
-        except TimeoutError:
-            raise httpx.PoolTimeout("every connection is in use") from None
-        try:
-            if not state.pool.is_closed:
-                return await state.pool.request(**vars(step))
-            # Calls and blocks that began before `aclose` still finish.
-            async with self._new_pool() as once:
-                return await once.request(**vars(step))
-        finally:
-            state.slots.release()
+                answer = Answer("unknown", keeper.key, "the task was cancelled")
 
     def _loop_state(self) -> _LoopState:
         pid = os.getpid()
@@ -205,8 +180,13 @@ class AsyncClient(BaseClient[Awaited]):
                     raise RuntimeError("a transport cannot be shared with a forked process")
                 if loop.is_closed():
                     self._loops.pop((other_pid, loop), None)
-            self._loops[place] = _LoopState(self._new_pool())
+            self._loops[place] = _LoopState(AsyncSender(Batcher(self._nodes), self._new_pool()))
         return self._loops[place]
 
-    def _new_pool(self) -> httpx.AsyncClient:
-        return httpx.AsyncClient(transport=self._transport, **self._http_settings)
+    def _new_pool(self) -> Pool:
+        urls = self._nodes.urls
+        has_proxy = getproxies().keys() & {"http", "https", "all"}
+        if self._transport or has_proxy or any(httpx.URL(url).userinfo for url in urls):
+            settings = self._httpx_settings
+            return HttpxPool(partial(httpx.AsyncClient, transport=self._transport, **settings))
+        return DirectPool(urls, self._headers, self._tls)

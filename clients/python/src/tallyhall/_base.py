@@ -9,11 +9,14 @@ from typing import Any
 import httpx
 
 from tallyhall._answers import Amounts
+from tallyhall._batching.window import MAX_BATCHES
 from tallyhall._calls import CallBuilder, Calls, Result
 from tallyhall._hold_keeper import MAX_KEEPERS_FOR_FOLLOW_UP, Event, HoldKeeper
+from tallyhall._nodes import Nodes
 from tallyhall._resending import Resender
 
-NETWORK_ERRORS = (httpx.RequestError, OSError)
+# Enough for every request that the windows allow.
+_POOL_LIMITS = httpx.Limits(max_keepalive_connections=2 * MAX_BATCHES, keepalive_expiry=30)
 
 
 class BaseClient(Calls[Result]):
@@ -24,12 +27,17 @@ class BaseClient(Calls[Result]):
         ca: str | PathLike[str] | None,
         timeout: float,
     ) -> None:
-        self._resender = Resender(urls, timeout)
-        headers = {"Content-Type": "application/json"}
+        self._nodes = Nodes(urls)
+        self._resender = Resender(timeout)
+        self._headers = {"Content-Type": "application/json"}
         if token is not None:
-            headers["Authorization"] = f"Bearer {token.strip()}"
-        verify = ssl.create_default_context(cafile=ca) if ca else httpx.create_ssl_context()
-        self._http_settings: dict[str, Any] = {"headers": headers, "verify": verify}
+            self._headers["Authorization"] = f"Bearer {token.strip()}"
+        self._tls = ssl.create_default_context(cafile=ca) if ca else httpx.create_ssl_context()
+        self._httpx_settings: dict[str, Any] = {
+            "headers": self._headers,
+            "verify": self._tls,
+            "limits": _POOL_LIMITS,
+        }
         self._closed = False
 
     def _check_not_closed(self) -> None:

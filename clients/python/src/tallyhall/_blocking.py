@@ -7,16 +7,18 @@ import threading
 import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from functools import partial
 from typing import Self
 
 import httpx
 
 from tallyhall._answers import Amounts, Answer
-from tallyhall._base import NETWORK_ERRORS, BaseClient
+from tallyhall._base import BaseClient
+from tallyhall._batching.batcher import Batcher
+from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
 from tallyhall._hold_keeper import HoldKeeper, KeeperSteps, Result, Wait
-from tallyhall._replies import Outcome
-from tallyhall._resending import Send
+from tallyhall._http.blocking_sender import BlockingSender
 from tallyhall._reservations import Reservation
 
 # The holds that are being kept, by the threads that keep them.
@@ -41,7 +43,7 @@ class Client(BaseClient[Answer]):
     ) -> None:
         super().__init__(urls, token, ca, timeout)
         self._transport = transport
-        self._pools = {os.getpid(): self._new_pool()}
+        self._senders = {os.getpid(): self._new_sender()}
 
     @contextmanager
     def reservation(
@@ -81,7 +83,7 @@ class Client(BaseClient[Answer]):
         """Takes no more calls, settles the open reservations, and disconnects."""
         self._closed = True
         _settle_holds(self)
-        self._pool().close()
+        self._sender().close()
 
     def __enter__(self) -> Self:
         return self
@@ -126,18 +128,15 @@ class Client(BaseClient[Answer]):
         return self._drive(self._resender.steps(call))
 
     def _drive(self, steps: KeeperSteps[Result], woken: threading.Event | None = None) -> Result:
-        outcome: Outcome = None
+        answer = None
         while True:
             try:
-                step = steps.send(outcome)
+                step = steps.send(answer)
             except StopIteration as end:
                 result: Result = end.value
                 return result
-            if isinstance(step, Send):
-                try:
-                    outcome = self._send(step)
-                except NETWORK_ERRORS as error:
-                    outcome = error
+            if isinstance(step, Attempt):
+                answer = self._sender().send(step)
             elif isinstance(step, Wait):
                 assert woken
                 woken.wait(step.seconds)
@@ -145,29 +144,19 @@ class Client(BaseClient[Answer]):
             else:
                 time.sleep(step)
 
-    def _send(self, step: Send) -> httpx.Response:
-        pool = self._pool()
-        try:
-            return pool.request(**vars(step))
-        except RuntimeError:
-            if not pool.is_closed:
-                raise
-        # Calls and blocks that began before `close` still finish.
-        with self._new_pool() as once:
-            return once.request(**vars(step))
-
-    def _pool(self) -> httpx.Client:
-        """One pool for each process: on a shared connection they would swap answers."""
+    def _sender(self) -> BlockingSender:
+        """One for each process: on a shared connection they would swap answers."""
         pid = os.getpid()
-        pools = self._pools
-        if pid not in pools:
+        senders = self._senders
+        if pid not in senders:
             if self._transport:
                 self._transport.close()
-            self._pools = pools = {pid: self._new_pool()}
-        return pools[pid]
+            self._senders = senders = {pid: self._new_sender()}
+        return senders[pid]
 
-    def _new_pool(self) -> httpx.Client:
-        return httpx.Client(transport=self._transport, **self._http_settings)
+    def _new_sender(self) -> BlockingSender:
+        new_pool = partial(httpx.Client, transport=self._transport, **self._httpx_settings)
+        return BlockingSender(Batcher(self._nodes), new_pool)
 
 
 @atexit.register

@@ -1,28 +1,46 @@
 """One request to the API."""
 
 import json
-from dataclasses import dataclass, field, replace
-from typing import Any, Self
+from typing import Any
 from urllib.parse import quote, urlencode
 
+_SETTLEMENTS = {"commit", "release", "extend", "record"}
+# Repeating one of these gives the same answer. A read or an extension depends on when it is made.
+_JOINABLE = {"charge", "reserve", "commit", "release", "record"}
 
-@dataclass(frozen=True)
+
 class Call:
-    """`segments` are the path below `/v1/workspaces`, and are empty for a decision."""
+    """`segments` are the path below `/v1/workspaces`, and are empty for a decision.
 
-    op: str
-    method: str
-    segments: tuple[str, ...]
-    body: dict[str, Any] | None = None
-    query: dict[str, Any] = field(default_factory=dict)
+    Calls may share one request only if they have the same `join_key`.
+    """
+
+    __slots__ = ("body", "join_key", "key", "method", "op", "query", "segments", "workspace")
+
+    def __init__(
+        self,
+        op: str,
+        method: str,
+        segments: tuple[str, ...],
+        body: dict[str, Any] | None = None,
+        query: dict[str, Any] | None = None,
+    ) -> None:
+        self.op, self.method, self.segments, self.query = op, method, segments, query
+        self.body = body = body or {}
+        self.workspace: str | None = segments[0] if segments else body.get("workspace")
+        self.key: str | None = body.get("key")
+        is_named = isinstance(self.workspace, str) and isinstance(self.key, str)
+        may_join = is_named and op in _JOINABLE and "include_usage" not in body
+        self.join_key = (op, self.workspace, self.key) if may_join else None
 
     @property
-    def workspace(self) -> str | None:
-        return self.segments[0] if self.segments else (self.body or {}).get("workspace")
+    def is_finish_only(self) -> bool:
+        return "finish_only" in self.body
 
     @property
-    def key(self) -> str | None:
-        return (self.body or {}).get("key")
+    def settles(self) -> bool:
+        """It finishes what an earlier call began, so it goes before new work."""
+        return self.op in _SETTLEMENTS or "finish_only" in self.body
 
     @property
     def is_read(self) -> bool:
@@ -33,7 +51,7 @@ class Call:
         if not self.segments:
             return f"/v1/{self.op}"
         path = "/v1/workspaces/" + "/".join(quote(each, safe="") for each in self.segments)
-        query = urlencode({name: _query_text(value) for name, value in self.query.items()})
+        query = urlencode({name: _query_text(value) for name, value in (self.query or {}).items()})
         return f"{path}?{query}" if query else path
 
     def problem(self) -> str | None:
@@ -43,8 +61,8 @@ class Call:
                 return f"{segment!r} cannot be the name of a workspace or a limit"
         return None
 
-    def finish_only(self) -> Self:
-        return replace(self, body=(self.body or {}) | {"finish_only": True})
+    def finish_only(self) -> "Call":
+        return Call(self.op, self.method, self.segments, self.body | {"finish_only": True})
 
 
 def _query_text(value: object) -> object:

@@ -156,10 +156,15 @@ class Calls(ABC, Generic[Result]):
         include_usage: bool,
         first_sent_at: datetime | None = None,
     ) -> Result:
-        sent = _instant(first_sent_at or datetime.now(UTC))
-        body = _without_none(
-            workspace=workspace, include_usage=include_usage, first_sent_at=sent, **fields
-        )
+        sent = _instant(first_sent_at) if first_sent_at else datetime.now(UTC).isoformat()
+        body: dict[str, Any] = {"workspace": workspace, "first_sent_at": sent}
+        for name, value in fields.items():
+            if value is not None:
+                body[name] = value
+        if body.get("finish_only") is False:
+            del body["finish_only"]
+        if include_usage is not False and include_usage is not None:
+            body["include_usage"] = include_usage
         return self._run(Call(op, "POST", (), body))
 
 

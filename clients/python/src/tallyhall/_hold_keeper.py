@@ -14,10 +14,10 @@ from dataclasses import dataclass
 from typing import Any, Generic, Protocol, TypeVar
 
 from tallyhall._answers import UNDECIDED, Amounts, Answer, Usage
+from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
 from tallyhall._calls import CallBuilder
-from tallyhall._replies import Outcome
-from tallyhall._resending import Resender, Send
+from tallyhall._resending import Resender
 
 # Above this many unsettled holds, a reserve that ended `unknown` is left to expire.
 MAX_KEEPERS_FOR_FOLLOW_UP = 1_000
@@ -50,7 +50,7 @@ class Settable(Protocol):
 
 Event = TypeVar("Event", bound=Settable)
 Result = TypeVar("Result")
-KeeperSteps = Generator[Send | Wait | float, Outcome, Result]
+KeeperSteps = Generator[Attempt | Wait | float, Any, Result]
 
 
 class HoldKeeper(Generic[Event]):
@@ -62,9 +62,9 @@ class HoldKeeper(Generic[Event]):
     def __init__(
         self, resender: Resender, reserve: Call, new_event: Callable[[], Event], *, follows_up: bool
     ) -> None:
-        fields: Any = reserve.body
+        fields: dict[str, Any] = reserve.body
         self.pid = os.getpid()
-        self.workspace: str = fields.get("workspace")
+        self.workspace: str = fields["workspace"]
         self.key: str = fields["key"]
         self.amounts: Amounts = fields["amounts"]
         self.started, self.reported, self.woken = new_event(), new_event(), new_event()

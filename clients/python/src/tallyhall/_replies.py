@@ -2,13 +2,13 @@
 
 from typing import Any
 
+import h11
 import httpx
 
 from tallyhall._answers import Answer, parse_answer
 from tallyhall._call import Call
 
-Outcome = httpx.Response | Exception | None
-
+NETWORK_ERRORS = (httpx.RequestError, h11.ProtocolError, OSError)
 _NEVER_SENT = (httpx.ConnectError, httpx.ConnectTimeout, httpx.PoolTimeout)
 
 # The HTTP codes of each status, and the fields that a node always sends with it.
@@ -57,22 +57,22 @@ _STATUSES_BY_OP = {
 _RESULT_FIELDS = {"put_limit": "version", "delete_limit": "version"}
 
 
-def read_reply(outcome: Outcome, url: str, call: Call) -> Answer:
+def read_failure(error: Exception, url: str, call: Call) -> Answer:
+    if isinstance(error, _NEVER_SENT):
+        return Answer("busy", call.key, f"{url} could not be reached: {error!r}")
+    return Answer("unknown", call.key, f"no answer came from {url}: {error!r}")
+
+
+def read_body(body: Any, code: int, url: str, call: Call) -> Answer:
     """A reply that is not this call's answer gives `unknown`: the node may have acted."""
-    if isinstance(outcome, _NEVER_SENT):
-        return Answer("busy", call.key, f"{url} could not be reached: {outcome!r}")
-    if not isinstance(outcome, httpx.Response):
-        return Answer("unknown", call.key, f"no answer came from {url}: {outcome!r}")
     try:
-        body = outcome.json()
         if not _echoes(body, call):
             return Answer("unknown", call.key, f"{url} gave the answer to another request")
-        if _is_answer(body, outcome.status_code, call):
+        if _is_answer(body, code, call):
             return parse_answer(body, call.key)
     except (ValueError, TypeError, KeyError):
         pass
-    problem = f"{url} gave HTTP {outcome.status_code}, not an answer: {outcome.text[:200]!r}"
-    return Answer("unknown", call.key, problem)
+    return Answer("unknown", call.key, f"{url} gave HTTP {code}, not an answer: {body!r:.200}")
 
 
 def _echoes(body: Any, call: Call) -> bool:

@@ -1,0 +1,139 @@
+"""Joins identical attempts, hands out batches, and ends the attempts that run out of time."""
+
+import math
+import time
+
+from tallyhall._answers import UNDECIDED, Answer
+from tallyhall._batching.batch import Batch
+from tallyhall._batching.entry import Attempt, Entry
+from tallyhall._batching.window import Window
+from tallyhall._nodes import Nodes
+from tallyhall._replies import NETWORK_ERRORS
+
+MAX_BATCH_SIZE = 500
+MAX_UNSENT = 500_000
+
+# Looking for expired attempts visits them all, so it is done less often when there are many.
+_SWEEP_SECONDS = 0.025
+_SWEEP_SECONDS_PER_ENTRY = 5e-6
+
+
+class Batcher:
+    """After any call of these methods, and at `wake_at`, send what `take` gives."""
+
+    def __init__(self, nodes: Nodes) -> None:
+        self._nodes = nodes
+        self._batched, self._single = Window(MAX_BATCH_SIZE), Window(1)
+        self._joinable: dict[object, Entry] = {}
+        self._under_way: set[Batch] = set()
+        self._sweep_at = math.inf
+        self._no_sweep_before = 0.0
+
+    @property
+    def unsent(self) -> int:
+        return self._batched.unsent + self._single.unsent
+
+    def add(self, attempt: Attempt) -> None:
+        call = attempt.call
+        if attempt.send_by < self._sweep_at:
+            self._sweep_at = attempt.send_by
+        join_key = call.join_key
+        twin = self._joinable.get(join_key)
+        if twin and not twin.is_same_request(call):
+            twin = None
+        if twin and not call.is_finish_only:
+            twin.join(attempt)
+            return
+        if self.unsent >= MAX_UNSENT:
+            attempt.drop(f"{MAX_UNSENT} calls are waiting in this client")
+            return
+        entry = Entry(attempt)
+        if twin and not twin.sent:
+            # The original is withdrawn, and its callers get the finish-only answer.
+            del self._joinable[join_key]
+            for original in twin.attempts:
+                entry.join(original)
+            twin.attempts = []
+        elif join_key and not call.is_finish_only:
+            self._joinable[join_key] = entry
+        (self._single if call.segments else self._batched).add(entry)
+
+    def wake_at(self) -> float:
+        # An attempt that travels alone is ended by its request's own timeout.
+        needs_sweep = self.unsent or any(
+            len(batch.entries) > 1 or len(batch.entries[0].attempts) > 1
+            for batch in self._under_way
+        )
+        sweep_at = max(self._sweep_at, self._no_sweep_before) if needs_sweep else math.inf
+        return min(self._batched.due_at(), self._single.due_at(), sweep_at)
+
+    def take(self) -> Batch | None:
+        now = time.monotonic()
+        expired: list[Entry] = []
+        if now >= max(self._sweep_at, self._no_sweep_before):
+            self._sweep(now, expired)
+        batch = None
+        for window in (self._batched, self._single):
+            if entries := window.take(now, expired):
+                batch = Batch(window, entries, self._nodes.current, now)
+                self._under_way.add(batch)
+                break
+        for entry in expired:
+            self._forget(entry)
+        return batch
+
+    def received(self, batch: Batch, data: bytes) -> None:
+        for entry, answer in batch.read(data):
+            self._answer(batch, entry, answer)
+
+    def ended(self, batch: Batch, error: Exception | None) -> None:
+        """Only the first call for a batch counts. An error that is not the network's is raised."""
+        if batch not in self._under_way:
+            return
+        self._under_way.remove(batch)
+        batch.window.release_batch(batch.entries)
+        answers, is_invalid = batch.finish(error)
+        for entry, answer in answers:
+            if error and not isinstance(error, NETWORK_ERRORS):
+                for attempt in entry.attempts:
+                    if not attempt.waiter.done():
+                        attempt.waiter.set_exception(error)
+            if is_invalid:
+                # One call can make the whole body unreadable, so each is now sent alone.
+                self._release(batch, entry)
+                entry.sent = False
+                self._single.add(entry)
+                self._sweep_at = 0
+            else:
+                self._answer(batch, entry, answer)
+
+    def _answer(self, batch: Batch, entry: Entry, answer: Answer) -> None:
+        self._release(batch, entry)
+        self._forget(entry)
+        if answer.status in UNDECIDED:
+            self._nodes.leave(batch.node)
+        for attempt in entry.end(answer):
+            attempt.joined_after_send = False
+            self.add(attempt)
+
+    def _release(self, batch: Batch, entry: Entry) -> None:
+        counts = batch.unanswered_by_workspace
+        counts[entry.workspace] = left = counts[entry.workspace] - 1
+        if not left:
+            batch.window.release_share(entry.workspace)
+
+    def _forget(self, entry: Entry) -> None:
+        if self._joinable.get(entry.call.join_key) is entry:
+            del self._joinable[entry.call.join_key]
+
+    def _sweep(self, now: float, expired: list[Entry]) -> None:
+        times = [math.inf]
+        for window in (self._batched, self._single):
+            window.expire(now, expired)
+            times += [each.send_by for entry in window.unsent_entries() for each in entry.attempts]
+        for batch in self._under_way:
+            for entry in batch.unanswered.values():
+                entry.expire(now)
+                times += [each.deadline for each in entry.attempts]
+        self._sweep_at = min(times)
+        self._no_sweep_before = now + _SWEEP_SECONDS + len(times) * _SWEEP_SECONDS_PER_ENTRY

@@ -1,0 +1,101 @@
+"""A request that waits or is under way, and the attempts that share its answer."""
+
+import json
+from dataclasses import dataclass, field, replace
+from typing import Protocol
+
+from tallyhall._answers import UNDECIDED, Answer
+from tallyhall._call import Call
+
+_REPLAYABLE = {"allowed", "denied", "voided", "committed", "released", "expired"}
+
+
+class Waiter(Protocol):
+    """A future. One that was cancelled is done."""
+
+    def done(self) -> bool: ...
+    def set_result(self, result: Answer, /) -> None: ...
+    def set_exception(self, exception: Exception, /) -> None: ...
+
+
+@dataclass(slots=True, eq=False)
+class Attempt:
+    """One try of a call. Times are on the monotonic clock.
+
+    `in_doubt` says that an earlier try may take effect. Joining another attempt can set it.
+    """
+
+    call: Call
+    content: str
+    headers: dict[str, str]
+    send_by: float
+    deadline: float
+    in_doubt: bool
+    dropped: bool = False
+    joined_after_send: bool = False
+    waiter: Waiter = field(init=False)
+
+    def drop(self, why: str) -> None:
+        """Ends an attempt that was never sent."""
+        self.dropped = True
+        self.end(Answer("busy", self.call.key, why))
+
+    def end(self, answer: Answer) -> None:
+        if not self.waiter.done():
+            self.waiter.set_result(answer)
+
+
+class Entry:
+    __slots__ = ("attempts", "call", "content", "headers", "in_doubt", "sent", "workspace")
+
+    def __init__(self, attempt: Attempt) -> None:
+        self.call, self.content, self.headers = attempt.call, attempt.content, attempt.headers
+        workspace = self.call.workspace
+        self.workspace = workspace if isinstance(workspace, str) else ""
+        self.attempts = [attempt]
+        self.in_doubt = attempt.in_doubt
+        self.sent = False
+
+    def is_same_request(self, call: Call) -> bool:
+        return _identity(self.call) == _identity(call)
+
+    def join(self, attempt: Attempt) -> None:
+        attempt.joined_after_send = self.sent
+        self.attempts.append(attempt)
+        self.in_doubt |= attempt.in_doubt
+        for each in self.attempts:
+            each.in_doubt = self.in_doubt
+
+    def expire(self, now: float) -> bool:
+        """Ends the attempts that have run out of time. True if any other still waits."""
+        waiting = []
+        for attempt in self.attempts:
+            if not self.sent and now >= attempt.send_by:
+                attempt.drop("time ran out while the call waited in the client")
+            elif now >= attempt.deadline:
+                attempt.end(Answer("unknown", self.call.key, "no answer came in time"))
+            elif not attempt.waiter.done():
+                waiting.append(attempt)
+        self.attempts = waiting
+        return bool(waiting)
+
+    def end(self, answer: Answer) -> list[Attempt]:
+        """Answers the attempts, and returns those that must be sent by themselves.
+
+        A refusal such as `no_limit` may be older than an attempt that joined after the send.
+        """
+        unanswered = []
+        is_final = answer.status in _REPLAYABLE
+        for attempt in self.attempts:
+            if attempt.joined_after_send and not is_final and answer.status not in UNDECIDED:
+                unanswered.append(attempt)
+            elif is_final and attempt.call is not self.call:
+                attempt.end(replace(answer, replayed=True))
+            else:
+                attempt.end(answer)
+        return unanswered
+
+
+def _identity(call: Call) -> str:
+    """As JSON, because in Python 1, 1.0 and True are equal."""
+    return json.dumps([call.op, call.body | {"first_sent_at": 0, "finish_only": 0}], sort_keys=True)

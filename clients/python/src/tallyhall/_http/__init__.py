@@ -1,0 +1,1 @@
+"""Sends a `Batcher`'s batches, from threads or from an event loop."""

@@ -1,0 +1,98 @@
+"""Sends batches from one event loop."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable
+from contextlib import AsyncExitStack
+from functools import partial
+from typing import Protocol
+
+import httpx
+
+from tallyhall._answers import Answer
+from tallyhall._batching.batch import Batch
+from tallyhall._batching.batcher import Batcher
+from tallyhall._batching.entry import Attempt
+from tallyhall._http.httpx_request import httpx_request
+
+
+class Pool(Protocol):
+    async def exchange(self, batch: Batch, received: Callable[[bytes], None]) -> None:
+        """Sends the batch, calls its `begin`, and passes on each piece of the response's body."""
+
+    async def aclose(self) -> None:
+        """Exchanges may still follow, each on a connection of its own."""
+
+
+class AsyncSender:
+    def __init__(self, batcher: Batcher, pool: Pool) -> None:
+        self.pool = pool
+        self._batcher = batcher
+        self._loop = asyncio.get_running_loop()
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._flush_is_near = False
+        self._timer: asyncio.TimerHandle | None = None
+
+    def send(self, attempt: Attempt) -> asyncio.Future[Answer]:
+        attempt.waiter = answer = self._loop.create_future()
+        self._batcher.add(attempt)
+        self._flush_soon()
+        return answer
+
+    def _flush_soon(self) -> None:
+        """After this turn of the loop, so that calls made together leave together."""
+        if not self._flush_is_near:
+            self._flush_is_near = True
+            self._loop.call_soon(self._flush)
+
+    def _flush(self) -> None:
+        self._flush_is_near = False
+        while batch := self._batcher.take():
+            task = self._loop.create_task(self._transmit(batch), name="tallyhall-send")
+            self._tasks.add(task)
+            task.add_done_callback(partial(self._stopped, batch))
+        if self._timer:
+            self._timer.cancel()
+        delay = self._batcher.wake_at() - time.monotonic()
+        self._timer = self._loop.call_later(delay, self._flush) if delay < math.inf else None
+
+    async def _transmit(self, batch: Batch) -> None:
+        def received(data: bytes) -> None:
+            self._batcher.received(batch, data)
+            if self._batcher.unsent:
+                self._flush_soon()
+
+        try:
+            await self.pool.exchange(batch, received)
+        except Exception as error:
+            self._batcher.ended(batch, error)
+        else:
+            self._batcher.ended(batch, None)
+
+    def _stopped(self, batch: Batch, task: asyncio.Task[None]) -> None:
+        self._tasks.remove(task)
+        if task.cancelled():
+            self._batcher.ended(batch, InterruptedError("the request was cancelled"))
+        self._flush_soon()
+
+
+class HttpxPool:
+    """For what only httpx can do: a custom transport, a proxy, or a password in the URL."""
+
+    def __init__(self, new_client: Callable[[], httpx.AsyncClient]) -> None:
+        self._new_client = new_client
+        self._client = new_client()
+
+    async def exchange(self, batch: Batch, received: Callable[[bytes], None]) -> None:
+        async with AsyncExitStack() as stack:
+            client = self._client
+            if client.is_closed:
+                client = await stack.enter_async_context(self._new_client())
+            response = await stack.enter_async_context(client.stream(**httpx_request(batch)))
+            batch.begin(response.status_code, response.headers.get("content-type", ""))
+            async for data in response.aiter_bytes():
+                received(data)
+
+    async def aclose(self) -> None:
+        await self._client.aclose()

@@ -1,0 +1,129 @@
+import { type AnyAnswer, parse, readBody, readFailure } from "../replies.js";
+import { pathOf } from "../request.js";
+import type { Entry } from "./entry.js";
+
+const NDJSON = "application/x-ndjson";
+/** A little more than the 2 s after which a node answers that it could not decide. */
+const MAX_MS = 2_250;
+const REFUSALS_OF_A_BATCH = ["moving", "busy", "unknown", "invalid", "unauthorized", "forbidden"];
+
+export interface Http {
+  fetch: typeof fetch;
+  headers: Headers;
+}
+
+/** Without an answer, the node could not read the batch as a whole, and ran none of it. */
+export type Listener = (entry: Entry, answer: AnyAnswer | undefined) => void;
+
+/** One HTTP request, and the reading of its response. A lone call goes to its own endpoint. */
+export class Batch {
+  /** By index in the request. */
+  readonly unanswered: (Entry | undefined)[];
+  readonly #entries: Entry[];
+  readonly #node: string;
+  readonly #listener: Listener;
+
+  constructor(entries: Entry[], node: string, listener: Listener) {
+    this.unanswered = [...entries];
+    this.#entries = entries;
+    this.#node = node;
+    this.#listener = listener;
+  }
+
+  /** Its own timeout may be too late for some of its attempts. */
+  get isShared(): boolean {
+    return this.#entries.length > 1 || this.#entries.some(({ attempts }) => attempts.length > 1);
+  }
+
+  /** The listener hears of each entry once, whatever the network does. */
+  async send(http: Http): Promise<void> {
+    let failure: unknown = "the response ended early";
+    try {
+      const response = await this.#request(http);
+      const isStream = response.headers.get("content-type")?.startsWith(NDJSON);
+      if (isStream && response.status === 200 && response.body && this.#entries.length > 1) {
+        await this.#readLines(response.body);
+      } else {
+        this.#readWhole(response.status, await response.text());
+      }
+    } catch (error) {
+      failure = error;
+    }
+    this.#answerRest(() => readFailure(failure, this.#node));
+  }
+
+  #request({ fetch, headers: common }: Http): Promise<Response> {
+    const headers = new Headers(common);
+    const { call, content, changeId } = (this.#entries[0] as Entry).first;
+    let [path, body] = [pathOf(call), content];
+    if (this.#entries.length > 1) {
+      const items = this.#entries.map(
+        ({ first }) => `{"op":"${first.call.op}",${first.content?.slice(1)}`,
+      );
+      [path, body] = ["/v1/batch", `{"requests":[${items.join(",")}]}`];
+      headers.set("accept", NDJSON);
+    } else if (changeId !== undefined) {
+      headers.set("idempotency-key", changeId);
+    }
+    let deadline = 0;
+    for (const { attempts } of this.#entries) {
+      for (const attempt of attempts) {
+        deadline = Math.max(deadline, attempt.deadline);
+      }
+    }
+    const timeoutMs = Math.ceil(Math.min(Math.max(deadline - performance.now(), 1), MAX_MS));
+    return fetch(this.#node + path, {
+      method: call.method,
+      headers,
+      body,
+      // A redirect is never followed. Edge runtimes throw on "error" before they send.
+      redirect: "manual",
+      signal: AbortSignal.timeout(timeoutMs),
+    });
+  }
+
+  async #readLines(body: ReadableStream<Uint8Array>): Promise<void> {
+    const reader = body.getReader();
+    const decoder = new TextDecoder();
+    let unread = "";
+    for (let piece = await reader.read(); !piece.done; piece = await reader.read()) {
+      const lines = (unread + decoder.decode(piece.value, { stream: true })).split("\n");
+      unread = lines.pop() ?? "";
+      for (const line of lines) {
+        const { index, resent: _, ...answer } = parse(line);
+        const entry = typeof index === "number" && this.unanswered[index];
+        if (entry) {
+          this.unanswered[index] = undefined;
+          this.#listener(entry, readBody(answer, 200, this.#node, entry.first.call, line));
+        }
+      }
+    }
+  }
+
+  #readWhole(code: number, text: string): void {
+    const body = parse(text);
+    const read = (answer: unknown, entry: Entry) =>
+      readBody({ ...Object(answer) }, code, this.#node, entry.first.call, text);
+    const { answers, status } = body;
+    if (this.#entries.length === 1) {
+      this.#answerRest((entry) => read(body, entry));
+    } else if (Array.isArray(answers) && answers.length === this.#entries.length) {
+      // Nodes of 0.1.0 do not stream.
+      this.#answerRest((entry, index) => read(answers[index], entry));
+    } else {
+      this.#answerRest((entry) => {
+        const answer = read(REFUSALS_OF_A_BATCH.includes(status as string) ? body : {}, entry);
+        return answer.status === "invalid" ? undefined : answer;
+      });
+    }
+  }
+
+  #answerRest(answerTo: (entry: Entry, index: number) => AnyAnswer | undefined): void {
+    this.unanswered.forEach((entry, index) => {
+      if (entry) {
+        this.unanswered[index] = undefined;
+        this.#listener(entry, answerTo(entry, index));
+      }
+    });
+  }
+}

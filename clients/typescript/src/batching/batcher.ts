@@ -1,0 +1,150 @@
+import type { Nodes } from "../nodes.js";
+import { type AnyAnswer, isUndecided } from "../replies.js";
+import { isFinishOnly, joinKeyOf } from "../request.js";
+import { Batch, type Http } from "./batch.js";
+import { type Attempt, drop, Entry } from "./entry.js";
+import { Window } from "./window.js";
+
+const MAX_BATCH_SIZE = 500;
+const MAX_UNSENT = 500_000;
+
+/** Looking for expired attempts visits them all, so it is done less often when there are many. */
+const SWEEP_MS = 25;
+const SWEEP_MS_PER_ENTRY = 0.001;
+/** A timer's delay must fit in 32 bits. */
+const MAX_TIMER_MS = 60_000;
+
+/** Joins identical attempts, sends them in batches, and ends those that run out of time. */
+export class Batcher {
+  readonly #nodes: Nodes;
+  readonly #http: Http;
+  readonly #batched = new Window(MAX_BATCH_SIZE, (entry) => this.#forget(entry));
+  readonly #single = new Window(1, (entry) => this.#forget(entry));
+  /** The latest entry under each key. Of two different requests with one key, one can be joined. */
+  readonly #joinable = new Map<string, Entry>();
+  readonly #underWay = new Set<Batch>();
+  #sweepAt = Number.POSITIVE_INFINITY;
+  #noSweepBefore = 0;
+  #flushIsNear = false;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(nodes: Nodes, http: Http) {
+    this.#nodes = nodes;
+    this.#http = http;
+  }
+
+  readonly add = (attempt: Attempt): void => {
+    const { call } = attempt;
+    this.#sweepAt = Math.min(this.#sweepAt, attempt.sendBy);
+    this.#flushSoon();
+    const joinKey = joinKeyOf(call);
+    const found = joinKey === undefined ? undefined : this.#joinable.get(joinKey);
+    const twin = found?.isSameRequest(call) ? found : undefined;
+    if (twin && !isFinishOnly(call)) {
+      twin.join(attempt);
+    } else if (this.#unsent >= MAX_UNSENT) {
+      drop(attempt, `${MAX_UNSENT} calls are waiting in this client`);
+    } else {
+      const entry = new Entry(attempt);
+      if (twin && !twin.sent) {
+        // The original is withdrawn, and its callers get the finish-only answer.
+        this.#forget(twin);
+        for (const original of twin.attempts.splice(0)) {
+          entry.join(original);
+        }
+      } else if (joinKey !== undefined && !isFinishOnly(call)) {
+        this.#joinable.set(joinKey, entry);
+      }
+      (call.segments ? this.#single : this.#batched).add(entry);
+    }
+  };
+
+  get #unsent(): number {
+    return this.#batched.unsent + this.#single.unsent;
+  }
+
+  /** After the running code, so that calls made together leave together. */
+  #flushSoon(): void {
+    if (!this.#flushIsNear) {
+      this.#flushIsNear = true;
+      queueMicrotask(this.#flush);
+    }
+  }
+
+  readonly #flush = (): void => {
+    this.#flushIsNear = false;
+    const now = performance.now();
+    if (now >= Math.max(this.#sweepAt, this.#noSweepBefore)) {
+      this.#sweep(now);
+    }
+    for (const window of [this.#batched, this.#single]) {
+      for (let entries = window.take(now); entries; entries = window.take(now)) {
+        void this.#send(window, entries);
+      }
+    }
+    const needsSweep = this.#unsent > 0 || [...this.#underWay].some((batch) => batch.isShared);
+    const wakeAt = Math.min(
+      this.#batched.dueAt,
+      needsSweep ? Math.max(this.#sweepAt, this.#noSweepBefore) : Number.POSITIVE_INFINITY,
+    );
+    clearTimeout(this.#timer);
+    if (Number.isFinite(wakeAt)) {
+      this.#timer = setTimeout(this.#flush, Math.min(Math.ceil(wakeAt - now), MAX_TIMER_MS));
+    }
+  };
+
+  async #send(window: Window, entries: Entry[]): Promise<void> {
+    const node = this.#nodes.current;
+    const unanswered = new Map<string, number>();
+    for (const { workspace } of entries) {
+      unanswered.set(workspace, (unanswered.get(workspace) ?? 0) + 1);
+    }
+    const batch = new Batch(entries, node, (entry, answer) => {
+      const left = (unanswered.get(entry.workspace) ?? 0) - 1;
+      unanswered.set(entry.workspace, left);
+      this.#answered(entry, answer, node);
+      if (left === 0) {
+        window.releaseShare(entry.workspace);
+        this.#flushSoon();
+      }
+    });
+    this.#underWay.add(batch);
+    await batch.send(this.#http);
+    this.#underWay.delete(batch);
+    window.releaseBatch(entries);
+    this.#flushSoon();
+  }
+
+  #answered(entry: Entry, answer: AnyAnswer | undefined, node: string): void {
+    if (answer === undefined) {
+      // One call can make the whole body unreadable, so each is now sent alone.
+      entry.sent = false;
+      this.#single.add(entry);
+      this.#sweepAt = 0;
+      return;
+    }
+    this.#forget(entry);
+    if (isUndecided(answer)) {
+      this.#nodes.leave(node);
+    }
+    entry.end(answer, this.add);
+  }
+
+  #forget(entry: Entry): void {
+    const joinKey = joinKeyOf(entry.first.call);
+    if (joinKey !== undefined && this.#joinable.get(joinKey) === entry) {
+      this.#joinable.delete(joinKey);
+    }
+  }
+
+  #sweep(now: number): void {
+    let next = Math.min(this.#batched.expire(now), this.#single.expire(now));
+    for (const batch of this.#underWay) {
+      for (const entry of batch.unanswered) {
+        next = Math.min(next, entry?.expire(now) ?? next);
+      }
+    }
+    this.#sweepAt = next;
+    this.#noSweepBefore = now + SWEEP_MS + this.#unsent * SWEEP_MS_PER_ENTRY;
+  }
+}

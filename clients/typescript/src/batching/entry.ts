@@ -1,0 +1,96 @@
+import { type AnyAnswer, isUndecided, undecided } from "../replies.js";
+import { type Call, workspaceOf } from "../request.js";
+
+const REPLAYABLE = new Set(["allowed", "denied", "voided", "committed", "released", "expired"]);
+
+/** One try of a call. Times are those of `performance.now`. */
+export interface Attempt {
+  readonly call: Call;
+  readonly content: string | undefined;
+  /** The `Idempotency-Key` of a change of limit. */
+  readonly changeId: string | undefined;
+  readonly sendBy: number;
+  readonly deadline: number;
+  /** An earlier try may take effect. Joining another attempt can set it. */
+  inDoubt: boolean;
+  dropped: boolean;
+  joinedAfterSend: boolean;
+  readonly end: (answer: AnyAnswer) => void;
+}
+
+/** Ends an attempt that was never sent. */
+export function drop(attempt: Attempt, why: string): void {
+  attempt.dropped = true;
+  attempt.end(undecided("busy", why));
+}
+
+/** A request that waits or is under way, and the attempts that share its answer. */
+export class Entry {
+  readonly first: Attempt;
+  readonly workspace: string;
+  attempts: Attempt[];
+  sent = false;
+  #inDoubt: boolean;
+
+  constructor(first: Attempt) {
+    this.first = first;
+    this.workspace = String(workspaceOf(first.call));
+    this.attempts = [first];
+    this.#inDoubt = first.inDoubt;
+  }
+
+  isSameRequest(call: Call): boolean {
+    return identity(this.first.call) === identity(call);
+  }
+
+  join(attempt: Attempt): void {
+    attempt.joinedAfterSend = this.sent;
+    this.attempts.push(attempt);
+    this.#inDoubt ||= attempt.inDoubt;
+    for (const each of this.attempts) {
+      each.inDoubt = this.#inDoubt;
+    }
+  }
+
+  /** Ends the attempts that have run out of time. Gives the time when the next one will. */
+  expire(now: number): number {
+    let next = Number.POSITIVE_INFINITY;
+    let kept = 0;
+    for (const attempt of this.attempts) {
+      const limit = this.sent ? attempt.deadline : attempt.sendBy;
+      if (now < limit) {
+        next = Math.min(next, limit);
+        this.attempts[kept++] = attempt;
+      } else if (this.sent) {
+        attempt.end(undecided("unknown", "no answer came in time"));
+      } else {
+        drop(attempt, "time ran out while the call waited in the client");
+      }
+    }
+    if (kept < this.attempts.length) {
+      this.attempts.length = kept;
+    }
+    return next;
+  }
+
+  /** A refusal such as `no_limit` may be older than an attempt that joined after the send. */
+  end(answer: AnyAnswer, sendAgain: (attempt: Attempt) => void): void {
+    for (const attempt of this.attempts) {
+      if (attempt.call === this.first.call) {
+        attempt.end(answer);
+      } else if (REPLAYABLE.has(answer.status)) {
+        attempt.end({ ...structuredClone(answer), replayed: true });
+      } else if (attempt.joinedAfterSend && !isUndecided(answer)) {
+        attempt.joinedAfterSend = false;
+        sendAgain(attempt);
+      } else {
+        attempt.end({ ...answer });
+      }
+    }
+  }
+}
+
+function identity({ op, body = {} }: Call): string {
+  const amounts = Object.entries(body.amounts ?? {}).sort();
+  return JSON.stringify([op, body.workspace, body.key, amounts, body.ttl_ms, body.owner]);
+}
