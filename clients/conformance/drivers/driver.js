@@ -53,6 +53,15 @@ async function scope(client, fields) {
   }
 }
 
+/** Makes the charges at once. The answers are in the order in which they came. */
+async function burst(client, charges) {
+  const answers = [];
+  const charge = async ({ workspace, amounts, key }) =>
+    answers.push(await client.charge(workspace, amounts, { key }));
+  await Promise.all(charges.map(charge));
+  return answers;
+}
+
 let client;
 process.once("SIGTERM", () => client.close().then(() => process.exit()));
 
@@ -76,6 +85,7 @@ for await (const line of createInterface({ input: process.stdin })) {
     usage: () => client.usage(workspace, { includeDeleted: fields.include_deleted }),
     put_limit: () => client.putLimit(workspace, name, { limit, period, replace }),
     grant: () => client.grant(workspace, name, fields.amount, key),
+    burst: () => burst(client, fields.charges),
     scope: () => scope(client, fields),
   };
   console.log(JSON.stringify(await calls[fields.call]()));

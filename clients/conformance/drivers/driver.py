@@ -9,6 +9,7 @@ import os
 import signal
 import sys
 import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack
 from pathlib import Path
 from typing import Any
@@ -86,10 +87,30 @@ async def scope(
     return result if before is None else result | {"remaining": [before, remaining(hold)]}
 
 
+async def burst(client: Any, charges: list[Any]) -> object:
+    """Makes the charges at once. The answers are in the order in which they came."""
+    answers = []
+
+    def blocking(fields: Any) -> None:
+        answers.append(client.charge(**fields))
+
+    async def awaited(fields: Any) -> None:
+        answers.append(await client.charge(**fields))
+
+    if IS_ASYNC:
+        await asyncio.gather(*map(awaited, charges))
+    else:
+        with ThreadPoolExecutor(200) as threads:
+            list(threads.map(blocking, charges))
+    return [{"key": answer.key, "status": answer.status} for answer in answers]
+
+
 async def run(call: str, token: str, timeout_ms: int, **fields: Any) -> object:
     client = connect(token, timeout_ms)
     if "ttl_ms" in fields:
         fields["ttl"] = fields.pop("ttl_ms") / 1000
+    if call == "burst":
+        return await burst(client, fields["charges"])
     if call == "scope":
         return await scope(client, **fields)
     answer = await finish(getattr(client, call)(**fields))

@@ -10,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 from script import ALLOWED, COMMITTED, ONE
-from tallyhall import AsyncClient
+from tallyhall import Answer, AsyncClient
 
 
 class Node(ThreadingHTTPServer):
@@ -22,6 +22,7 @@ class Node(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), Handler)
         self.url = f"http://127.0.0.1:{self.server_port}"
         self.calls: list[tuple[str, str, int]] = []
+        self.requests: list[tuple[str, str | None]] = []
 
     def run(self, program: str) -> None:
         start = f"import asyncio, httpx, os, sys, threading, tallyhall; url = {self.url!r}\n"
@@ -34,8 +35,13 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_POST(self) -> None:
         request = json.loads(self.rfile.read(int(self.headers["content-length"])))
-        self.server.calls.append((self.path, request["workspace"], self.client_address[1]))
-        body = json.dumps(COMMITTED if self.path == "/v1/commit" else ALLOWED).encode()
+        calls = request.get("requests") or [request | {"op": self.path.rpartition("/")[2]}]
+        self.server.calls += [
+            (f"/v1/{c['op']}", c["workspace"], self.client_address[1]) for c in calls
+        ]
+        self.server.requests.append((self.path, self.headers["authorization"]))
+        answers = [COMMITTED if call["op"] == "commit" else ALLOWED for call in calls]
+        body = json.dumps({"answers": answers} if "requests" in request else answers[0]).encode()
         self.send_response(200)
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
@@ -94,6 +100,39 @@ threading.Thread(target=work, daemon=True).start()
 started.wait()
 """)
     assert [path for path, _, _ in node.calls] == ["/v1/reserve", "/v1/commit"]
+
+
+def test_holds_are_settled_even_if_no_thread_can_start(node: Node) -> None:
+    """As while Python 3.12 exits."""
+    node.run(f"""
+import contextlib
+client, holds = tallyhall.Client(url), contextlib.ExitStack()
+for _ in range(20):
+    holds.enter_context(client.reservation("w", {ONE})).use("tokens", 1)
+def refuse(thread):
+    raise RuntimeError("can't create new thread at interpreter shutdown")
+threading.Thread.start = refuse
+client.close()
+""")
+    assert [path for path, _, _ in node.calls].count("/v1/commit") == 20
+
+
+def test_the_async_client_keeps_a_urls_path_and_password_and_obeys_a_proxy(
+    node: Node, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    async def charge(url: str) -> Answer:
+        async with AsyncClient(url) as client:
+            return await client.charge("w", ONE)
+
+    assert asyncio.run(charge(f"{node.url}/quota/"))
+    assert asyncio.run(charge(node.url.replace("//", "//a:b@")))
+    monkeypatch.setenv("http_proxy", node.url)
+    assert asyncio.run(charge("http://a.invalid"))
+    assert node.requests == [
+        ("/quota/v1/charge", None),
+        ("/v1/charge", "Basic YTpi"),
+        ("http://a.invalid/v1/charge", None),
+    ]
 
 
 def test_an_async_client_serves_one_loop_after_another(node: Node) -> None:

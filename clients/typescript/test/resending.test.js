@@ -1,7 +1,6 @@
 // Histories that a real cluster cannot be made to produce on demand.
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Client } from "tallyhall";
 import { ALLOWED, BUSY, LOST, ONE, refusal, scripted, withCode } from "./script.js";
 
 const REFUSED = new TypeError("fetch failed", { cause: { code: "ECONNREFUSED" } });
@@ -119,19 +118,4 @@ test("redirects are refused in the way that edge runtimes support", async () => 
   const { sent, client } = scripted(60_000, ALLOWED);
   await client.charge("w", ONE);
   assert.equal(sent[0].redirect, "manual");
-});
-
-test("a burst of calls shares a bounded number of connections", async () => {
-  let open = 0;
-  let most = 0;
-  const fetch = async () => {
-    most = Math.max(most, ++open);
-    await new Promise(setImmediate);
-    open--;
-    return Response.json(ALLOWED);
-  };
-  const client = new Client("http://a.invalid", { fetch });
-  const answers = await Promise.all(Array.from({ length: 500 }, () => client.charge("w", ONE)));
-  assert.ok(answers.every((answer) => answer.allowed));
-  assert.equal(most, 128);
 });

@@ -12,7 +12,7 @@ import io.tallyhall.node.Tuning;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.server.binary.BinaryConnection;
-import io.tallyhall.server.http.Forwarder;
+import io.tallyhall.server.http.FairForwarder;
 import io.tallyhall.server.http.HttpApi;
 import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.net.Address;
@@ -154,11 +154,15 @@ public final class Server {
             .withTls(tls(Credentials::toNodes))
             .withMaxCalls(MAX_FORWARDED_PER_THREAD);
     Map<EventLoop, NodeLink> links = new HashMap<>();
-    Map<EventLoop, Forwarder> forwarders = new HashMap<>();
+    Map<EventLoop, FairForwarder> forwarders = new HashMap<>();
     for (EventLoop loop : clientSockets.loops()) {
       NodeLink link = new NodeLink(node, loop, clock, metrics);
       links.put(loop, link);
-      forwarders.put(loop, paths.forwarder(new Forwarding(loop, forwarding, link), link));
+      forwarders.put(
+          loop,
+          new FairForwarder(
+              paths.forwarder(new Forwarding(loop, forwarding, link), link),
+              MAX_FORWARDED_PER_THREAD));
     }
     CallerMemory memory = callerMemory();
     listen(

@@ -2,7 +2,6 @@ package io.tallyhall.server.http;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
@@ -11,13 +10,11 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
-import java.io.IOException;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The decision calls, alone and in batches. */
 final class DecisionEndpoints {
@@ -29,16 +26,6 @@ final class DecisionEndpoints {
     for (Op op : Op.values()) {
       FIELDS.put(op, fieldsOf(op));
       BATCH_FIELDS.put(op, Stream.concat(Stream.of("op"), fieldsOf(op).stream()).toList());
-    }
-  }
-
-  /** {@code usage} is the answer to the read that {@code include_usage} asks for. */
-  private record Outcome(EchoedFields echo, Answer answer, @Nullable Answer usage) {
-    void write(JsonGenerator json) throws IOException {
-      echo.write(answer, json);
-      if (usage != null) {
-        new AnswerJson(json).writeUsage(usage);
-      }
     }
   }
 
@@ -92,12 +79,13 @@ final class DecisionEndpoints {
   private static void batch(HttpCall call) {
     JsonNode items = call.body().only("requests").list("requests");
     JsonFields.within("the length of requests", items.size(), 0, MAX_BATCH);
-    Batch batch = new Batch(call, items.size());
+    Consumer<Outcome> answers =
+        StreamedBatch.isAskedFor(call.headers())
+            ? new StreamedBatch(call, items.size())
+            : new WholeBatch(call, items.size());
     for (int i = 0; i < items.size(); i++) {
-      int index = i;
-      decideItem(call, items.get(i), index, outcome -> batch.complete(index, outcome));
+      decideItem(call, items.get(i), i, answers);
     }
-    batch.countDown();
   }
 
   /** A bad item is answered {@code invalid} in its place, and does not spoil the others. */
@@ -114,7 +102,7 @@ final class DecisionEndpoints {
       EchoedFields echo =
           EchoedFields.ofReadable(
               () -> bodyOf(item).text("workspace"), () -> bodyOf(item).text("key"));
-      done.accept(new Outcome(echo, EchoedFields.refusal(e), null));
+      done.accept(new Outcome(index, echo, EchoedFields.refusal(e), null));
       return;
     }
     decide(call, request, index, includeUsage, done);
@@ -156,45 +144,10 @@ final class DecisionEndpoints {
               && answer.status() != Status.FORBIDDEN) {
             call.ask(
                 new Request.ReadUsage(request.workspace(), null),
-                usage -> done.accept(new Outcome(echo, answer, usage)));
+                usage -> done.accept(new Outcome(index, echo, answer, usage)));
           } else {
-            done.accept(new Outcome(echo, answer, null));
+            done.accept(new Outcome(index, echo, answer, null));
           }
         });
-  }
-
-  private static final class Batch {
-    private final HttpCall call;
-    private final Outcome[] outcomes;
-    private int missing;
-
-    /** Waits for one {@link #countDown} beyond the items, so an empty batch is answered too. */
-    Batch(HttpCall call, int size) {
-      this.call = call;
-      this.outcomes = new Outcome[size];
-      this.missing = size + 1;
-    }
-
-    void complete(int index, Outcome outcome) {
-      outcomes[index] = outcome;
-      countDown();
-    }
-
-    void countDown() {
-      if (--missing == 0) {
-        call.reply(Responses.json(Status.OK.httpCode(), this::write));
-      }
-    }
-
-    private void write(JsonGenerator json) throws IOException {
-      json.writeStringField("status", TextForms.STATUSES.of(Status.OK));
-      json.writeArrayFieldStart("answers");
-      for (Outcome outcome : outcomes) {
-        json.writeStartObject();
-        outcome.write(json);
-        json.writeEndObject();
-      }
-      json.writeEndArray();
-    }
   }
 }

@@ -2,9 +2,11 @@ package io.tallyhall.server.http;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import io.tallyhall.server.net.CallerMemory;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,18 +16,29 @@ final class ForwardedCalls {
   /** Of the heap, for one limit's figures in an answer that a batch keeps. */
   private static final int USAGE_ROW_BYTES = 128;
 
-  private final Forwarder forwarder;
+  private static final Answer NO_ROOM =
+      new Answer.Retry(
+          Status.BUSY, Answer.Retry.nothingCharged("busy: too many calls under way"), 100, null);
+
+  private final FairForwarder forwarder;
+  private final Consumer<Runnable> afterRefusalDelay;
   private final CallerMemory.Share memory;
   private final Consumer<Throwable> failed;
 
   /** The forwarder holds only indexes, so that ending frees what these refer to at once. */
   private final List<Consumer<Answer>> listeners = new ArrayList<>(1);
 
-  private BigInteger resentItems = BigInteger.ZERO;
+  private final List<Consumer<Answer>> refused = new ArrayList<>(0);
+  private final BitSet resentItems = new BitSet();
   private long heldBytes;
   private boolean ended;
 
-  ForwardedCalls(Forwarder forwarder, CallerMemory.Share memory, Consumer<Throwable> failed) {
+  ForwardedCalls(
+      FairForwarder forwarder,
+      CallerMemory.Share memory,
+      Consumer<Runnable> afterRefusalDelay,
+      Consumer<Throwable> failed) {
+    this.afterRefusalDelay = afterRefusalDelay;
     this.forwarder = forwarder;
     this.memory = memory;
     this.failed = failed;
@@ -36,13 +49,20 @@ final class ForwardedCalls {
     if (ended) {
       return;
     }
+    if (!forwarder.hasRoomFor(request)) {
+      if (refused.isEmpty()) {
+        afterRefusalDelay.accept(this::refuseAll);
+      }
+      refused.add(listener);
+      return;
+    }
     int index = listeners.size();
     listeners.add(listener);
     forwarder.send(
         request,
         (answer, resent) -> {
           if (resent && isReplay(answer)) {
-            resentItems = resentItems.setBit(item);
+            resentItems.set(item);
           }
           deliver(index, answer);
         });
@@ -50,17 +70,36 @@ final class ForwardedCalls {
 
   /** In hexadecimal, a bit for each item that is a replay of what may be an earlier try. */
   @Nullable String resentMask() {
-    return resentItems.signum() == 0 ? null : resentItems.toString(16);
+    return resentItems.isEmpty()
+        ? null
+        : resentItems.stream()
+            .mapToObj(BigInteger.ZERO::setBit)
+            .reduce(BigInteger.ZERO, BigInteger::or)
+            .toString(16);
+  }
+
+  /** Whether the item is such a replay. It is then left out of the mask. */
+  boolean takeResent(int item) {
+    boolean isResent = resentItems.get(item);
+    resentItems.clear(item);
+    return isResent;
   }
 
   /** Later answers are dropped. */
   void end() {
     ended = true;
     listeners.clear();
+    refused.clear();
     if (heldBytes > 0) {
       memory.giveBack(heldBytes);
       heldBytes = 0;
     }
+  }
+
+  private void refuseAll() {
+    List<Consumer<Answer>> all = List.copyOf(refused);
+    refused.clear();
+    all.forEach(listener -> listener.accept(NO_ROOM));
   }
 
   private static boolean isReplay(Answer answer) {

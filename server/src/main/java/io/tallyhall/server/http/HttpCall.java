@@ -22,7 +22,7 @@ record HttpCall(
     Access access,
     ForwardedCalls forwarded,
     EventLoop thread,
-    Consumer<FullHttpResponse> responder) {
+    Responder responder) {
   private static final String KEY_HEADER = "Idempotency-Key";
 
   /** A variable of the path, which is always there. */
@@ -96,6 +96,6 @@ record HttpCall(
 
   /** Once, on {@link #thread}. */
   void reply(FullHttpResponse response) {
-    responder.accept(response);
+    responder.respond(response);
   }
 }

@@ -8,6 +8,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -37,8 +38,10 @@ import org.slf4j.LoggerFactory;
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger log = LoggerFactory.getLogger(HttpConnection.class);
 
-  /** Reading pauses here. What the last read held is still queued. */
+  /** Reading pauses at either bound. What the last read held is still queued. */
   private static final int MAX_PIPELINED = 64;
+
+  private static final int MAX_PIPELINED_BYTES = 128 << 10;
 
   private static final int CHECK_SECONDS = 2;
   private static final int MAX_SENDING_SECONDS = 10;
@@ -52,7 +55,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private final HttpApi api;
   private final Channel channel;
   private final CallerMemory.Share memory;
-  private final Forwarder forwarder;
+  private final FairForwarder forwarder;
   private final boolean admitted;
   private final Queue<HttpExchange> unanswered = new ArrayDeque<>();
   private @Nullable HttpExchange arriving;
@@ -69,7 +72,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       HttpApi api,
       Channel channel,
       CallerMemory.Share memory,
-      Forwarder forwarder,
+      FairForwarder forwarder,
       boolean admitted) {
     this.api = api;
     this.channel = channel;
@@ -113,6 +116,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       if (part instanceof LastHttpContent) {
         arriving = null;
         advance();
+      } else {
+        readIfThereIsRoom();
       }
     }
   }
@@ -191,7 +196,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     advancing = true;
     try {
       while (!unanswered.isEmpty() && proceed(unanswered.element())) {
-        write(unanswered.remove().takeResponse());
+        write(unanswered.remove());
       }
     } finally {
       advancing = false;
@@ -217,7 +222,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     return oldest.isAnswered();
   }
 
-  private void write(FullHttpResponse response) {
+  private void write(HttpExchange exchange) {
+    FullHttpResponse response = exchange.takeResponse();
     api.underWay.decrement();
     if (api.node.isStopping() && unanswered.isEmpty()) {
       HttpUtil.setKeepAlive(response, false);
@@ -226,7 +232,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       dropRequests();
     }
     api.metrics.countHttpResponse(response.status().code());
-    channel.write(response, channel.voidPromise());
+    channel.write(
+        exchange.sentAPart() ? new DefaultLastHttpContent(response.content()) : response,
+        channel.voidPromise());
     hasAnswered = true;
     waitedSeconds = 0;
   }
@@ -253,9 +261,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void readIfThereIsRoom() {
-    channel
-        .config()
-        .setAutoRead(closing || (unanswered.size() < MAX_PIPELINED && channel.isWritable()));
+    channel.config().setAutoRead(closing || (channel.isWritable() && !isPipelineFull()));
+  }
+
+  private boolean isPipelineFull() {
+    if (unanswered.size() <= 1) {
+      return false;
+    }
+    long bytes = 0;
+    for (HttpExchange exchange : unanswered) {
+      bytes += exchange.heldBytes();
+    }
+    return unanswered.size() >= MAX_PIPELINED || bytes >= MAX_PIPELINED_BYTES;
   }
 
   private void checkProgress() {

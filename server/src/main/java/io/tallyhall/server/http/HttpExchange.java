@@ -6,14 +6,18 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.util.concurrent.Future;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Status;
@@ -21,6 +25,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.security.Access;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * One request on its way to a response. It is judged by its headers before any of its body is kept.
  * After a refusal the body is read and dropped, since many clients read only once they have sent.
  */
-final class HttpExchange {
+final class HttpExchange implements Responder {
   private static final Logger log = LoggerFactory.getLogger(HttpExchange.class);
   private static final int MAX_BODY_BYTES = 1 << 20;
 
@@ -52,6 +57,7 @@ final class HttpExchange {
   private @Nullable Access access;
   private @Nullable FullHttpResponse response;
   private boolean awaitsContinue;
+  private boolean sentAPart;
   private boolean ended;
   private long heldBytes;
   private int quotaTaken;
@@ -61,13 +67,13 @@ final class HttpExchange {
       HttpRequest head,
       Channel channel,
       CallerMemory.Share memory,
-      Forwarder forwarder,
+      FairForwarder forwarder,
       Runnable answered) {
     this.api = api;
     this.head = head;
     this.channel = channel;
     this.memory = memory;
-    this.forwarded = new ForwardedCalls(forwarder, memory, this::fail);
+    this.forwarded = new ForwardedCalls(forwarder, memory, this::afterRefusalDelay, this::fail);
     this.answered = answered;
     hold(RequestHead.bytes(head));
   }
@@ -125,13 +131,14 @@ final class HttpExchange {
     byte[] content = body.toArray();
     body = null;
     if (content.length > SMALL_BODY_BYTES) {
+      heldBytes -= content.length;
+      memory.giveBack(content.length);
       if (!api.bufferedBytes.tryTake(content.length)) {
-        respond(Responses.busy("this node has too many large requests under way"));
+        afterRefusalDelay(
+            () -> respond(Responses.busy("this node has too many large requests under way")));
         return;
       }
       quotaTaken = content.length;
-      heldBytes -= content.length;
-      memory.giveBack(content.length);
     }
     try {
       HttpCall call =
@@ -142,7 +149,7 @@ final class HttpExchange {
               access,
               forwarded,
               channel.eventLoop(),
-              this::respond);
+              this);
       route.endpoint().handler().accept(call);
     } catch (InvalidRequestException e) {
       respond(invalid(e));
@@ -158,6 +165,16 @@ final class HttpExchange {
 
   boolean isAnswered() {
     return response != null;
+  }
+
+  /** Its head has been written, and what {@link #takeResponse} gives is the rest of its body. */
+  boolean sentAPart() {
+    return sentAPart;
+  }
+
+  /** Of the request, as far as it has arrived and is not running. */
+  long heldBytes() {
+    return heldBytes;
   }
 
   /** Once, to be written. */
@@ -201,7 +218,47 @@ final class HttpExchange {
     };
   }
 
-  private void respond(FullHttpResponse first) {
+  @Override
+  public boolean takesParts() {
+    return head.protocolVersion().minorVersion() > 0;
+  }
+
+  /** Only the oldest request of a connection runs, so no other response can be due before this. */
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+  public void respondInPart(FullHttpResponse part) {
+    if (!sentAPart) {
+      sentAPart = true;
+      HttpResponse start =
+          new DefaultHttpResponse(part.protocolVersion(), part.status(), part.headers());
+      HttpUtil.setTransferEncodingChunked(start, true);
+      HttpUtil.setKeepAlive(start, HttpUtil.isKeepAlive(head));
+      channel.write(start, channel.voidPromise());
+    }
+    channel.writeAndFlush(new DefaultHttpContent(part.content()), channel.voidPromise());
+  }
+
+  @Override
+  public Future<?> after(long delayMs, Runnable task) {
+    Runnable guarded =
+        () -> {
+          try {
+            if (!ended) {
+              task.run();
+            }
+          } catch (RuntimeException | OutOfMemoryError e) {
+            fail(e);
+          }
+        };
+    return channel.eventLoop().schedule(guarded, delayMs, TimeUnit.MILLISECONDS);
+  }
+
+  private void afterRefusalDelay(Runnable refuse) {
+    var _ = after(Responses.REFUSAL_DELAY_MS, refuse);
+  }
+
+  @Override
+  public void respond(FullHttpResponse first) {
     if (ended) {
       first.release();
       return;
@@ -236,12 +293,15 @@ final class HttpExchange {
     }
   }
 
-  /** Without memory for an answer, closing is the only way to say that the outcome is unknown. */
+  /**
+   * Without memory for an answer, or in the middle of one, closing is the only way to say that the
+   * outcome is unknown.
+   */
   @SuppressWarnings("FutureReturnValueIgnored")
   private void fail(Throwable cause) {
     log.error(
         "Failed to serve {}", String.join("/", requireNonNull(route).endpoint().segments()), cause);
-    if (cause instanceof OutOfMemoryError) {
+    if (cause instanceof OutOfMemoryError || sentAPart) {
       channel.close();
     } else {
       respond(Responses.refusal(Status.UNKNOWN, "the node failed to serve this call; see its log"));

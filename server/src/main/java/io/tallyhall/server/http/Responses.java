@@ -23,6 +23,12 @@ import java.util.Map;
 
 /** Makes HTTP responses. */
 final class Responses {
+  /**
+   * A refusal for want of room is kept back this long. Its connection runs nothing meanwhile, which
+   * slows even a caller that ignores {@code Retry-After}.
+   */
+  static final long REFUSAL_DELAY_MS = 1_000;
+
   private static final long RETRY_AFTER_MS = 1_000;
 
   /** A lifetime limit never resets, though a grant or a raise may make room. */
@@ -31,7 +37,7 @@ final class Responses {
   private static final JsonMapper JSON =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
-  /** Writes the fields of a body's outer object. */
+  /** Writes the fields of a body's outer object, or for {@link #encode} the whole body. */
   interface Fields {
     void write(JsonGenerator json) throws IOException;
   }
@@ -87,14 +93,24 @@ final class Responses {
   }
 
   static FullHttpResponse json(int code, Fields fields) {
+    ByteBuf body =
+        encode(
+            json -> {
+              json.writeStartObject();
+              fields.write(json);
+              json.writeEndObject();
+              json.writeRaw('\n');
+            });
+    return content(code, HttpHeaderValues.APPLICATION_JSON, body);
+  }
+
+  static ByteBuf encode(Fields text) {
     ByteBuf body = ByteBufAllocator.DEFAULT.ioBuffer();
     try (JsonGenerator json = JSON.createGenerator((OutputStream) new ByteBufOutputStream(body))) {
-      json.writeStartObject();
-      fields.write(json);
-      json.writeEndObject();
-      json.writeRaw('\n');
+      json.setRootValueSeparator(null);
+      text.write(json);
       json.flush();
-      return content(code, HttpHeaderValues.APPLICATION_JSON, body.retain());
+      return body.retain();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {

@@ -55,7 +55,17 @@ final class TextForms {
   private TextForms() {}
 
   static long parseInstant(String field, String text) {
-    return parseTime(field, text).toInstant().toEpochMilli();
+    long epochMs;
+    try {
+      epochMs = UtcInstants.parseMillis(text);
+    } catch (DateTimeException e) {
+      throw notAnInstant(field);
+    }
+    if (epochMs == UtcInstants.OTHER_FORM) {
+      return parseTime(field, text).toInstant().toEpochMilli();
+    }
+    Rules.checkInstant(field, epochMs);
+    return epochMs;
   }
 
   /** An instant with the offset in which it was written. */
@@ -65,9 +75,13 @@ final class TextForms {
       Rules.checkInstant(field, time.toInstant().toEpochMilli());
       return time;
     } catch (DateTimeException | ArithmeticException e) {
-      throw new InvalidRequestException(
-          field + " must be an RFC 3339 instant such as 2027-01-31T00:00:00Z");
+      throw notAnInstant(field);
     }
+  }
+
+  private static InvalidRequestException notAnInstant(String field) {
+    return new InvalidRequestException(
+        field + " must be an RFC 3339 instant such as 2027-01-31T00:00:00Z");
   }
 
   static long parseWhole(String field, String text) {

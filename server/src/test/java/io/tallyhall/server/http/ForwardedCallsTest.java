@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.server.net.CallerMemory;
 import java.util.ArrayList;
@@ -12,18 +13,47 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ForwardedCallsTest {
+  private static final int ROOM = 6;
   private static final Request REQUEST = Request.Decide.lookup("w", "k");
   private static final Answer FIRST = new Answer.Allowed(1, null, false);
   private static final Answer REPLAY = new Answer.Allowed(1, null, true);
 
   private final List<Resender.Listener> sent = new ArrayList<>();
   private final List<Answer> answers = new ArrayList<>();
+  private final List<Runnable> delayed = new ArrayList<>();
   private final List<Throwable> failures = new ArrayList<>();
   private final ForwardedCalls calls =
       new ForwardedCalls(
-          (_, listener) -> sent.add(listener),
+          new FairForwarder((_, listener) -> sent.add(listener), 2 * ROOM),
           new CallerMemory(1_000, () -> 0).open(new EmbeddedChannel()),
+          delayed::add,
           failures::add);
+
+  @Test
+  void callsBeyondTheRoomAreNotSentAndAreRefusedTogetherLater() {
+    for (int item = 0; item < ROOM + 2; item++) {
+      calls.send(REQUEST, item, answers::add);
+    }
+    sent.getFirst().ended(FIRST, false);
+    assertThat(answers).containsExactly(FIRST);
+    assertThat(delayed).singleElement().satisfies(Runnable::run);
+    assertThat(answers)
+        .extracting(Answer::status)
+        .containsExactly(Status.ALLOWED, Status.BUSY, Status.BUSY);
+    assertThat(sent).hasSize(ROOM);
+  }
+
+  @Test
+  void aWorkspaceThatStallsLeavesRoomForAnotherAndGetsItsOwnBack() {
+    for (int item = 0; item < 10 * ROOM; item++) {
+      calls.send(REQUEST, item, answers::add);
+    }
+    calls.send(Request.Decide.lookup("other", "k"), 0, answers::add);
+    assertThat(sent).hasSize(ROOM + 1);
+    sent.getFirst().ended(FIRST, false);
+    calls.send(REQUEST, 0, answers::add);
+    assertThat(sent).hasSize(ROOM + 2);
+  }
 
   @Test
   void onlyAReplayBesideATryInDoubtIsCalledResent() {
@@ -36,6 +66,9 @@ class ForwardedCallsTest {
     sent.get(5).ended(REPLAY, true);
     sent.get(1).ended(REPLAY, true);
     assertThat(calls.resentMask()).isEqualTo("22");
+    assertThat(calls.takeResent(0)).isFalse();
+    assertThat(calls.takeResent(5)).isTrue();
+    assertThat(calls.resentMask()).isEqualTo("2");
   }
 
   @Test

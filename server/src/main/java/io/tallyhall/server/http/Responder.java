@@ -1,0 +1,19 @@
+package io.tallyhall.server.http;
+
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.util.concurrent.Future;
+
+/** Takes the response to one request, on its connection's thread. */
+interface Responder {
+  /** Once. After {@link #respondInPart} only the body counts, as the last part. */
+  void respond(FullHttpResponse response);
+
+  /** False in HTTP/1.0, which has no chunks. */
+  boolean takesParts();
+
+  /** Sends this much of the body now. The first part also gives the code and the headers. */
+  void respondInPart(FullHttpResponse part);
+
+  /** Runs the task later, unless the request has ended by then. */
+  Future<?> after(long delayMs, Runnable task);
+}

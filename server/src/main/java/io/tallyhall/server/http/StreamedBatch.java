@@ -1,0 +1,83 @@
+package io.tallyhall.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
+import io.netty.util.concurrent.Future;
+import io.tallyhall.api.Status;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers a batch with a line of JSON for each call, so that a slow call does not delay the others.
+ * A line waits a moment for the rest, and so most batches are answered in one write.
+ */
+final class StreamedBatch implements Consumer<Outcome> {
+  private static final AsciiString TYPE = AsciiString.cached("application/x-ndjson");
+  private static final Pattern ACCEPTS =
+      Pattern.compile(
+          "(?i)(^|,)\\s*application/x-ndjson\\s*(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))([;,]|$)");
+  private static final long LINGER_MS = 5;
+
+  private final HttpCall call;
+  private final List<Outcome> unwritten = new ArrayList<>();
+  private int missing;
+  private @Nullable Future<?> flush;
+
+  StreamedBatch(HttpCall call, int size) {
+    this.call = call;
+    this.missing = size;
+    if (size == 0) {
+      call.reply(takeLines());
+    }
+  }
+
+  static boolean isAskedFor(HttpHeaders headers) {
+    String accept = headers.get(HttpHeaderNames.ACCEPT);
+    return accept != null && (TYPE.contentEquals(accept) || ACCEPTS.matcher(accept).find());
+  }
+
+  @Override
+  public void accept(Outcome outcome) {
+    unwritten.add(outcome);
+    if (--missing == 0) {
+      if (flush != null) {
+        flush.cancel(false);
+      }
+      call.reply(takeLines());
+    } else if (flush == null && call.responder().takesParts()) {
+      flush = call.responder().after(LINGER_MS, this::flush);
+    }
+  }
+
+  private void flush() {
+    flush = null;
+    call.responder().respondInPart(takeLines());
+  }
+
+  private FullHttpResponse takeLines() {
+    FullHttpResponse lines =
+        Responses.content(Status.OK.httpCode(), TYPE, Responses.encode(this::writeLines));
+    unwritten.clear();
+    return lines;
+  }
+
+  private void writeLines(JsonGenerator json) throws IOException {
+    for (Outcome outcome : unwritten) {
+      json.writeStartObject();
+      json.writeNumberField("index", outcome.index());
+      outcome.write(json);
+      if (call.forwarded().takeResent(outcome.index())) {
+        json.writeBooleanField("resent", true);
+      }
+      json.writeEndObject();
+      json.writeRaw('\n');
+    }
+  }
+}

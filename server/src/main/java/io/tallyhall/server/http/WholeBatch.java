@@ -1,0 +1,44 @@
+package io.tallyhall.server.http;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.tallyhall.api.Status;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/** Answers a batch with one JSON object, once every call in it has ended. */
+final class WholeBatch implements Consumer<Outcome> {
+  private final HttpCall call;
+  private final Outcome[] outcomes;
+  private int missing;
+
+  WholeBatch(HttpCall call, int size) {
+    this.call = call;
+    this.outcomes = new Outcome[size];
+    this.missing = size;
+    replyIfComplete();
+  }
+
+  @Override
+  public void accept(Outcome outcome) {
+    outcomes[outcome.index()] = outcome;
+    missing--;
+    replyIfComplete();
+  }
+
+  private void replyIfComplete() {
+    if (missing == 0) {
+      call.reply(Responses.json(Status.OK.httpCode(), this::write));
+    }
+  }
+
+  private void write(JsonGenerator json) throws IOException {
+    json.writeStringField("status", TextForms.STATUSES.of(Status.OK));
+    json.writeArrayFieldStart("answers");
+    for (Outcome outcome : outcomes) {
+      json.writeStartObject();
+      outcome.write(json);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+}
