@@ -165,8 +165,12 @@ paths:
         content: { application/json: { schema: { $ref: "#/components/schemas/Batch" } } }
       responses:
         "200":
-          description: OK
-          content: { application/json: { schema: { $ref: "#/components/schemas/BatchAnswers" } } }
+          description: |
+            With `Accept: application/x-ndjson`, a line for each call, in any order and as it is decided.
+            If the response breaks off, the calls without a line are in doubt.
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/BatchAnswers" } }
+            application/x-ndjson: { schema: { $ref: "#/components/schemas/BatchLine" } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
   /v1/workspaces:
@@ -1019,6 +1023,14 @@ components:
         key: { $ref: "#/components/schemas/Echo" }
         message: { type: string }
         retry_after_ms: { type: integer }
+    BatchLine:
+      description: One line of a streamed batch. Its other fields are those of an item of `answers`.
+      type: object
+      required: [index, status]
+      properties:
+        index: { type: integer, minimum: 0, maximum: 999, description: The call's place in `requests` }
+        status: { type: string }
+        resent: { enum: [true], description: In place of the header `Tallyhall-Resent` }
     BatchAnswers:
       type: object
       additionalProperties: false

@@ -1,5 +1,6 @@
 """Holds docs/openapi.yaml to the server. Its schemas are closed, so a new field fails here."""
 
+import json
 import re
 from typing import Any
 
@@ -23,8 +24,8 @@ def resolve(node: Any) -> Any:
     return SPEC["components"][kind][name]
 
 
-def validate(value: object, holder: Any) -> None:
-    schema = holder["content"]["application/json"]["schema"] | {"components": SPEC["components"]}
+def validate(value: object, holder: Any, kind: str = "application/json") -> None:
+    schema = holder["content"][kind]["schema"] | {"components": SPEC["components"]}
     jsonschema.Draft202012Validator(schema).validate(value)
 
 
@@ -103,7 +104,13 @@ def visit_decisions(tour: Tour) -> None:
     tour.decide("release", "released", key="unseen")
     tour.decide("lookup", "found", key="h")
     items = [{"op": "lookup", "workspace": tour.workspace, "key": key} for key in "abcz"]
-    tour.call("batch", "ok", {"requests": items})
+    answers = tour.call("batch", "ok", {"requests": items})["answers"]
+    kind = "application/x-ndjson"
+    stream = tour.cluster.http.post("/v1/batch", json={"requests": items}, headers={"Accept": kind})
+    lines = [json.loads(line) for line in stream.text.splitlines()]
+    for line in lines:
+        validate(line, OPERATIONS["batch"][2]["responses"]["200"], kind)
+    assert {line.pop("index"): line for line in lines} == dict(enumerate(answers))
 
 
 def visit_admin(tour: Tour) -> None:

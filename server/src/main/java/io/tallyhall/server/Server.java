@@ -52,6 +52,10 @@ import org.slf4j.LoggerFactory;
 public final class Server {
   private static final Logger log = LoggerFactory.getLogger(Server.class);
   private static final int MAX_FORWARDED_PER_THREAD = 65_536;
+
+  /** Beyond this many forwarded calls, a workspace gets only an equal share. */
+  private static final int FORWARDING_ROOM = MAX_FORWARDED_PER_THREAD / 4;
+
   private static final int MAX_PEER_CONNECTIONS = 10_000;
   private static final long STOP_POLL_MS = 10;
   private static final long MAX_HAND_OVER_MS = 5_500;
@@ -161,8 +165,7 @@ public final class Server {
       forwarders.put(
           loop,
           new FairForwarder(
-              paths.forwarder(new Forwarding(loop, forwarding, link), link),
-              MAX_FORWARDED_PER_THREAD));
+              paths.forwarder(new Forwarding(loop, forwarding, link), link), FORWARDING_ROOM));
     }
     CallerMemory memory = callerMemory();
     listen(

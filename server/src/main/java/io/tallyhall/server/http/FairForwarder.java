@@ -1,43 +1,40 @@
 package io.tallyhall.server.http;
 
 import io.tallyhall.api.Request;
+import io.tallyhall.api.fairness.FairShares;
 import io.tallyhall.routing.Resender;
 
-/** Shares one I/O thread's room for forwarded calls among workspaces. */
+/**
+ * Shares one I/O thread's room for forwarded calls, so that a stalled workspace cannot take all.
+ */
 public final class FairForwarder {
+  private static final int COUNTER_BITS = 12;
+
   private final Forwarder forwarder;
-  private final int maxCalls;
+  private final int room;
+  private final FairShares shares = new FairShares(COUNTER_BITS);
 
-  /** Calls under way, by a hash of the workspace. */
-  private final int[] callsByWorkspace = new int[1 << 12];
-
-  private int calls;
-
-  public FairForwarder(Forwarder forwarder, int maxCalls) {
+  public FairForwarder(Forwarder forwarder, int room) {
     this.forwarder = forwarder;
-    this.maxCalls = maxCalls;
+    this.room = room;
   }
 
-  /** A workspace may have as many calls as there is room left, so one that stalls leaves half. */
   boolean hasRoomFor(Request request) {
-    return callsByWorkspace[slotOf(request)] < maxCalls - calls;
+    return shares.admits(workspaceOf(request), room);
   }
 
   void send(Request request, Resender.Listener listener) {
-    int slot = slotOf(request);
-    calls++;
-    callsByWorkspace[slot]++;
+    int workspace = workspaceOf(request);
+    shares.enter(workspace, 1);
     forwarder.send(
         request,
         (answer, resent) -> {
-          calls--;
-          callsByWorkspace[slot]--;
+          shares.leave(workspace, 1);
           listener.ended(answer, resent);
         });
   }
 
-  private int slotOf(Request request) {
-    int hash = request instanceof Request.OnWorkspace named ? named.workspace().hashCode() : 0;
-    return Math.floorMod(hash, callsByWorkspace.length);
+  private static int workspaceOf(Request request) {
+    return request instanceof Request.OnWorkspace named ? named.workspace().hashCode() : 0;
   }
 }

@@ -233,6 +233,8 @@ final class HttpExchange implements Responder {
           new DefaultHttpResponse(part.protocolVersion(), part.status(), part.headers());
       HttpUtil.setTransferEncodingChunked(start, true);
       HttpUtil.setKeepAlive(start, HttpUtil.isKeepAlive(head));
+      // Or nginx would hold every part back until the last.
+      start.headers().set("x-accel-buffering", "no");
       channel.write(start, channel.voidPromise());
     }
     channel.writeAndFlush(new DefaultHttpContent(part.content()), channel.voidPromise());

@@ -24,7 +24,7 @@ class ForwardedCallsTest {
   private final List<Throwable> failures = new ArrayList<>();
   private final ForwardedCalls calls =
       new ForwardedCalls(
-          new FairForwarder((_, listener) -> sent.add(listener), 2 * ROOM),
+          new FairForwarder((_, listener) -> sent.add(listener), ROOM),
           new CallerMemory(1_000, () -> 0).open(new EmbeddedChannel()),
           delayed::add,
           failures::add);
@@ -50,7 +50,7 @@ class ForwardedCallsTest {
     }
     calls.send(Request.Decide.lookup("other", "k"), 0, answers::add);
     assertThat(sent).hasSize(ROOM + 1);
-    sent.getFirst().ended(FIRST, false);
+    sent.forEach(listener -> listener.ended(FIRST, false));
     calls.send(REQUEST, 0, answers::add);
     assertThat(sent).hasSize(ROOM + 2);
   }
