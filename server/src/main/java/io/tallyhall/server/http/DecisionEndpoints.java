@@ -35,7 +35,8 @@ final class DecisionEndpoints {
     for (Op op : Op.values()) {
       routes.add("POST /v1/" + TextForms.OPS.of(op), Routes.Guard.TOKEN, call -> single(op, call));
     }
-    routes.add("POST /v1/batch", Routes.Guard.TOKEN, DecisionEndpoints::batch);
+    ThreadLocal<Beat> beats = ThreadLocal.withInitial(Beat::new);
+    routes.add("POST /v1/batch", Routes.Guard.TOKEN, call -> batch(call, beats.get()));
   }
 
   private static List<String> fieldsOf(Op op) {
@@ -76,12 +77,12 @@ final class DecisionEndpoints {
         outcome -> call.reply(Responses.of(outcome.answer(), outcome::write)));
   }
 
-  private static void batch(HttpCall call) {
+  private static void batch(HttpCall call, Beat beat) {
     JsonNode items = call.body().only("requests").list("requests");
     JsonFields.within("the length of requests", items.size(), 0, MAX_BATCH);
     Consumer<Outcome> answers =
         StreamedBatch.isAskedFor(call.headers())
-            ? new StreamedBatch(call, items.size())
+            ? new StreamedBatch(call, beat, items.size())
             : new WholeBatch(call, items.size());
     for (int i = 0; i < items.size(); i++) {
       decideItem(call, items.get(i), i, answers);

@@ -241,7 +241,7 @@ final class HttpExchange implements Responder {
   }
 
   @Override
-  public Future<?> after(long delayMs, Runnable task) {
+  public Future<?> after(long delayNanos, Runnable task) {
     Runnable guarded =
         () -> {
           try {
@@ -252,11 +252,11 @@ final class HttpExchange implements Responder {
             fail(e);
           }
         };
-    return channel.eventLoop().schedule(guarded, delayMs, TimeUnit.MILLISECONDS);
+    return channel.eventLoop().schedule(guarded, delayNanos, TimeUnit.NANOSECONDS);
   }
 
   private void afterRefusalDelay(Runnable refuse) {
-    var _ = after(Responses.REFUSAL_DELAY_MS, refuse);
+    var _ = after(TimeUnit.MILLISECONDS.toNanos(Responses.REFUSAL_DELAY_MS), refuse);
   }
 
   @Override

@@ -15,5 +15,5 @@ interface Responder {
   void respondInPart(FullHttpResponse part);
 
   /** Runs the task later, unless the request has ended by then. */
-  Future<?> after(long delayMs, Runnable task);
+  Future<?> after(long delayNanos, Runnable task);
 }

@@ -16,21 +16,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a batch with a line of JSON for each call, so that a slow call does not delay the others.
- * A line waits a moment for the rest, and so most batches are answered in one write.
+ * A line waits one to two beats for the rest, and so most batches are answered in one write.
  */
 final class StreamedBatch implements Consumer<Outcome> {
   private static final AsciiString TYPE = AsciiString.cached("application/x-ndjson");
   private static final Pattern ACCEPTS =
       Pattern.compile(
           "(?i)(^|,)\\s*application/x-ndjson\\s*(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))([;,]|$)");
-  private static final long LINGER_MS = 5;
 
   private final HttpCall call;
+  private final Beat beat;
   private final List<Outcome> unwritten = new ArrayList<>();
   private int missing;
   private @Nullable Future<?> flush;
 
-  StreamedBatch(HttpCall call, int size) {
+  StreamedBatch(HttpCall call, Beat beat, int size) {
+    this.beat = beat;
+    beat.batchArrived(System.nanoTime());
     this.call = call;
     this.missing = size;
     if (size == 0) {
@@ -47,12 +49,22 @@ final class StreamedBatch implements Consumer<Outcome> {
   public void accept(Outcome outcome) {
     unwritten.add(outcome);
     if (--missing == 0) {
-      if (flush != null) {
-        flush.cancel(false);
-      }
-      call.reply(takeLines());
+      finish();
     } else if (flush == null && call.responder().takesParts()) {
-      flush = call.responder().after(LINGER_MS, this::flush);
+      long lingerNanos = Beat.PERIOD_NANOS + Beat.nanosToNext(System.nanoTime());
+      flush = call.responder().after(lingerNanos, this::flush);
+    }
+  }
+
+  private void finish() {
+    if (flush != null) {
+      flush.cancel(false);
+    }
+    long now = System.nanoTime();
+    if (beat.isUnderLoad(now)) {
+      flush = call.responder().after(Beat.nanosToNext(now), () -> call.reply(takeLines()));
+    } else {
+      call.reply(takeLines());
     }
   }
 
