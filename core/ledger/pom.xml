@@ -14,5 +14,9 @@
       <groupId>io.tallyhall</groupId>
       <artifactId>tallyhall-api</artifactId>
     </dependency>
+    <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil-core</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -36,10 +36,14 @@ public final class ByteReader {
 
   public long varint() {
     long value = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      int next = u8();
-      value |= (long) (next & 0x7f) << shift;
-      if (next < 0x80) {
+    for (int next = at, shift = 0; shift < Long.SIZE; shift += 7) {
+      if (next >= end) {
+        throw new MalformedException("the bytes end too early");
+      }
+      byte part = buffer[next++];
+      value |= (long) (part & 0x7f) << shift;
+      if (part >= 0) {
+        at = next;
         return value;
       }
     }
@@ -72,7 +76,7 @@ public final class ByteReader {
 
   public String string() {
     int length = count();
-    return new String(buffer, take(length), length, StandardCharsets.UTF_8);
+    return length == 0 ? "" : new String(buffer, take(length), length, StandardCharsets.UTF_8);
   }
 
   public <T> List<T> list(Function<ByteReader, T> readItem) {
@@ -82,6 +86,11 @@ public final class ByteReader {
       items.add(readItem.apply(this));
     }
     return items;
+  }
+
+  public void copyRestTo(ByteWriter out) {
+    int length = remaining();
+    out.raw(buffer, take(length), length);
   }
 
   public int remaining() {

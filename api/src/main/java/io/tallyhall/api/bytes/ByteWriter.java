@@ -44,11 +44,14 @@ public final class ByteWriter {
   /** Any long; a negative one takes ten bytes. */
   public ByteWriter varint(long value) {
     makeRoom(10);
+    byte[] bytes = buffer;
+    int next = size;
     long rest = value;
     for (; (rest >>> 7) != 0; rest >>>= 7) {
-      buffer[size++] = (byte) (rest | 0x80);
+      bytes[next++] = (byte) (rest | 0x80);
     }
-    buffer[size++] = (byte) rest;
+    bytes[next] = (byte) rest;
+    size = next + 1;
     return this;
   }
 

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 public final class Accounts {
   private static final int MAX_RECENT = 1 << 14;
 
+  /** More accounts than this do not stay in the cache. */
+  private static final int CACHED_ACCOUNTS = 256;
+
   private final PagedMap<Account> bySlot;
   private Object token = new Object();
   private Footprint footprint = Footprint.NONE;
@@ -73,7 +76,7 @@ public final class Accounts {
 
   /** No step here waits for the one before, so the cache misses of several accounts overlap. */
   void warm(Position[] positions, int count, long timeMs) {
-    boolean large = bySlot.isLarge();
+    boolean large = bySlot.size() > CACHED_ACCOUNTS;
     long touched = 0;
     for (int i = 0; i < count; i++) {
       Account account = recent[recentIndex(positions[i])];
@@ -116,7 +119,7 @@ public final class Accounts {
   }
 
   private void store(Account account) {
-    bySlot.put(account.slot(), account, Long.MAX_VALUE);
+    bySlot.put(account);
     recent[recentIndex(account.slot())] = account;
   }
 

@@ -6,7 +6,6 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.plan.Cost;
 import io.tallyhall.ledger.plan.LimitSet;
 import io.tallyhall.ledger.plan.Period;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -53,35 +52,37 @@ public record Hold(
     out.string(owner);
   }
 
-  static Position positionOf(byte[] written) {
-    return Position.read(new ByteReader(written));
-  }
-
   static Hold read(ByteReader in) {
-    Hold hold = readWithoutPeriods(in);
-    Period[] periods = new Period[hold.limits.length];
-    Arrays.setAll(
-        periods, _ -> new Period(hold.decidedAtMs - in.varint(), hold.decidedAtMs + in.varint()));
-    return hold.with(List.of(periods), in.string());
+    return read(in, true);
   }
 
   /** All that version 1 wrote. */
   static Hold readWithoutPeriods(ByteReader in) {
+    return read(in, false);
+  }
+
+  private static Hold read(ByteReader in, boolean withPeriods) {
+    Position position = Position.read(in);
+    int rank = in.upTo(Integer.MAX_VALUE);
+    byte[] key = in.bytes();
+    Cost cost = Cost.read(in);
+    int[] limits = readLimits(in);
+    long decidedAtMs = in.varint();
+    long expiresAtMs = in.varint();
+    Period[] periods = new Period[withPeriods ? limits.length : 0];
+    for (int i = 0; i < periods.length; i++) {
+      periods[i] = new Period(decidedAtMs - in.varint(), decidedAtMs + in.varint());
+    }
+    String owner = withPeriods ? in.string() : "";
     return new Hold(
-        Position.read(in),
-        in.upTo(Integer.MAX_VALUE),
-        in.bytes(),
-        "",
-        Cost.read(in),
-        readLimits(in),
-        List.of(),
-        in.varint(),
-        in.varint());
+        position, rank, key, owner, cost, limits, List.of(periods), decidedAtMs, expiresAtMs);
   }
 
   private static int[] readLimits(ByteReader in) {
     int[] limits = new int[in.count()];
-    Arrays.setAll(limits, _ -> in.upTo(LimitSet.MAX_LIMITS_EVER));
+    for (int i = 0; i < limits.length; i++) {
+      limits[i] = in.upTo(LimitSet.MAX_LIMITS_EVER);
+    }
     return limits;
   }
 }

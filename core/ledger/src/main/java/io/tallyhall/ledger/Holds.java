@@ -4,7 +4,8 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.ledger.table.PagedMap;
+import io.tallyhall.ledger.table.SegmentedTable;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,18 +17,17 @@ public final class Holds {
   /** How long after its expiry a hold may still count: half of the second that is promised. */
   public static final long GRACE_MS = 500;
 
-  private static final int ARRAY_OVERHEAD_BYTES = 20;
   private static final int BYTES_PER_HOLD = 140;
   private static final int BYTES_PER_LIMIT = 20;
 
-  private final PagedMap<byte[]> encoded;
+  private final SegmentedTable encoded;
   private final ByteWriter scratch = new ByteWriter();
 
   Holds() {
-    this(new PagedMap<>(Hold::positionOf, bytes -> ARRAY_OVERHEAD_BYTES + bytes.length));
+    this(new SegmentedTable());
   }
 
-  private Holds(PagedMap<byte[]> encoded) {
+  private Holds(SegmentedTable encoded) {
     this.encoded = encoded;
   }
 
@@ -56,30 +56,38 @@ public final class Holds {
   }
 
   public @Nullable Hold get(Position position) {
-    byte[] bytes = encoded.get(position);
-    return bytes == null ? null : decode(bytes);
+    ByteReader value = encoded.get(position);
+    return value == null ? null : Hold.read(value);
   }
 
   /** Visits holds in order from {@code first}, for as long as the visitor returns true. */
   public void scan(Position first, Predicate<Hold> visitor) {
-    encoded.scan(first, bytes -> visitor.test(decode(bytes)));
+    encoded.scan(first, value -> visitor.test(Hold.read(value)));
+  }
+
+  /** Visits every hold in order, as {@link Hold#write} wrote it. */
+  void forEachEncoded(Consumer<ByteReader> visitor) {
+    encoded.scan(
+        Position.MIN,
+        value -> {
+          visitor.accept(value);
+          return true;
+        });
   }
 
   /** Visits the holds that expire by {@code timeMs}, for as long as the visitor returns true. */
-  public void scanDue(long timeMs, Predicate<Hold> visitor) {
-    encoded.scanDue(timeMs, bytes -> visitor.test(decode(bytes)));
+  public void scanDue(long timeMs, Predicate<Position> visitor) {
+    encoded.scanDue(timeMs, visitor);
   }
 
   void warm(Position[] positions, int count) {
-    if (encoded.isLarge()) {
-      encoded.warm(positions, count, bytes -> bytes[0] + bytes[bytes.length - 1]);
-    }
+    encoded.prefetch(positions, count);
   }
 
   void put(Hold hold) {
     scratch.clear();
     hold.write(scratch);
-    encoded.put(hold.position(), scratch.toArray(), hold.expiresAtMs());
+    encoded.put(hold.position(), scratch, hold.expiresAtMs());
   }
 
   void remove(Position position) {
@@ -92,9 +100,5 @@ public final class Holds {
 
   Holds cutAt(Position first) {
     return new Holds(encoded.cutAt(first));
-  }
-
-  private static Hold decode(byte[] bytes) {
-    return Hold.read(new ByteReader(bytes));
   }
 }

@@ -48,12 +48,7 @@ public final class LedgerImage {
           account.write(() -> cutIfFull(out, pieces));
           return true;
         });
-    holds.scan(
-        Position.MIN,
-        hold -> {
-          hold.write(startItem(Item.HOLD, out, pieces));
-          return true;
-        });
+    holds.forEachEncoded(hold -> hold.copyRestTo(startItem(Item.HOLD, out, pieces)));
     if (out.size() > 0) {
       pieces.accept(out.toArray());
     }

@@ -4,10 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Position;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ToIntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,53 +22,30 @@ final class Page<V> {
   private static final int MASK = SLOTS - 1;
   private static final short EMPTY = 0;
 
-  /** The heap that a page takes without its values, with its place among the others. */
-  private static final int EMPTY_BYTES = SLOTS * (Short.BYTES + 2 * Long.BYTES) + 192;
-
-  record Entry<V>(Position key, V value, long due) {}
-
   /** The page may be changed in place only by the map that holds this token. */
   final Object owner;
 
-  /** No value here is due earlier. A frozen map never reads it. */
-  long soonest = Long.MAX_VALUE;
-
   private final Function<V, Position> keyOf;
-  private final ToIntFunction<V> bytesOf;
 
   /** Some bits of each key, of which the lowest name the slot where its search begins. */
   private final short[] tags;
 
-  private final long[] dueTimes;
   private final @Nullable Object[] values;
   private int size;
-  private int heapBytes = EMPTY_BYTES;
 
-  Page(Object owner, Function<V, Position> keyOf, ToIntFunction<V> bytesOf) {
-    this(owner, keyOf, bytesOf, new short[SLOTS], new long[SLOTS], new Object[SLOTS]);
+  Page(Object owner, Function<V, Position> keyOf) {
+    this(owner, keyOf, new short[SLOTS], new Object[SLOTS]);
   }
 
-  private Page(
-      Object owner,
-      Function<V, Position> keyOf,
-      ToIntFunction<V> bytesOf,
-      short[] tags,
-      long[] dueTimes,
-      @Nullable Object[] values) {
+  private Page(Object owner, Function<V, Position> keyOf, short[] tags, @Nullable Object[] values) {
     this.owner = owner;
     this.keyOf = keyOf;
-    this.bytesOf = bytesOf;
     this.tags = tags;
-    this.dueTimes = dueTimes;
     this.values = values;
   }
 
   int size() {
     return size;
-  }
-
-  int heapBytes() {
-    return heapBytes;
   }
 
   @Nullable V get(Position key) {
@@ -76,55 +54,22 @@ final class Page<V> {
   }
 
   /** Returns whether the key is new. */
-  boolean put(Position key, V value, long due) {
+  boolean put(V value) {
+    Position key = keyOf.apply(value);
     int slot = slotOf(key);
     boolean added = tags[slot] == EMPTY;
     size += added ? 1 : 0;
-    heapBytes += bytesOf.applyAsInt(value) - (added ? 0 : bytesAt(slot));
     tags[slot] = tagOf(key);
-    dueTimes[slot] = due;
     values[slot] = value;
-    soonest = Math.min(soonest, due);
     return added;
   }
 
-  /** Returns whether the key was there. */
-  boolean remove(Position key) {
-    int hole = slotOf(key);
-    if (tags[hole] == EMPTY) {
-      return false;
-    }
-    heapBytes -= bytesAt(hole);
-    // A search stops at a hole, so each value whose search would pass it moves into it.
-    for (int slot = (hole + 1) & MASK; tags[slot] != EMPTY; slot = (slot + 1) & MASK) {
-      if (((slot - tags[slot]) & MASK) >= ((slot - hole) & MASK)) {
-        tags[hole] = tags[slot];
-        dueTimes[hole] = dueTimes[slot];
-        values[hole] = values[slot];
-        hole = slot;
-      }
-    }
-    tags[hole] = EMPTY;
-    values[hole] = null;
-    size--;
-    return true;
-  }
-
-  /** Those that are due by {@code time}, in the order of their keys. */
-  List<Entry<V>> entriesDueBy(long time) {
-    List<Entry<V>> entries = new ArrayList<>();
-    for (int slot = 0; slot < SLOTS; slot++) {
-      if (tags[slot] != EMPTY && dueTimes[slot] <= time) {
-        V value = requireNonNull(value(slot));
-        entries.add(new Entry<>(keyOf.apply(value), value, dueTimes[slot]));
-      }
-    }
-    entries.sort((one, other) -> one.key().compareTo(other.key()));
-    return entries;
-  }
-
-  List<Entry<V>> entries() {
-    return entriesDueBy(Long.MAX_VALUE);
+  /** In the order of their keys. */
+  List<V> sorted() {
+    List<V> sorted = new ArrayList<>(size);
+    forEach(sorted::add);
+    sorted.sort(Comparator.comparing(keyOf));
+    return sorted;
   }
 
   void forEach(Consumer<V> visitor) {
@@ -135,52 +80,22 @@ final class Page<V> {
     }
   }
 
-  /** Whether a value is due by {@code time}. Removals leave {@link #soonest} too early. */
-  boolean hasDue(long time) {
-    if (soonest <= time) {
-      findSoonest();
-    }
-    return soonest <= time;
-  }
-
-  private void findSoonest() {
-    soonest = Long.MAX_VALUE;
-    for (int slot = 0; slot < SLOTS; slot++) {
-      soonest = Math.min(soonest, tags[slot] == EMPTY ? Long.MAX_VALUE : dueTimes[slot]);
-    }
-  }
-
-  /** Moves the values from {@code first} on to a new page. */
-  Page<V> cutAt(Position first, Object newOwner) {
-    Page<V> upper = new Page<>(newOwner, keyOf, bytesOf);
-    for (Entry<V> entry : entries()) {
-      if (entry.key().compareTo(first) >= 0) {
-        upper.put(entry.key(), entry.value(), entry.due());
-        remove(entry.key());
-      }
-    }
-    return upper;
+  /** A new page with the values whose keys pass the test. */
+  Page<V> select(Predicate<Position> test, Object newOwner) {
+    Page<V> selected = new Page<>(newOwner, keyOf);
+    forEach(
+        value -> {
+          if (test.test(keyOf.apply(value))) {
+            selected.put(value);
+          }
+        });
+    return selected;
   }
 
   Page<V> copy(Object newOwner) {
-    Page<V> copy =
-        new Page<>(newOwner, keyOf, bytesOf, tags.clone(), dueTimes.clone(), values.clone());
-    copy.soonest = soonest;
+    Page<V> copy = new Page<>(newOwner, keyOf, tags.clone(), values.clone());
     copy.size = size;
-    copy.heapBytes = heapBytes;
     return copy;
-  }
-
-  /** Loads the slot where the key's search begins. The result means nothing. */
-  long warmSlot(Position key) {
-    int slot = tagOf(key) & MASK;
-    return (long) tags[slot] + (values[slot] == null ? 0 : 1);
-  }
-
-  /** The value that probably has the key, found without reading any. */
-  @Nullable V guess(Position key) {
-    short tag = tagOf(key);
-    return value(tagged(tag, tag));
   }
 
   /** The slot that has the key, or else the empty one that it would get. */
@@ -200,10 +115,6 @@ final class Page<V> {
       slot = (slot + 1) & MASK;
     }
     return slot;
-  }
-
-  private int bytesAt(int slot) {
-    return bytesOf.applyAsInt(requireNonNull(value(slot)));
   }
 
   @SuppressWarnings("unchecked")

@@ -73,15 +73,20 @@ final class SortedRun<V> {
     values[index] = value;
   }
 
+  /** The keys must stay in order. */
+  void setKey(int index, Position key) {
+    keys[index * WORDS] = key.workspace();
+    keys[index * WORDS + 1] = key.keyHigh();
+    keys[index * WORDS + 2] = key.keyLow();
+  }
+
   void insert(int index, Position key, V value) {
     if (size == values.length) {
       values = Arrays.copyOf(values, 2 * size);
       keys = Arrays.copyOf(keys, 2 * size * WORDS);
     }
     shift(index, index + 1);
-    keys[index * WORDS] = key.workspace();
-    keys[index * WORDS + 1] = key.keyHigh();
-    keys[index * WORDS + 2] = key.keyLow();
+    setKey(index, key);
     values[index] = value;
     size++;
   }

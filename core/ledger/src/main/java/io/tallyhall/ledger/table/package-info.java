@@ -1,4 +1,4 @@
-/** A sorted map that can be frozen or cut in two without visiting its entries. */
+/** Tables sorted by position that can be frozen or cut in two without visiting all entries. */
 @NullMarked
 package io.tallyhall.ledger.table;
 

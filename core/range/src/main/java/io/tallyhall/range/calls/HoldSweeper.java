@@ -2,7 +2,6 @@ package io.tallyhall.range.calls;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
-import io.tallyhall.ledger.Hold;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.HashSet;
 import java.util.Set;
@@ -12,7 +11,9 @@ import java.util.function.Predicate;
 public final class HoldSweeper {
   private static final long SWEEP_EVERY_MS = 10;
 
-  /** A sweep visits every page of holds, so a large table rests longer, within the holds' grace. */
+  /**
+   * A sweep visits every segment of holds, so a large table rests longer, within the holds' grace.
+   */
   private static final int HOLDS_PER_MS_OF_REST = 2_000;
 
   private static final long LONGEST_REST_MS = 200;
@@ -45,8 +46,7 @@ public final class HoldSweeper {
   }
 
   /** False once the log has as many as it may. */
-  private boolean expire(Hold hold) {
-    Position position = hold.position();
+  private boolean expire(Position position) {
     if (!isCommitting.test(position) && expiring.add(position)) {
       pipeline.submit(new Command.Review(position), _ -> expired(position));
     }

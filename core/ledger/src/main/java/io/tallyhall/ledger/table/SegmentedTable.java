@@ -1,0 +1,245 @@
+package io.tallyhall.ledger.table;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.Prefetch;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encoded values by position, each with a due time. The positions are divided among {@link
+ * Segment}s of a few hundred values, so a look-up costs two cache misses and a value is no object.
+ * A segment whose log is full is rewritten without its removed values.
+ *
+ * <p>Freezing copies one bit a value, and cutting rewrites one segment.
+ */
+public final class SegmentedTable {
+  public static final int MAX_VALUE_BYTES = 16 << 10;
+
+  /** A rewrite that finds more live bytes than this makes two segments. */
+  private static final int SPLIT_BYTES = 96 << 10;
+
+  /** Smaller logs are not worth shrinking. */
+  private static final int SMALL_LOG_BYTES = 2 << 10;
+
+  private static final int SPARE_ROWS = 4;
+
+  /** More segments than this do not stay in the cache. */
+  private static final int CACHED_SEGMENTS = 2;
+
+  /** By the lowest position that each may hold; the first is always at {@link Position#MIN}. */
+  private final SortedRun<Segment> segments;
+
+  private long soonest = Long.MAX_VALUE;
+  private int size;
+  private long heapBytes;
+
+  public SegmentedTable() {
+    this(new SortedRun<>());
+    insert(0, Position.MIN, new Segment(0, 0));
+  }
+
+  private SegmentedTable(SortedRun<Segment> segments) {
+    this.segments = segments;
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public long heapBytes() {
+    return heapBytes;
+  }
+
+  /** About the part of {@link #heapBytes} that lies within the bounds, to the nearest segment. */
+  public long heapBytesWithin(Bounds bounds) {
+    int spanned = segments.floor(bounds.last()) - segments.floor(bounds.first());
+    return spanned == 0 ? 0 : heapBytes / segments.size() * spanned;
+  }
+
+  public @Nullable ByteReader get(Position key) {
+    if (size == 0) {
+      return null;
+    }
+    Segment segment = segments.value(segments.floor(key));
+    int entry = segment.find(key);
+    return entry == Segment.NONE ? null : segment.value(entry);
+  }
+
+  /** The value must begin with its key, as {@link Position#write} writes it. It is copied. */
+  public void put(Position key, ByteWriter value, long due) {
+    Objects.checkIndex(value.size(), MAX_VALUE_BYTES + 1);
+    int index = segments.floor(key);
+    size += segments.value(index).remove(key) ? 0 : 1;
+    if (!segments.value(index).hasRoomFor(value.size())) {
+      makeRoom(index, value.size());
+      index = segments.floor(key);
+    }
+    segments.value(index).append(value.array(), 0, value.size(), due);
+    soonest = Math.min(soonest, due);
+  }
+
+  public void remove(Position key) {
+    int index = segments.floor(key);
+    Segment segment = segments.value(index);
+    size -= segment.remove(key) ? 1 : 0;
+    if (segment.size() == 0 && index > 0) {
+      heapBytes -= segment.heapBytes();
+      segments.remove(index);
+    } else if (segment.logBytes() > Math.max(SMALL_LOG_BYTES, 2 * segment.liveBytes())) {
+      replace(index, copyOf(segment, segment.entries(), 0));
+    }
+  }
+
+  /**
+   * Loads what these keys will need into the cache. Reaching a value takes a chain of dependent
+   * misses; taking each step for all the keys together lets theirs overlap.
+   */
+  public void prefetch(Position[] keys, int count) {
+    if (segments.size() <= CACHED_SEGMENTS) {
+      return;
+    }
+    int[] at = segments.floors(keys, count);
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += segments.value(at[i]).firstSlot(keys[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      touched += segments.value(at[i]).prefetchEntry(keys[i]);
+    }
+    Prefetch.keep(touched);
+  }
+
+  /** Visits values in order from {@code first}, for as long as the visitor returns true. */
+  public void scan(Position first, Predicate<ByteReader> visitor) {
+    for (int index = segments.floor(first); index < segments.size(); index++) {
+      Segment segment = segments.value(index);
+      for (int entry : segment.entriesByKey()) {
+        if (segment.key(entry).compareTo(first) >= 0 && !visitor.test(segment.value(entry))) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** Whether a value within the bounds is due by {@code time}. */
+  public boolean hasDue(Bounds bounds, long time) {
+    int last = segments.floor(bounds.last());
+    for (int index = segments.floor(bounds.first()); index <= last; index++) {
+      Segment segment = segments.value(index);
+      if (!segment.scanDue(time, entry -> !bounds.contains(segment.key(entry)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** No value is due earlier. A complete {@link #scanDue} brings it up to date. */
+  public long soonest() {
+    return soonest;
+  }
+
+  /** Visits the keys that are due by {@code time}, for as long as the visitor returns true. */
+  public void scanDue(long time, Predicate<Position> visitor) {
+    if (soonest > time) {
+      return;
+    }
+    long soonestOfAll = Long.MAX_VALUE;
+    for (int index = 0; index < segments.size(); index++) {
+      Segment segment = segments.value(index);
+      if (!segment.scanDue(time, entry -> visitor.test(segment.key(entry)))) {
+        return;
+      }
+      soonestOfAll = Math.min(soonestOfAll, segment.soonest());
+    }
+    soonest = soonestOfAll;
+  }
+
+  /** A view of this instant, which another thread may {@link #scan}, and nothing else. */
+  public SegmentedTable freeze() {
+    SortedRun<Segment> frozen = segments.copy();
+    for (int index = 0; index < frozen.size(); index++) {
+      frozen.set(index, frozen.value(index).freeze());
+    }
+    return new SegmentedTable(frozen);
+  }
+
+  /** Removes and returns everything from {@code first} on. */
+  public SegmentedTable cutAt(Position first) {
+    int index = segments.floor(first);
+    divide(index, first, 0);
+    SegmentedTable upper = new SegmentedTable(segments.cutAt(index + 1));
+    upper.segments.setKey(0, Position.MIN);
+    upper.soonest = soonest;
+    for (int i = 0; i < upper.segments.size(); i++) {
+      upper.size += upper.segments.value(i).size();
+      upper.heapBytes += upper.segments.value(i).heapBytes();
+    }
+    size -= upper.size;
+    heapBytes -= upper.heapBytes;
+    return upper;
+  }
+
+  private void makeRoom(int index, int valueLength) {
+    Segment full = segments.value(index);
+    int neededBytes = Segment.entryBytes(valueLength);
+    if (full.liveBytes() > SPLIT_BYTES) {
+      divide(index, middleOf(full), neededBytes);
+    } else {
+      replace(index, copyOf(full, full.entries(), neededBytes));
+    }
+  }
+
+  /** Between workspaces if that is near, so {@link #heapBytesWithin} is 0 for a small one. */
+  private static Position middleOf(Segment segment) {
+    int[] sorted = segment.entriesByKey();
+    int middle = 0;
+    for (int bytes = 0; bytes < segment.liveBytes() / 2; middle++) {
+      bytes += segment.bytesOf(sorted[middle]);
+    }
+    Position key = segment.key(sorted[middle]);
+    boolean smallWorkspace = segment.key(sorted[middle * 3 / 4]).workspace() != key.workspace();
+    return smallWorkspace ? key.firstOfWorkspace() : key;
+  }
+
+  /** Replaces a segment by two, of which the second begins at {@code first}. */
+  private void divide(int index, Position first, int neededBytes) {
+    Segment whole = segments.value(index);
+    int[] entries = whole.entries();
+    int[] lower = Arrays.stream(entries).filter(e -> whole.key(e).compareTo(first) < 0).toArray();
+    int[] upper = Arrays.stream(entries).filter(e -> whole.key(e).compareTo(first) >= 0).toArray();
+    replace(index, copyOf(whole, lower, neededBytes));
+    insert(index + 1, first, copyOf(whole, upper, neededBytes));
+  }
+
+  /** With room for half as much again, and at least for one entry of {@code neededBytes}. */
+  private static Segment copyOf(Segment source, int[] entries, int neededBytes) {
+    int bytes = 0;
+    for (int entry : entries) {
+      bytes += source.bytesOf(entry);
+    }
+    int spareBytes = Math.max(bytes / 2, SPARE_ROWS * Math.min(neededBytes, 128)) + neededBytes;
+    Segment copy =
+        new Segment(
+            Math.min(bytes + spareBytes, Segment.MAX_LOG_BYTES),
+            entries.length * 3 / 2 + SPARE_ROWS);
+    for (int entry : entries) {
+      source.copyTo(copy, entry);
+    }
+    return copy;
+  }
+
+  private void replace(int index, Segment segment) {
+    heapBytes += segment.heapBytes() - segments.value(index).heapBytes();
+    segments.set(index, segment);
+  }
+
+  private void insert(int index, Position first, Segment segment) {
+    heapBytes += segment.heapBytes();
+    segments.insert(index, first, segment);
+  }
+}
