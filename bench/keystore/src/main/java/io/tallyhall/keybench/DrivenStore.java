@@ -53,9 +53,11 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
   private final byte[] payload = new byte[Keys.PAYLOAD_BYTES];
   private final KeyRecords.Lookup expectAbsent = new Check(-1, () -> {});
   private final Position[] group = new Position[32];
+  private final long[] ruledOut = new long[group.length];
   private Timers timers = new Timers(this);
   private RecordStore store;
   private int jobs;
+  private long probedEnd;
 
   DrivenStore(Path folder, Keys keys, boolean cold) throws IOException {
     this.folder = folder;
@@ -74,14 +76,16 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
     put(keys.position(next));
   }
 
-  /** What a leader does for a new key. Like it, this warms the cache for a group at a time. */
+  /** What a leader does for a new key. Like it, this probes for a group at a time. */
   void decideNext() {
-    if (next % group.length == 0) {
+    if (next >= probedEnd) {
+      probedEnd = next + group.length;
       Arrays.setAll(group, i -> keys.position(next + i));
-      store.warm(group, group.length);
+      store.probeFiles(group, group.length, ruledOut);
+      store.prefetch(group, group.length);
     }
     Position position = keys.position(next);
-    store.find(position, expectAbsent);
+    store.find(position, ruledOut[(int) (next - probedEnd) + group.length], expectAbsent);
     put(position);
   }
 
@@ -141,6 +145,7 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
       evictor.evict();
     }
     timers = new Timers(this);
+    probedEnd = 0;
     long start = System.nanoTime();
     store = open();
     return (System.nanoTime() - start) / 1e9;

@@ -12,6 +12,9 @@ public interface KeyRecords {
   /** Different records for one key end at least this far apart; a retention is longer. */
   long MIN_REUSE_MS = 3_600_000;
 
+  /** The result of a probe of the files' filters that was not made, or that a file passed. */
+  long NOTHING_RULED_OUT = 0;
+
   /** A record; {@code endedAtMs} is when its retention began. */
   record Stored(long endedAtMs, byte[] payload) {}
 
@@ -31,11 +34,18 @@ public interface KeyRecords {
   /**
    * Sees everything put before the call. Answers before returning when memory suffices, and
    * otherwise later, after a disk read.
+   *
+   * @param ruledOut what an earlier probe of this store gave for the position. Files that have
+   *     arrived since are probed now.
    */
-  void find(Position position, Lookup lookup);
+  void find(Position position, long ruledOut, Lookup lookup);
+
+  default void find(Position position, Lookup lookup) {
+    find(position, NOTHING_RULED_OUT, lookup);
+  }
 
   /** A hint that these will be looked up next, so that their cache misses can overlap. */
-  default void warm(Position[] positions, int count) {}
+  void prefetch(Position[] positions, int count);
 
   /**
    * A key first sent at or after this time, and not found, is new. That is the start of the

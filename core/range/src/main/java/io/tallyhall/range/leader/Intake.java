@@ -107,7 +107,7 @@ public final class Intake {
                 + decide.amounts().value(0));
       }
     }
-    pipeline.node().records().warm(positions, count);
+    pipeline.node().records().prefetch(positions, count);
     pipeline.ledger().warm(positions, count);
     for (int i = 0; i < count; i++) {
       if (pipeline.owns(positions[i])) {

@@ -40,43 +40,52 @@ final class BloomFilter {
     return new BloomFilter(memory, (bits / (LINE_BYTES * Byte.SIZE) + 1) * LINE_BYTES);
   }
 
-  /** Loads each key's line, with the cache misses overlapping. The result means nothing. */
-  long warm(long[] hashes, int count) {
+  void addAll(long[] hashes, int count) {
     long touched = 0;
     for (int i = 0; i < count; i++) {
       touched += words.get(WORD, lineOf(hashes[i]));
     }
-    return touched;
-  }
-
-  void addAll(long[] hashes, int count) {
-    Prefetch.keep(warm(hashes, count));
+    Prefetch.keep(touched);
     for (int i = 0; i < count; i++) {
-      long line = lineOf(hashes[i]);
+      MemorySegment line = line(hashes[i]);
       long choices = Row.mix(hashes[i]);
       for (int word = 0; word < LINE_BYTES; word += Long.BYTES) {
-        words.set(WORD, line + word, words.get(WORD, line + word) | 1L << choices);
+        line.set(WORD, word, line.get(WORD, word) | 1L << choices);
         choices >>>= BITS_PER_WORD_CHOICE;
       }
     }
   }
 
+  /** One bit for each of at most 64 keys. The first pass has no branches, so its misses overlap. */
+  long mayHold(long[] hashes, int count) {
+    long passed = 0;
+    for (int i = 0; i < count; i++) {
+      passed |= firstBits(hashes[i]) << i;
+    }
+    for (long left = passed; left != 0; left &= left - 1) {
+      if (!mayHold(hashes[Long.numberOfTrailingZeros(left)])) {
+        passed &= ~Long.lowestOneBit(left);
+      }
+    }
+    return passed;
+  }
+
   /** 1 if the key's first three bits are set, else 0. No branch here waits for memory. */
   long firstBits(long hash) {
-    long line = lineOf(hash);
+    MemorySegment line = line(hash);
     long choices = Row.mix(hash);
-    return (words.get(WORD, line) >>> choices)
-        & (words.get(WORD, line + Long.BYTES) >>> (choices >>> BITS_PER_WORD_CHOICE))
-        & (words.get(WORD, line + 2 * Long.BYTES) >>> (choices >>> (2 * BITS_PER_WORD_CHOICE)))
+    return (line.get(WORD, 0) >>> choices)
+        & (line.get(WORD, Long.BYTES) >>> (choices >>> BITS_PER_WORD_CHOICE))
+        & (line.get(WORD, 2 * Long.BYTES) >>> (choices >>> (2 * BITS_PER_WORD_CHOICE)))
         & 1;
   }
 
   boolean mayHold(long hash) {
-    long line = lineOf(hash);
+    MemorySegment line = line(hash);
     long choices = Row.mix(hash);
     long all = 1;
     for (int word = 0; word < LINE_BYTES; word += Long.BYTES) {
-      all &= words.get(WORD, line + word) >>> choices;
+      all &= line.get(WORD, word) >>> choices;
       choices >>>= BITS_PER_WORD_CHOICE;
     }
     return all != 0;
@@ -98,6 +107,11 @@ final class BloomFilter {
     if (owner != null) {
       owner.close();
     }
+  }
+
+  /** A slice of constant size needs one bounds check for all its words. */
+  private MemorySegment line(long hash) {
+    return words.asSlice(lineOf(hash), LINE_BYTES);
   }
 
   private long lineOf(long hash) {

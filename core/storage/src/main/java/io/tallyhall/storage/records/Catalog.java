@@ -5,9 +5,11 @@ import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DiskFailures;
+import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.log.LogPosition;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -32,6 +34,9 @@ final class Catalog implements StoreCheck {
   private Lineage lineage;
   private Supplier<LogPosition> logSynced = () -> LogPosition.UNKNOWN;
   private BloomFilter[] filters = new BloomFilter[0];
+  private long[] fileMarks = new long[0];
+  private long newestFileMark;
+  private volatile FileFilters published = new FileFilters(filters, KeyRecords.NOTHING_RULED_OUT);
   private List<LostRecords> losses;
   private List<Runnable> awaitingSave = new ArrayList<>();
   private Runnable changeListener = () -> {};
@@ -132,6 +137,20 @@ final class Catalog implements StoreCheck {
     return filters;
   }
 
+  /** The mark of each of {@link #files}. */
+  long[] fileMarks() {
+    return fileMarks;
+  }
+
+  long newestFileMark() {
+    return newestFileMark;
+  }
+
+  /** The only method for other threads. */
+  FileFilters published() {
+    return published;
+  }
+
   long memoryBytes() {
     return memoryBytes;
   }
@@ -156,7 +175,9 @@ final class Catalog implements StoreCheck {
   }
 
   void add(List<RecordFile> added) {
-    added.forEach(file -> file.mark = mark);
+    // A new mark, so that no earlier probe is taken to cover these files.
+    long arrival = mark();
+    added.forEach(file -> file.mark = arrival);
     replace(List.of(), added);
   }
 
@@ -333,6 +354,9 @@ final class Catalog implements StoreCheck {
 
   private void reindex() {
     filters = files.stream().map(file -> file.filter).toArray(BloomFilter[]::new);
+    fileMarks = files.stream().mapToLong(file -> file.mark).toArray();
+    newestFileMark = Arrays.stream(fileMarks).max().orElse(0);
+    published = new FileFilters(filters, mark + 1);
     memoryBytes = files.stream().mapToLong(file -> file.summary.memoryBytes()).sum();
   }
 }

@@ -97,13 +97,13 @@ final class MemTable {
     return newest;
   }
 
-  /** As {@link BloomFilter#warm}. */
-  long warm(long[] hashes, int count) {
+  /** Loads the first slot of each key, with the cache misses overlapping. */
+  void prefetch(long[] hashes, int count) {
     long touched = 0;
     for (int i = 0; i < count; i++) {
       touched += slots[firstSlot(hashes[i])];
     }
-    return touched;
+    Prefetch.keep(touched);
   }
 
   long cell(int number, int column) {
@@ -131,7 +131,7 @@ final class MemTable {
   private void index() {
     int count = size - indexed;
 
-    Prefetch.keep(warm(unindexedHashes, count));
+    prefetch(unindexedHashes, count);
     for (int i = 0; i < count; i++) {
       int slot = firstSlot(unindexedHashes[i]);
       while (slots[slot] != 0) {

@@ -75,12 +75,11 @@ final class RecentRecords {
     return newest;
   }
 
-  long warm(long[] hashes, int count) {
-    long touched = active.warm(hashes, count);
+  void prefetch(long[] hashes, int count) {
+    active.prefetch(hashes, count);
     for (int i = 0; i < sealed.size(); i++) {
-      touched += sealed.get(i).warm(hashes, count);
+      sealed.get(i).prefetch(hashes, count);
     }
-    return touched;
   }
 
   boolean hasRoom() {

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Looks a key up in the files: filters on the decision thread, blocks in a worker. */
+/** Looks a key up in the files: filters not yet probed here, and blocks in a worker. */
 final class RecordFinder {
   private static final int MAX_WAITING_READS = 8_192;
   private static final int READS_PER_JOB = 8;
@@ -43,8 +43,13 @@ final class RecordFinder {
 
   /** Answers with the newest of {@code recent} and what the files hold. */
   void find(
-      Position position, long hash, KeyRecords.@Nullable Stored recent, KeyRecords.Lookup lookup) {
-    List<RecordFile> candidates = candidates(position, hash);
+      Position position,
+      long hash,
+      long ruledOut,
+      KeyRecords.@Nullable Stored recent,
+      KeyRecords.Lookup lookup) {
+    List<RecordFile> candidates =
+        ruledOut > catalog.newestFileMark() ? null : candidates(position, hash, ruledOut);
     if (candidates == null) {
       answer(recent, lookup);
       return;
@@ -63,14 +68,15 @@ final class RecordFinder {
     }
   }
 
-  private @Nullable List<RecordFile> candidates(Position position, long hash) {
+  private @Nullable List<RecordFile> candidates(Position position, long hash, long ruledOut) {
     BloomFilter[] filters = catalog.filters();
+    long[] marks = catalog.fileMarks();
     List<RecordFile> candidates = null;
     for (int base = 0; base < filters.length; base += Long.SIZE) {
       // A first pass without branches lets the cache misses of all the filters overlap.
       long possible = 0;
       for (int i = base; i < Math.min(filters.length, base + Long.SIZE); i++) {
-        possible |= filters[i].firstBits(hash) << i;
+        possible |= marks[i] < ruledOut ? 0 : filters[i].firstBits(hash) << i;
       }
       for (; possible != 0; possible &= possible - 1) {
         int i = base + Long.numberOfTrailingZeros(possible);

@@ -2,7 +2,6 @@ package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
-import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
@@ -49,7 +48,7 @@ public final class RecordStore implements KeyRecords {
   private final Catalog catalog;
   private final RecentRecords recent;
   private final RecordFinder finder;
-  private final long[] warmHashes = new long[64];
+  private final long[] prefetchHashes = new long[64];
 
   private final Merger merger;
   private final Retention retention;
@@ -102,25 +101,30 @@ public final class RecordStore implements KeyRecords {
   }
 
   @Override
-  public void find(Position position, Lookup lookup) {
+  public void find(Position position, long ruledOut, Lookup lookup) {
     if (catalog.hasLosses() && catalog.isLost(new Bounds(position, position))) {
       lookup.unavailable();
       return;
     }
     long hash = Row.hash(position);
-    finder.find(position, hash, recent.newest(position, hash), lookup);
+    finder.find(position, hash, ruledOut, recent.newest(position, hash), lookup);
   }
 
   @Override
-  public void warm(Position[] positions, int count) {
-    int warmed = Math.min(count, warmHashes.length);
-    for (int i = 0; i < warmed; i++) {
-      warmHashes[i] = Row.hash(positions[i]);
+  public void prefetch(Position[] positions, int count) {
+    int keys = Math.min(count, prefetchHashes.length);
+    for (int i = 0; i < keys; i++) {
+      prefetchHashes[i] = Row.hash(positions[i]);
     }
-    Prefetch.keep(recent.warm(warmHashes, warmed));
-    for (BloomFilter filter : catalog.filters()) {
-      Prefetch.keep(filter.warm(warmHashes, warmed));
-    }
+    recent.prefetch(prefetchHashes, keys);
+  }
+
+  /**
+   * From any thread: probes the files' filters, and writes for each position a result to give to
+   * {@link #find}. It stays valid for as long as this store is open.
+   */
+  public void probeFiles(Position[] positions, int count, long[] results) {
+    catalog.published().probe(positions, count, results);
   }
 
   @Override
