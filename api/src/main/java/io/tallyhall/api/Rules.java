@@ -29,7 +29,11 @@ public final class Rules {
   /** Keys and workspaces. */
   public static void checkText(String field, String text) {
     int bytes = 0;
-    for (int i = 0; i < text.length(); ) {
+    // Printable ASCII, which most text is, needs no decoding.
+    while (bytes < text.length() && (char) (text.charAt(bytes) - ' ') < 0x7f - ' ') {
+      bytes++;
+    }
+    for (int i = bytes; i < text.length(); ) {
       int point = text.codePointAt(i);
       if (Character.isISOControl(point)
           || (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE)) {

@@ -67,7 +67,7 @@ public final class ByteWriter {
   }
 
   public ByteWriter string(String value) {
-    return bytes(value.getBytes(StandardCharsets.UTF_8));
+    return value.isEmpty() ? u8(0) : bytes(value.getBytes(StandardCharsets.UTF_8));
   }
 
   public <T> ByteWriter list(Collection<T> items, BiConsumer<T, ByteWriter> writeItem) {

@@ -19,7 +19,7 @@ public final class Accounts {
   private static final int MAX_RECENT = 1 << 14;
 
   /** More accounts than this do not stay in the cache. */
-  private static final int CACHED_ACCOUNTS = 256;
+  private static final int CACHED_ACCOUNTS = 16;
 
   private final PagedMap<Account> bySlot;
   private Object token = new Object();
@@ -74,15 +74,20 @@ public final class Accounts {
     bySlot.scan(from.firstOfWorkspace(), visitor);
   }
 
-  /** No step here waits for the one before, so the cache misses of several accounts overlap. */
-  void warm(Position[] positions, int count, long timeMs) {
-    boolean large = bySlot.size() > CACHED_ACCOUNTS;
-    long touched = 0;
-    for (int i = 0; i < count; i++) {
-      Account account = recent[recentIndex(positions[i])];
-      touched += account == null ? 0 : large ? account.warm(timeMs) : 1;
+  /** No key's loads wait for another's, so the cache misses of several accounts overlap. */
+  void prefetch(Position[] positions, int count) {
+    if (bySlot.size() > CACHED_ACCOUNTS) {
+      long touched = 0;
+      for (int i = 0; i < count; i++) {
+        Account account = recent[recentIndex(positions[i])];
+        touched += account == null ? 0 : account.rank();
+      }
+      for (int i = 0; i < count; i++) {
+        Account account = recent[recentIndex(positions[i])];
+        touched += account == null ? 0 : account.prefetch();
+      }
+      Prefetch.keep(touched);
     }
-    Prefetch.keep(touched);
   }
 
   Account get(Position position, int rank) {
@@ -153,13 +158,16 @@ public final class Accounts {
 
   private @Nullable Account at(Position position, int rank) {
     Account account = recent[recentIndex(position)];
-    if (account != null && account.isAt(position.workspace(), rank)) {
-      return account;
-    }
+    return account != null && account.isAt(position.workspace(), rank)
+        ? account
+        : search(position, rank);
+  }
+
+  private @Nullable Account search(Position position, int rank) {
     if (recent.length < Math.min(MAX_RECENT, 4 * bySlot.size())) {
       recent = new Account[2 * recent.length];
     }
-    account = bySlot.get(slot(position, rank));
+    Account account = bySlot.get(slot(position, rank));
     recent[recentIndex(position)] = account;
     return account;
   }

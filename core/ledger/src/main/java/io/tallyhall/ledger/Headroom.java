@@ -36,7 +36,7 @@ final class Headroom {
   }
 
   static long amountOn(Account account, int limit, Cost cost) {
-    return cost.on(account.plan().limit(limit).meter());
+    return account.plan().amountOn(limit, cost);
   }
 
   private static long room(Account account, int limit, long timeMs, Proof proof) {

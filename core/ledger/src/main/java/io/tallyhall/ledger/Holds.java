@@ -80,7 +80,7 @@ public final class Holds {
     encoded.scanDue(timeMs, visitor);
   }
 
-  void warm(Position[] positions, int count) {
+  void prefetch(Position[] positions, int count) {
     encoded.prefetch(positions, count);
   }
 

@@ -9,13 +9,12 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Period;
 import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one range, and what each command does to it. */
@@ -84,28 +83,28 @@ public final class Ledger {
     timeMs = Math.max(timeMs, stampMs);
   }
 
-  /** Only a hint: keys at these positions are about to be looked up. */
-  public void warm(Position[] positions, int count) {
-    accounts.warm(positions, count, timeMs);
-    holds.warm(positions, count);
+  /** Loads what look-ups of these keys will read into the cache, with the misses overlapping. */
+  public void prefetch(Position[] positions, int count) {
+    accounts.prefetch(positions, count);
+    holds.prefetch(positions, count);
   }
 
-  /** Only a hint: the commands from {@code from} up to {@code to} are about to be applied. */
-  public void warm(int from, int to, IntFunction<@Nullable Command> commands) {
+  /** The same for commands that are about to be applied. */
+  public void prefetch(@Nullable Command[] commands, int from, int to) {
+    // Keys that have or will get a hold fill the array from the front, and charges from the back.
     Position[] keys = new Position[to - from];
-    Position[] held = new Position[to - from];
-    int keyCount = 0;
-    int heldCount = 0;
+    int held = 0;
+    int firstCharge = keys.length;
     for (int i = from; i < to; i++) {
-      if (commands.apply(i) instanceof Command.OnKey onKey) {
-        keys[keyCount++] = onKey.position();
-        if (!(onKey instanceof Command.Admit admit && admit.ttlMs() == 0)) {
-          held[heldCount++] = onKey.position();
-        }
+      if (commands[i] instanceof Command.Admit admit) {
+        keys[admit.ttlMs() == 0 ? --firstCharge : held++] = admit.position();
+      } else if (commands[i] instanceof Command.OnKey onKey) {
+        keys[held++] = onKey.position();
       }
     }
-    accounts.warm(keys, keyCount, timeMs);
-    holds.warm(held, heldCount);
+    holds.prefetch(keys, held);
+    System.arraycopy(keys, firstCharge, keys, held, keys.length - firstCharge);
+    accounts.prefetch(keys, held + keys.length - firstCharge);
   }
 
   public Outcome apply(Command command) {
@@ -264,19 +263,28 @@ public final class Ledger {
                 admit.owner(),
                 cost,
                 limits,
-                Arrays.stream(limits).mapToObj(id -> account.peek(id, timeMs).period()).toList(),
+                periodsNow(account, limits),
                 timeMs,
                 timeMs + admit.ttlMs()))
         : record(admit.position(), new KeyRecord.Charged(timeMs, cost));
   }
 
+  private List<Period> periodsNow(Account account, int[] limits) {
+    Period[] periods = new Period[limits.length];
+    for (int i = 0; i < limits.length; i++) {
+      periods[i] = account.peek(limits[i], timeMs).period();
+    }
+    return List.of(periods);
+  }
+
   private Outcome commit(Hold hold, Command.Commit commit) {
-    Excess excess = Excess.of(withPeriodsOf(hold), hold, commit);
+    Account account = withPeriodsOf(hold);
+    Excess excess = Excess.of(account, hold, commit);
     if (!excess.isFree()) {
       return Outcome.Plain.SHORT;
     }
     excess.charge();
-    end(hold, commit.asked());
+    end(account, hold, commit.asked());
     return record(
         hold.position(),
         new KeyRecord.Committed(
@@ -300,7 +308,7 @@ public final class Ledger {
   }
 
   private Outcome giveBack(Hold hold, HoldState state) {
-    end(hold, null);
+    end(withPeriodsOf(hold), hold, null);
     return record(
         hold.position(),
         new KeyRecord.Unused(hold.decidedAtMs(), hold.expiresAtMs(), hold.cost(), state));
@@ -312,8 +320,7 @@ public final class Ledger {
   }
 
   /** A hold is settled in the period that admitted it. */
-  private void end(Hold hold, @Nullable Cost charged) {
-    Account account = withPeriodsOf(hold);
+  private void end(Account account, Hold hold, @Nullable Cost charged) {
     for (int limit : hold.limits()) {
       account
           .touch(limit, hold.decidedAtMs())

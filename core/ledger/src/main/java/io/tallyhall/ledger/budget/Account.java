@@ -12,6 +12,7 @@ import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.ledger.plan.LimitSet;
 import io.tallyhall.ledger.plan.Period;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,8 +29,15 @@ public final class Account {
   private final String name;
   private final Position slot;
   private final Position holder;
-  private final List<Periods> periodsByLimit = new ArrayList<>(1);
+
+  /** The words of {@link #slot} that differ, so that finding the account reads one object. */
+  private final long workspaceHash;
+
+  private final int rank;
+  private final boolean home;
+
   private final List<PastChange> changes = new ArrayList<>(1);
+  private Periods[] periodsByLimit = {};
   private LimitSet plan = LimitSet.EMPTY;
   private long settledVersion;
   private Footprint footprint = Footprint.NONE;
@@ -46,6 +54,9 @@ public final class Account {
     this.slot = slot;
     this.holder = holder;
     this.shared = shared;
+    workspaceHash = slot.workspace();
+    rank = (int) slot.keyLow();
+    home = holder.keyHigh() == 0 && holder.keyLow() == 0;
   }
 
   public String name() {
@@ -56,8 +67,13 @@ public final class Account {
     return slot;
   }
 
-  public boolean isAt(long workspaceHash, int rank) {
-    return slot.workspace() == workspaceHash && slot.keyLow() == rank;
+  /** Among the names that have this workspace's hash. */
+  public int rank() {
+    return rank;
+  }
+
+  public boolean isAt(long hash, int wantedRank) {
+    return workspaceHash == hash && rank == wantedRank;
   }
 
   /** This holder's permanent name, whichever range has it. */
@@ -66,7 +82,7 @@ public final class Account {
   }
 
   public boolean isHome() {
-    return holder.keyHigh() == 0 && holder.keyLow() == 0;
+    return home;
   }
 
   /** False if all that the workspace has seen is refused changes. */
@@ -101,7 +117,7 @@ public final class Account {
   }
 
   public Periods periods(int limit) {
-    return periodsByLimit.get(limit);
+    return periodsByLimit[limit];
   }
 
   public boolean hasPeriod(int limit, long timeMs) {
@@ -145,10 +161,8 @@ public final class Account {
   }
 
   /** Loads what a decision reads into the cache. The result means nothing. */
-  public long warm(long timeMs) {
-    return periodsByLimit.isEmpty()
-        ? 0
-        : slot.workspace() + plan.warm() + (periods(0).find(timeMs) == null ? 0 : 1);
+  public long prefetch() {
+    return periodsByLimit.length == 0 ? 0 : plan.version() + periods(0).prefetch();
   }
 
   /** The allotment of the stored period that holds {@code timeMs}, ready to be changed. */
@@ -195,15 +209,17 @@ public final class Account {
   public void adopt(LimitSet newer) {
     if (newer.version() > plan.version()) {
       plan = newer;
-      while (periodsByLimit.size() < plan.limits().size()) {
-        periodsByLimit.add(new Periods());
-      }
+      Periods[] known = periodsByLimit;
+      periodsByLimit = new Periods[plan.limits().size()];
+      Arrays.setAll(periodsByLimit, limit -> limit < known.length ? known[limit] : new Periods());
     }
   }
 
   public void settle(long planVersion) {
     settledVersion = Math.max(settledVersion, planVersion);
-    periodsByLimit.forEach(periods -> periods.unpacked().forEach(each -> each.endCut(planVersion)));
+    for (Periods periods : periodsByLimit) {
+      periods.unpacked().forEach(each -> each.endCut(planVersion));
+    }
   }
 
   /** At home: the budgets that a cut still wants something back from. */
@@ -265,7 +281,8 @@ public final class Account {
     copy.footprint = footprint;
     copy.settledVersion = settledVersion;
     copy.changes.addAll(changes);
-    periodsByLimit.forEach(periods -> copy.periodsByLimit.add(periods.copy()));
+    copy.periodsByLimit = new Periods[periodsByLimit.length];
+    Arrays.setAll(copy.periodsByLimit, limit -> periodsByLimit[limit].copy());
     return copy;
   }
 
@@ -277,8 +294,10 @@ public final class Account {
     holder.write(out);
     out.bool(shared).varint(settledVersion);
     plan.write(out);
-    out.varint(periodsByLimit.size());
-    periodsByLimit.forEach(periods -> periods.write(pieces));
+    out.varint(periodsByLimit.length);
+    for (Periods periods : periodsByLimit) {
+      periods.write(pieces);
+    }
     pieces.get().list(changes, PastChange::write);
   }
 
@@ -296,10 +315,9 @@ public final class Account {
     Account account = new Account(in.string(), Position.read(in), Position.read(in), in.bool());
     account.settledVersion = in.varint();
     account.plan = LimitSet.read(in);
-    for (int left = in.upTo(LimitSet.MAX_LIMITS_EVER); left > 0; left--) {
-      account.periodsByLimit.add(Periods.read(pieces, readAllotment, nowMs));
-    }
-    if (account.periodsByLimit.size() != account.plan.limits().size()) {
+    account.periodsByLimit = new Periods[in.upTo(LimitSet.MAX_LIMITS_EVER)];
+    Arrays.setAll(account.periodsByLimit, _ -> Periods.read(pieces, readAllotment, nowMs));
+    if (account.periodsByLimit.length != account.plan.limits().size()) {
       throw new MalformedException("an account's periods do not match its limits");
     }
     account.changes.addAll(pieces.get().list(PastChange::read));

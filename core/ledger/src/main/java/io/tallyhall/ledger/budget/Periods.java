@@ -39,6 +39,11 @@ public final class Periods {
 
   private @Nullable Allotment lastUsed;
 
+  /** The instants that {@link #lastUsed} holds, so that finding it reads no other object. */
+  private long lastUsedFromMs;
+
+  private long lastUsedBeforeMs;
+
   /** The stored periods of the limit that the PUT would change; none if it makes a new one. */
   public static Periods changedBy(Request.PutLimit put, @Nullable Account account) {
     Limit same = account == null ? null : account.plan().find(put.name(), put.spec());
@@ -60,9 +65,14 @@ public final class Periods {
 
   /** The allotment of the stored period that holds the instant, for reading only. */
   public @Nullable Allotment find(long timeMs) {
-    if (lastUsed != null && lastUsed.period().contains(timeMs)) {
-      return lastUsed;
-    }
+    return lastUsedFromMs <= timeMs && timeMs < lastUsedBeforeMs ? lastUsed : search(timeMs);
+  }
+
+  long prefetch() {
+    return lastUsed == null ? 0 : lastUsed.free();
+  }
+
+  private @Nullable Allotment search(long timeMs) {
     // An endless period also holds the instants before its start.
     Map.Entry<Long, Allotment> before = byStart.floorEntry(timeMs);
     Map.Entry<Long, Allotment> nearest = before == null ? byStart.firstEntry() : before;
@@ -128,7 +138,10 @@ public final class Periods {
       if (byStart.putIfAbsent(allotment.period().startMs(), allotment) == null) {
         packed = packed.without(Set.of(allotment.period()));
       }
+      Period period = allotment.period().isEndless() ? Period.ALL_TIME : allotment.period();
       lastUsed = allotment;
+      lastUsedFromMs = period.startMs();
+      lastUsedBeforeMs = period.endMs();
     }
     return allotment;
   }
@@ -226,6 +239,7 @@ public final class Periods {
     periods.forEach(period -> byStart.remove(period.startMs()));
     packed = packed.without(periods);
     lastUsed = null;
+    lastUsedBeforeMs = lastUsedFromMs;
   }
 
   /** In order of time. */

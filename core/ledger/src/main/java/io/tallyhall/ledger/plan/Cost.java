@@ -5,38 +5,54 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import java.util.Arrays;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Amounts with each meter named by its index in the {@link LimitSet}; never empty. */
 public final class Cost {
   private static final int AMOUNT_BITS = 53;
 
-  /** Each holds a meter above an amount, in the order of the meters' names. */
-  private final long[] parts;
+  private static final long[] NO_PARTS = {};
 
-  Cost(long[] parts) {
-    this.parts = parts;
+  /** A part holds a meter above an amount. They are in the order of the meters' names. */
+  private final long first;
+
+  private final long[] others;
+
+  private Cost(long first, long[] others) {
+    this.first = first;
+    this.others = others;
   }
 
-  static long part(int meter, long amount) {
-    return (long) meter << AMOUNT_BITS | amount;
+  static Cost of(int meter, long amount) {
+    return new Cost(part(meter, amount), NO_PARTS);
+  }
+
+  /** This cost with one more meter, whose name comes last. */
+  Cost and(int meter, long amount) {
+    long[] more = Arrays.copyOf(others, others.length + 1);
+    more[others.length] = part(meter, amount);
+    return new Cost(first, more);
   }
 
   public int size() {
-    return parts.length;
+    return 1 + others.length;
   }
 
   public int meter(int index) {
-    return (int) (parts[index] >>> AMOUNT_BITS);
+    return (int) (partAt(index) >>> AMOUNT_BITS);
   }
 
   public long amount(int index) {
-    return parts[index] & Rules.MAX_AMOUNT;
+    return partAt(index) & Rules.MAX_AMOUNT;
   }
 
   /** The amount on that meter, or 0. */
   public long on(int meter) {
-    for (int i = 0; i < parts.length; i++) {
+    if (meter(0) == meter) {
+      return amount(0);
+    }
+    for (int i = 1; i < size(); i++) {
       if (meter(i) == meter) {
         return amount(i);
       }
@@ -46,7 +62,7 @@ public final class Cost {
 
   public boolean hasMetersOf(Cost other) {
     boolean same = size() == other.size();
-    for (int i = 0; same && i < parts.length; i++) {
+    for (int i = 0; same && i < size(); i++) {
       same = meter(i) == other.meter(i);
     }
     return same;
@@ -54,42 +70,46 @@ public final class Cost {
 
   /** The same cost, with at most {@code amount} on that meter. */
   public Cost capped(int meter, long amount) {
-    long[] capped = parts.clone();
-    for (int i = 0; i < parts.length; i++) {
-      if (meter(i) == meter) {
-        capped[i] = part(meter, Math.min(amount, amount(i)));
-      }
-    }
-    return new Cost(capped);
+    LongUnaryOperator cap =
+        part -> part >>> AMOUNT_BITS == meter ? Math.min(part, part(meter, amount)) : part;
+    return new Cost(cap.applyAsLong(first), Arrays.stream(others).map(cap).toArray());
   }
 
   public void write(ByteWriter out) {
-    for (int i = 0; i < parts.length; i++) {
+    for (int i = 0; i < size(); i++) {
       // The low bit says that another part follows, which saves a byte in every stored record.
-      out.varint(meter(i) << 1 | (i + 1 < parts.length ? 1 : 0)).varint(amount(i));
+      out.varint(meter(i) << 1 | (i + 1 < size() ? 1 : 0)).varint(amount(i));
     }
   }
 
   public static Cost read(ByteReader in) {
-    long[] parts = new long[1];
-    while (parts.length <= Rules.MAX_METERS_PER_REQUEST) {
-      int head = in.upTo(2 * LimitSet.MAX_LIMITS_EVER);
-      parts[parts.length - 1] = part(head >> 1, in.varint() & Rules.MAX_AMOUNT);
-      if ((head & 1) == 0) {
-        return new Cost(parts);
+    int head = in.upTo(2 * LimitSet.MAX_LIMITS_EVER);
+    Cost cost = of(head >> 1, in.varint() & Rules.MAX_AMOUNT);
+    while ((head & 1) != 0) {
+      if (cost.size() == Rules.MAX_METERS_PER_REQUEST) {
+        throw new MalformedException("a cost has too many meters");
       }
-      parts = Arrays.copyOf(parts, parts.length + 1);
+      head = in.upTo(2 * LimitSet.MAX_LIMITS_EVER);
+      cost = cost.and(head >> 1, in.varint() & Rules.MAX_AMOUNT);
     }
-    throw new MalformedException("a cost has too many meters");
+    return cost;
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Cost that && Arrays.equals(parts, that.parts);
+    return other instanceof Cost that && first == that.first && Arrays.equals(others, that.others);
   }
 
   @Override
   public int hashCode() {
-    return Arrays.hashCode(parts);
+    return 31 * Long.hashCode(first) + Arrays.hashCode(others);
+  }
+
+  private long partAt(int index) {
+    return index == 0 ? first : others[index - 1];
+  }
+
+  private static long part(int meter, long amount) {
+    return (long) meter << AMOUNT_BITS | amount;
   }
 }

@@ -23,21 +23,12 @@ public final class LimitSet {
 
   private final long version;
   private final List<Limit> limits;
-  private final String[] meters;
-  private final int[][] liveByMeter;
+  private final MeterIndex index;
 
   private LimitSet(long version, List<Limit> limits) {
     this.version = version;
     this.limits = List.copyOf(limits);
-    meters = limits.stream().map(limit -> limit.spec().meter()).distinct().toArray(String[]::new);
-    liveByMeter = new int[meters.length][];
-    Arrays.setAll(
-        liveByMeter,
-        meter ->
-            limits.stream()
-                .filter(limit -> limit.live() && limit.meter() == meter)
-                .mapToInt(Limit::id)
-                .toArray());
+    index = MeterIndex.of(limits);
   }
 
   public long version() {
@@ -90,33 +81,39 @@ public final class LimitSet {
 
   /** The meter's index; for a new meter, the index that it will get. */
   public int indexOf(String meter) {
-    int index = 0;
-    while (index < meters.length && !meters[index].equals(meter)) {
-      index++;
+    String[] meters = index.meters;
+    int at = 0;
+    while (at < meters.length && !meters[at].equals(meter)) {
+      at++;
     }
-    return index;
+    return at;
+  }
+
+  /** The cost's amount on the meter of that limit. */
+  public long amountOn(int limit, Cost cost) {
+    return cost.on(index.meterByLimit[limit]);
   }
 
   /** Null if the plan has never had one of the meters. */
   public @Nullable Cost costOf(Amounts amounts) {
-    long[] parts = new long[amounts.size()];
-    for (int i = 0; i < parts.length; i++) {
+    Cost cost = null;
+    for (int i = 0; i < amounts.size(); i++) {
       int meter = indexOf(amounts.meter(i));
-      if (meter == meters.length) {
+      if (meter == index.meters.length) {
         return null;
       }
-      parts[i] = Cost.part(meter, amounts.value(i));
+      cost = cost == null ? Cost.of(meter, amounts.value(i)) : cost.and(meter, amounts.value(i));
     }
-    return new Cost(parts);
+    return cost;
   }
 
   public Amounts amountsOf(Cost cost) {
     if (cost.size() == 1) {
-      return Amounts.of(meters[cost.meter(0)], cost.amount(0));
+      return Amounts.of(index.meters[cost.meter(0)], cost.amount(0));
     }
     Map<String, Long> byMeter = new TreeMap<>();
     for (int i = 0; i < cost.size(); i++) {
-      byMeter.put(meters[cost.meter(i)], cost.amount(i));
+      byMeter.put(index.meters[cost.meter(i)], cost.amount(i));
     }
     return Amounts.of(byMeter);
   }
@@ -125,7 +122,7 @@ public final class LimitSet {
   public @Nullable String uncappedMeter(Amounts amounts) {
     for (int i = 0; i < amounts.size(); i++) {
       int meter = indexOf(amounts.meter(i));
-      if (meter == meters.length || liveByMeter[meter].length == 0) {
+      if (meter == index.meters.length || index.liveLimitsByMeter[meter].length == 0) {
         return amounts.meter(i);
       }
     }
@@ -134,9 +131,9 @@ public final class LimitSet {
 
   /** The ids of the live limits on the cost's meters; none if a meter has none. Read-only. */
   public int[] limitsOn(Cost cost) {
-    int[] ids = liveByMeter[cost.meter(0)];
+    int[] ids = index.liveLimitsByMeter[cost.meter(0)];
     for (int i = 1; i < cost.size() && ids.length > 0; i++) {
-      int[] more = liveByMeter[cost.meter(i)];
+      int[] more = index.liveLimitsByMeter[cost.meter(i)];
       if (more.length == 0) {
         return more;
       }
@@ -144,11 +141,6 @@ public final class LimitSet {
       System.arraycopy(more, 0, ids, ids.length - more.length, more.length);
     }
     return ids;
-  }
-
-  /** Loads what a decision reads into the cache, from a plan with a limit. */
-  public long warm() {
-    return (long) limits.getFirst().meter() + liveByMeter[0].length;
   }
 
   public void write(ByteWriter out) {

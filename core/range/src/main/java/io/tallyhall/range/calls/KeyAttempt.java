@@ -185,7 +185,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
 
   private Command.OnNewKey commandFor(Account account, Cost cost) {
     Position position = call.position();
-    int rank = (int) account.slot().keyLow();
+    int rank = account.rank();
     Proof proof = pipeline.initialProof(position);
     if (request.op() == Op.RECORD) {
       return new Command.RecordWork(position, rank, cost, proof);

@@ -25,7 +25,7 @@ final class DemandEstimate {
       recent = Arrays.copyOf(recent, plan.limits().size());
     }
     for (int limit : plan.limitsOn(cost)) {
-      recent[limit] += (double) cost.on(plan.limit(limit).meter());
+      recent[limit] += (double) plan.amountOn(limit, cost);
     }
   }
 

@@ -26,7 +26,8 @@ public final class Escrow {
   }
 
   public Holder holder(Account account) {
-    return holder(account.name(), account.slot().firstOfWorkspace());
+    Holder holder = holders.get(account.name());
+    return holder != null ? holder : holder(account.name(), account.slot().firstOfWorkspace());
   }
 
   public Home home(Account account) {

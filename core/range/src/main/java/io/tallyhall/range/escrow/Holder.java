@@ -238,7 +238,8 @@ public final class Holder {
   }
 
   private boolean isLow(Account account) {
-    for (Units mark : lowWaterMarks) {
+    for (int i = 0; i < lowWaterMarks.size(); i++) {
+      Units mark = lowWaterMarks.get(i);
       if (account.peek(mark.budget()).free() < mark.amount()) {
         return true;
       }

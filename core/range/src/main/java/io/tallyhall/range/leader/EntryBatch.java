@@ -8,8 +8,6 @@ import io.tallyhall.ledger.CommandCodec;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.Version1;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one log entry: a format, a stamp, then the commands. */
@@ -17,13 +15,15 @@ public final class EntryBatch {
   private static final int FORMAT = 2;
 
   /** Commands are applied this many at a time, so that their cache misses can overlap. */
-  private static final int GROUP = 32;
+  private static final int GROUP = 64;
 
-  /** A step without a command only waits for its place in the log. */
-  record Item(@Nullable Command command, LogStep step, long queuedAtNanos) {}
-
-  final List<Item> items = new ArrayList<>();
   private final long stampMs;
+
+  /** Null for a step that only waits for its place in the log. */
+  private final @Nullable Command[] commands;
+
+  private final LogStep[] steps;
+  private int size;
 
   /** The heap that {@link MemoryGuard} set aside for these commands. */
   long promisedBytes;
@@ -31,32 +31,44 @@ public final class EntryBatch {
   /** When the first of the holds that this entry may open will expire. */
   long soonestExpiryMs = Long.MAX_VALUE;
 
-  EntryBatch(long stampMs, ByteWriter out) {
+  EntryBatch(long stampMs, int capacity, ByteWriter out) {
     this.stampMs = stampMs;
+    commands = new Command[capacity];
+    steps = new LogStep[capacity];
     out.clear();
     out.u8(FORMAT).varint(stampMs);
   }
 
-  void add(Item item, ByteWriter out) {
-    items.add(item);
-    if (item.command() instanceof Command.Admit admit && admit.ttlMs() != 0) {
+  int size() {
+    return size;
+  }
+
+  void add(@Nullable Command command, LogStep step, ByteWriter out) {
+    commands[size] = command;
+    steps[size++] = step;
+    if (command instanceof Command.Admit admit && admit.ttlMs() != 0) {
       soonestExpiryMs = Math.min(soonestExpiryMs, stampMs + admit.ttlMs());
     }
-    if (item.command() != null) {
-      CommandCodec.write(item.command(), out);
+    if (command != null) {
+      CommandCodec.write(command, out);
     }
   }
 
   /** On the proposer, which still has the commands and somebody waiting for each. */
   void applyTo(Ledger ledger) {
     ledger.advanceTo(stampMs);
-    for (int i = 0; i < items.size(); i++) {
+    for (int i = 0; i < size; i++) {
       if (i % GROUP == 0) {
-        ledger.warm(i, Math.min(i + GROUP, items.size()), at -> items.get(at).command());
+        ledger.prefetch(commands, i, Math.min(i + GROUP, size));
       }
-      Item item = items.get(i);
-      item.step()
-          .applied(item.command() == null ? Outcome.Plain.DONE : ledger.apply(item.command()));
+      Command command = commands[i];
+      steps[i].applied(command == null ? Outcome.Plain.DONE : ledger.apply(command));
+    }
+  }
+
+  void abandon() {
+    for (int i = 0; i < size; i++) {
+      steps[i].abandoned(true);
     }
   }
 
@@ -74,14 +86,20 @@ public final class EntryBatch {
       throw new MalformedException("entry format " + format + " is unknown to this release");
     }
     ledger.advanceTo(in.varint());
-    List<Command> group = new ArrayList<>();
+    Command[] group = new Command[GROUP];
     while (in.remaining() > 0) {
-      group.clear();
-      while (group.size() < GROUP && in.remaining() > 0) {
-        group.add(CommandCodec.read(in));
+      int count = 0;
+      while (count < GROUP && in.remaining() > 0) {
+        group[count++] = CommandCodec.read(in);
       }
-      ledger.warm(0, group.size(), group::get);
-      group.forEach(format == Version1.FORMAT ? old -> version1.apply(ledger, old) : ledger::apply);
+      ledger.prefetch(group, 0, count);
+      for (int i = 0; i < count; i++) {
+        if (format == Version1.FORMAT) {
+          version1.apply(ledger, group[i]);
+        } else {
+          ledger.apply(group[i]);
+        }
+      }
     }
   }
 }

@@ -108,7 +108,7 @@ public final class Intake {
       }
     }
     pipeline.node().records().prefetch(positions, count);
-    pipeline.ledger().warm(positions, count);
+    pipeline.ledger().prefetch(positions, count);
     for (int i = 0; i < count; i++) {
       if (pipeline.owns(positions[i])) {
         start.accept(group[i]);

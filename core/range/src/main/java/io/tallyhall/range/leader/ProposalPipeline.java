@@ -35,16 +35,20 @@ public final class ProposalPipeline {
 
   private static final int FULL_ENTRIES_IN_FLIGHT = 8;
 
+  /** A step without a command only waits for its place in the log. */
+  private record Queued(@Nullable Command command, LogStep step, long queuedAtNanos) {}
+
   private final Ledger ledger;
   private final Replica replica;
   private final LeaderContext node;
   private final RetrySchedule retrySchedule = new RetrySchedule();
   private final PeriodOpener periods = new PeriodOpener(this);
-  private final ArrayDeque<EntryBatch.Item> queued = new ArrayDeque<>();
+  private final ArrayDeque<Queued> queued = new ArrayDeque<>();
   private final ArrayDeque<EntryBatch> inFlight = new ArrayDeque<>();
   private final ByteWriter entry = new ByteWriter();
   private Runnable roomListener = () -> {};
   private long floorMs;
+  private long soonestExpiryInFlightMs = Long.MAX_VALUE;
 
   /** Heap set aside for commands that are in no entry yet. */
   private long promisedBytes;
@@ -104,12 +108,8 @@ public final class ProposalPipeline {
   /** Whether a command submitted now could meet a hold of that workspace that is overdue now. */
   public boolean mayMeetOverdueHolds(Position position) {
     long nowMs = nowMs();
-    for (EntryBatch batch : inFlight) {
-      if (batch.soonestExpiryMs <= nowMs - Holds.GRACE_MS) {
-        return true;
-      }
-    }
-    return ledger.holds().hasOverdue(position, nowMs);
+    return soonestExpiryInFlightMs <= nowMs - Holds.GRACE_MS
+        || ledger.holds().hasOverdue(position, nowMs);
   }
 
   /** The proof for a command that no census has judged. */
@@ -118,7 +118,7 @@ public final class ProposalPipeline {
   }
 
   public void submit(@Nullable Command command, LogStep step) {
-    queued.add(new EntryBatch.Item(command, step, node.nanos()));
+    queued.add(new Queued(command, step, node.nanos()));
     wake();
   }
 
@@ -167,7 +167,7 @@ public final class ProposalPipeline {
 
   /** Whether more work would only wait too long. */
   public boolean isCongested() {
-    EntryBatch.Item oldest = queued.peek();
+    Queued oldest = queued.peek();
     return oldest != null && node.nanos() - oldest.queuedAtNanos() > MAX_WAIT_NANOS;
   }
 
@@ -200,7 +200,7 @@ public final class ProposalPipeline {
   public boolean tick() {
     if (isCongested()) {
       for (int left = queued.size(); left > 0; left--) {
-        EntryBatch.Item item = queued.remove();
+        Queued item = queued.remove();
         if (!shedIfLate(item)) {
           queued.add(item);
         }
@@ -218,6 +218,10 @@ public final class ProposalPipeline {
     if (!batch.equals(inFlight.poll())) {
       throw new AssertionError("range " + range() + " applied its proposals out of order");
     }
+    soonestExpiryInFlightMs = Long.MAX_VALUE;
+    for (EntryBatch later : inFlight) {
+      soonestExpiryInFlightMs = Math.min(soonestExpiryInFlightMs, later.soonestExpiryMs);
+    }
     node.memory().release(batch.promisedBytes);
     batch.applyTo(ledger);
     if (!queued.isEmpty()) {
@@ -230,7 +234,7 @@ public final class ProposalPipeline {
     node.memory().release(takePromised());
     inFlight.forEach(batch -> node.memory().release(batch.promisedBytes));
     while (!inFlight.isEmpty()) {
-      inFlight.remove().items.forEach(item -> item.step().abandoned(true));
+      inFlight.remove().abandon();
     }
     while (!queued.isEmpty()) {
       queued.remove().step().abandoned(false);
@@ -250,21 +254,23 @@ public final class ProposalPipeline {
   }
 
   private void propose() {
-    EntryBatch batch = new EntryBatch(nowMs(), entry);
-    while (!queued.isEmpty() && batch.items.size() < BATCH_STEPS && entry.size() < BATCH_BYTES) {
-      EntryBatch.Item item = queued.remove();
+    int capacity = Math.min(queued.size(), BATCH_STEPS);
+    EntryBatch batch = new EntryBatch(nowMs(), capacity, entry);
+    while (!queued.isEmpty() && batch.size() < capacity && entry.size() < BATCH_BYTES) {
+      Queued item = queued.remove();
       if (!shedIfLate(item)) {
-        batch.add(item, entry);
+        batch.add(item.command(), item.step(), entry);
       }
     }
-    if (!batch.items.isEmpty()) {
+    if (batch.size() > 0) {
       batch.promisedBytes = takePromised();
       inFlight.add(batch);
+      soonestExpiryInFlightMs = Math.min(soonestExpiryInFlightMs, batch.soonestExpiryMs);
       replica.propose(entry.toArray(), batch);
     }
   }
 
-  private boolean shedIfLate(EntryBatch.Item item) {
+  private boolean shedIfLate(Queued item) {
     long deadline = item.step().deadlineNanos();
     long now = node.nanos();
     boolean late =
