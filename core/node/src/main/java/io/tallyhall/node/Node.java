@@ -14,6 +14,7 @@ import io.tallyhall.node.backup.BackupService;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.range.RangeService;
+import io.tallyhall.range.leader.RangeCall;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaListener;
 import io.tallyhall.replication.ReplicaView;
@@ -110,16 +111,25 @@ public final class Node {
   }
 
   /**
-   * Serves the request if this node leads {@code position}, and otherwise answers {@code moving}
-   * with no delay and the best route known. Any node answers {@link Request.FindRoutes}.
+   * Serves the request if this node leads its position, and otherwise answers {@code moving} with
+   * no delay and the best route known. Any node answers {@link Request.FindRoutes}.
    */
+  public void attempt(RangeCall call) {
+    if (call.request() instanceof Request.FindRoutes) {
+      cluster.finder().findRoutes(call.position(), call::reply);
+    } else {
+      ranges.attempt(call);
+    }
+  }
+
   public void attempt(
       Request request, Position position, long deadlineNanos, Consumer<Answer> answer) {
-    if (request instanceof Request.FindRoutes) {
-      cluster.finder().findRoutes(position, answer);
-    } else {
-      ranges.attempt(request, position, deadlineNanos, answer);
-    }
+    attempt(RangeCall.of(request, position, deadlineNanos, answer));
+  }
+
+  /** From any thread: does the part of these calls' look-ups that needs no decision thread. */
+  public void prepare(RangeCall[] calls, int count) {
+    RangeCall.probeFiles(calls, count, records);
   }
 
   /** Replies exactly once, within a few minutes at most. */

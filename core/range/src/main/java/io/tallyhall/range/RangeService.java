@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
-import io.tallyhall.api.Request;
 import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -13,6 +12,7 @@ import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.LedgerImage;
 import io.tallyhall.ledger.Version1;
+import io.tallyhall.ledger.table.SortedRun;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.range.leader.MemoryGuard;
@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +51,10 @@ public final class RangeService {
   private final NodeContext context;
   private final Version1 version1;
   private final TreeMap<Position, RangeLeader> byFirstPosition = new TreeMap<>();
+
+  /** The same in flat arrays, which a search reads faster; null after a change. */
+  private @Nullable SortedRun<RangeLeader> leaderIndex;
+
   private final Map<Long, RangeLeader> byRange = new HashMap<>();
   private final ByteWriter payload = new ByteWriter();
   private long version1Uses;
@@ -109,11 +112,10 @@ public final class RangeService {
     };
   }
 
-  /** {@code caller} gets exactly one answer, perhaps before this returns. */
-  public void attempt(
-      Request request, Position position, long deadlineNanos, Consumer<Answer> caller) {
+  /** The call gets exactly one answer, perhaps before this returns. */
+  public void attempt(RangeCall call) {
     tickQuickly();
-    dispatch(new RangeCall(request, position, deadlineNanos, caller));
+    dispatch(call);
   }
 
   /** False if this node does not lead that position. */
@@ -169,6 +171,7 @@ public final class RangeService {
     RangeLeader leader = new RangeLeader(new ProposalPipeline(ledger, replica, context));
     byFirstPosition.put(ledger.bounds().first(), leader);
     byRange.put(replica.group(), leader);
+    leaderIndex = null;
     tickQuickly();
     return leader;
   }
@@ -176,6 +179,7 @@ public final class RangeService {
   void resign(RangeLeader leader) {
     byFirstPosition.remove(leader.pipeline().ledger().bounds().first(), leader);
     byRange.remove(leader.pipeline().range());
+    leaderIndex = null;
     leader.resign();
   }
 
@@ -189,10 +193,13 @@ public final class RangeService {
   }
 
   private @Nullable RangeLeader leaderOf(Position position) {
-    Map.Entry<Position, RangeLeader> nearest = byFirstPosition.floorEntry(position);
-    return nearest != null && nearest.getValue().pipeline().owns(position)
-        ? nearest.getValue()
-        : null;
+    if (byFirstPosition.isEmpty()) {
+      return null;
+    } else if (leaderIndex == null) {
+      leaderIndex = SortedRun.copyOf(byFirstPosition);
+    }
+    RangeLeader nearest = leaderIndex.value(leaderIndex.floor(position));
+    return nearest.pipeline().owns(position) ? nearest : null;
   }
 
   private void store(Position position, long endedAtMs, KeyRecord record) {

@@ -16,6 +16,7 @@ import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Zones;
+import io.tallyhall.range.leader.RangeCall;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateBudget;
 import io.tallyhall.replication.StateMachine;
@@ -170,7 +171,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   /** Starts an attempt; the list gets its answer. */
   List<Answer> send(Request request) {
     List<Answer> answers = new ArrayList<>();
-    service.attempt(request, request.position(), Long.MAX_VALUE, answers::add);
+    service.attempt(RangeCall.of(request, request.position(), Long.MAX_VALUE, answers::add));
     service.flush();
     return answers;
   }
@@ -323,7 +324,13 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   }
 
   @Override
-  public void find(Position position, Lookup lookup) {
+  public void probeFiles(Position[] positions, int count, long[] results) {}
+
+  @Override
+  public void prefetch(Position[] positions, int count) {}
+
+  @Override
+  public void find(Position position, long ruledOut, Lookup lookup) {
     Stored record = stored.get(position);
     Runnable answer = record == null ? lookup::absent : () -> lookup.found(record);
     if (slowDisk) {

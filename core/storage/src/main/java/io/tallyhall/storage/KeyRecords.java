@@ -4,7 +4,7 @@ import io.tallyhall.api.Position;
 
 /**
  * The finished outcomes of keys, for all of a node's ranges: a grow-only set with expiry. Payloads
- * are opaque here. Used on the decision thread only.
+ * are opaque here. Used on the decision thread only, except for {@link #probeFiles}.
  */
 public interface KeyRecords {
   int MAX_PAYLOAD_BYTES = 4_096;
@@ -43,6 +43,12 @@ public interface KeyRecords {
   default void find(Position position, Lookup lookup) {
     find(position, NOTHING_RULED_OUT, lookup);
   }
+
+  /**
+   * From any thread: probes the files' filters, and writes for each position a result to give to
+   * {@link #find}. It stays valid for as long as this store is open.
+   */
+  void probeFiles(Position[] positions, int count, long[] results);
 
   /** A hint that these will be looked up next, so that their cache misses can overlap. */
   void prefetch(Position[] positions, int count);

@@ -4,10 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Position;
 import java.util.Arrays;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Values sorted by position in flat arrays, so that a search follows no pointers. */
-final class SortedRun<V> {
+public final class SortedRun<V> {
   private static final int WORDS = 3;
   private static final int HINTS = 256;
 
@@ -28,14 +29,26 @@ final class SortedRun<V> {
     this.size = size;
   }
 
+  public static <V> SortedRun<V> copyOf(SortedMap<Position, V> map) {
+    SortedRun<V> run = new SortedRun<>();
+    map.forEach((key, value) -> run.insert(run.size, key, value));
+    return run;
+  }
+
   int size() {
     return size;
   }
 
-  /** The index of the last entry at or before the key, of which there must be one. */
-  int floor(Position key) {
+  /** The index of the last entry at or before the key, or else 0. */
+  public int floor(Position key) {
+    if (size == 1) {
+      return 0;
+    }
     int hint = hints[hintOf(key)];
-    if (hint < size && passes(hint, key) == 0 && (hint + 1 == size || passes(hint + 1, key) != 0)) {
+    if (hints.length > 1
+        && hint < size
+        && passes(hint, key) == 0
+        && (hint + 1 == size || passes(hint + 1, key) != 0)) {
       return hint;
     }
     int low = 0;
@@ -61,7 +74,7 @@ final class SortedRun<V> {
   }
 
   @SuppressWarnings("unchecked")
-  V value(int index) {
+  public V value(int index) {
     return (V) requireNonNull(values[index]);
   }
 

@@ -61,7 +61,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   void lookUp() {
     Hold hold = pipeline.ledger().holds().get(call.position());
     if (hold == null) {
-      pipeline.node().records().find(call.position(), this);
+      pipeline.node().records().find(call.position(), call.filesRuledOut(), this);
     } else {
       propose(commandFor(hold));
     }
@@ -99,7 +99,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
       propose(null);
     } else if (request.finishOnly() || request.op() == Op.RELEASE) {
       proposeNew(new Command.Close(call.position()));
-    } else if (takesBudget()) {
+    } else if (call.takesBudget()) {
       admit();
     } else {
       propose(null);
@@ -113,8 +113,11 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
 
   @Override
   public void applied(Outcome outcome) {
-    if (outcome instanceof KeyState state) {
-      // The commonest answer does not read the request, which has left the CPU cache by now.
+    if (outcome instanceof KeyRecord.Charged charged) {
+      reply(keys.chargedAt(charged.decidedAtMs()));
+      return;
+    } else if (outcome instanceof KeyState state) {
+      // An admission's answer does not read the request, which has left the CPU cache by now.
       reply(
           command instanceof Command.Admit && !(state instanceof KeyRecord.Denied)
               ? Replies.allowed(state, false)
@@ -195,10 +198,6 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     return new Command.Admit(position, rank, cost, request.ttlMs(), key, request.owner(), proof);
   }
 
-  private boolean takesBudget() {
-    return request.op().admits() || request.op() == Op.RECORD;
-  }
-
   /** Runs inside an entry proposed after the look-up, so the key really is unused. */
   private void answerUnused() {
     if (!stillOwned()) {
@@ -209,7 +208,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
           new Answer.Refused(
               Status.TOO_OLD,
               "first_sent_at is older than keys are remembered, so this key may have been used"));
-    } else if (!takesBudget()) {
+    } else if (!call.takesBudget()) {
       reply(
           plan().limits().isEmpty()
               ? HomeCalls.noSuchWorkspace()

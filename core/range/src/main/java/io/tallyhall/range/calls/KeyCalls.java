@@ -1,5 +1,6 @@
 package io.tallyhall.range.calls;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.ProposalPipeline;
@@ -18,7 +19,9 @@ public final class KeyCalls {
   final Escrow escrow;
 
   /** By 64 bits of position: two keys that share them would merely take turns. */
-  private final Long2ObjectOpenHashMap<KeyAttempt> inFlight = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<KeyAttempt> inFlight = new NeverShrinkingMap();
+
+  private Answer.Allowed lastCharged = new Answer.Allowed(0, null, false);
 
   public KeyCalls(ProposalPipeline pipeline, Escrow escrow) {
     this.pipeline = pipeline;
@@ -43,8 +46,27 @@ public final class KeyCalls {
     }
   }
 
+  /** The charges of an entry share one answer. */
+  Answer chargedAt(long decidedAtMs) {
+    if (lastCharged.decidedAtMs() != decidedAtMs) {
+      lastCharged = new Answer.Allowed(decidedAtMs, null, false);
+    }
+    return lastCharged;
+  }
+
   public boolean isCommitting(Position position) {
     KeyAttempt attempt = inFlight.get(position.keyLow());
     return attempt != null && attempt.isCommit();
+  }
+
+  /** It fills and empties with every entry. The pipeline and the parked requests bound its size. */
+  @SuppressWarnings("serial")
+  private static final class NeverShrinkingMap extends Long2ObjectOpenHashMap<KeyAttempt> {
+    @Override
+    protected void rehash(int slots) {
+      if (slots > n) {
+        super.rehash(slots);
+      }
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.tallyhall.range.leader;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Status;
+import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Footprint;
 import io.tallyhall.replication.StateBudget;
@@ -86,8 +87,15 @@ public final class MemoryGuard {
 
   public @Nullable Answer admitHold(ProposalPipeline pipeline, Account account, long bytes) {
     Position home = account.slot();
-    long inRange = account.footprint().bytes() + pipeline.ledger().holds().heapBytesOf(home);
-    return admit(pipeline, Growth.HOLD, Math.max(inRange, budget.bytesOfSlices(home)), bytes);
+    Holds holds = pipeline.ledger().holds();
+    long inSlices = budget.bytesOfSlices(home);
+    // If it would fit were all the range's holds its own, they need not be searched for.
+    long most = Math.max(account.footprint().bytes() + holds.heapBytes(), inSlices);
+    if (fitsShare(pipeline, most, bytes)) {
+      return decide(pipeline, Growth.HOLD, bytes, true);
+    }
+    long inRange = account.footprint().bytes() + holds.heapBytesOf(home);
+    return admit(pipeline, Growth.HOLD, Math.max(inRange, inSlices), bytes);
   }
 
   public Map<Growth, Long> refusals() {
@@ -104,9 +112,13 @@ public final class MemoryGuard {
       long free = budget.freeBytes(pipeline.range(), SHARE_FOR_SMALL_WORKSPACES) - promisedBytes;
       return decide(pipeline, growth, bytes, bytes <= free);
     }
+    return decide(pipeline, growth, bytes, fitsShare(pipeline, takenBytes, bytes));
+  }
+
+  private boolean fitsShare(ProposalPipeline pipeline, long takenBytes, long bytes) {
     long free = budget.freeBytes(pipeline.range(), 1) - promisedBytes;
     // All that is not yet applied may be this workspace's own.
-    return decide(pipeline, growth, bytes, takenBytes + promisedBytes + bytes <= free);
+    return takenBytes + promisedBytes + bytes <= free;
   }
 
   private @Nullable Answer decide(

@@ -19,7 +19,7 @@ final class FileFilters {
     this.endMark = endMark;
   }
 
-  /** See {@link RecordStore#probeFiles}. */
+  /** See {@link KeyRecords#probeFiles}. */
   void probe(Position[] positions, int count, long[] results) {
     long[] hashes = new long[Math.min(count, Long.SIZE)];
     try {

@@ -119,10 +119,7 @@ public final class RecordStore implements KeyRecords {
     recent.prefetch(prefetchHashes, keys);
   }
 
-  /**
-   * From any thread: probes the files' filters, and writes for each position a result to give to
-   * {@link #find}. It stays valid for as long as this store is open.
-   */
+  @Override
   public void probeFiles(Position[] positions, int count, long[] results) {
     catalog.published().probe(positions, count, results);
   }

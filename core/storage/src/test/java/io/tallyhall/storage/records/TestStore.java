@@ -112,8 +112,13 @@ final class TestStore {
   }
 
   void find(Position position, Consumer<String> answer) {
+    find(position, KeyRecords.NOTHING_RULED_OUT, answer);
+  }
+
+  private void find(Position position, long ruledOut, Consumer<String> answer) {
     store.find(
         position,
+        ruledOut,
         new KeyRecords.Lookup() {
           @Override
           public void found(KeyRecords.Stored record) {
@@ -133,8 +138,12 @@ final class TestStore {
   }
 
   String find(Position position) {
+    return find(position, KeyRecords.NOTHING_RULED_OUT);
+  }
+
+  String find(Position position, long ruledOut) {
     List<String> answers = new ArrayList<>();
-    find(position, answers::add);
+    find(position, ruledOut, answers::add);
     while (answers.isEmpty()) {
       assertThat(machine.workers().runOne(Workers.Lane.READ)).isTrue();
     }
