@@ -17,8 +17,10 @@ public final class Holds {
   /** How long after its expiry a hold may still count: half of the second that is promised. */
   public static final long GRACE_MS = 500;
 
-  private static final int BYTES_PER_HOLD = 140;
-  private static final int BYTES_PER_LIMIT = 20;
+  /** Encoded, without the key, the owner and the limits. */
+  private static final int BYTES_PER_HOLD = 48;
+
+  private static final int BYTES_PER_LIMIT = 12;
 
   private final SegmentedTable encoded;
   private final ByteWriter scratch = new ByteWriter();
@@ -41,7 +43,7 @@ public final class Holds {
 
   /** About what a hold on that many limits will add to {@link #heapBytes}. */
   public static int heapBytesFor(int keyBytes, int limits) {
-    return BYTES_PER_HOLD + keyBytes + limits * BYTES_PER_LIMIT;
+    return SegmentedTable.heapBytesFor(BYTES_PER_HOLD + keyBytes + limits * BYTES_PER_LIMIT);
   }
 
   /** About what the holds of the workspace that {@code position} lies in take. */

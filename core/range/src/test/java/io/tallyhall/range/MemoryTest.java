@@ -50,9 +50,9 @@ class MemoryTest {
     assertThat(rig.reserve("h" + held, 1, HOUR_MS).status()).isEqualTo(Status.ALLOWED);
   }
 
-  /** Not after just one, since the last hold taken may have added a page of 64. */
+  /** Not after just one, since the last hold taken may have added a segment. */
   @Test
-  void aRefusedHoldFitsOnceAPageOfOthersHasEnded() {
+  void aRefusedHoldFitsOnceSomeOthersHaveEnded() {
     int held = untilRefused(n -> Request.Decide.reserve(SHOP, "h" + n, tokens(1), HOUR_MS));
     for (int n = 0; n < 64; n++) {
       rig.ask(Request.Decide.release(SHOP, "h" + n));

@@ -22,6 +22,7 @@ import java.util.function.IntPredicate;
  */
 final class Segment {
   static final int NONE = -1;
+  static final int OBJECT_BYTES = 160;
 
   /** What a slot's 16 bits of offset can reach. */
   static final int MAX_LOG_BYTES = (1 << 18) - 64;
@@ -32,7 +33,6 @@ final class Segment {
   private static final int ALIGNMENT = 4;
   private static final int TAG_BITS = 16;
   private static final int TAG_MASK = (1 << TAG_BITS) - 1;
-  private static final int OBJECT_BYTES = 160;
 
   /** A block of 64 rows has three words: its live rows, a bound on their due times, its offset. */
   private static final int BLOCK_WORDS = 3;
@@ -168,12 +168,12 @@ final class Segment {
     return entryBytes(valueLength(entry));
   }
 
-  /** Returns whether the key was here. */
-  boolean remove(Position key) {
+  /** Returns the bytes of the key's entry, or 0 if it had none. */
+  int remove(Position key) {
     int hole = slotOf(key);
     int entry = entryOf(slots[hole]);
     if (entry == NONE) {
-      return false;
+      return 0;
     }
     int row = (char) CHARS.get(log, entry + ROW_AT);
     blocks[row / Long.SIZE * BLOCK_WORDS] &= ~(1L << row);
@@ -187,7 +187,7 @@ final class Segment {
       }
     }
     slots[hole] = 0;
-    return true;
+    return bytesOf(entry);
   }
 
   /** In order of arrival. */

@@ -8,6 +8,7 @@ import io.tallyhall.api.bytes.Prefetch;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +37,11 @@ public final class SegmentedTable {
 
   private long soonest = Long.MAX_VALUE;
   private int size;
-  private long heapBytes;
+  private long liveBytes;
 
   public SegmentedTable() {
     this(new SortedRun<>());
-    insert(0, Position.MIN, new Segment(0, 0));
+    segments.insert(0, Position.MIN, new Segment(0, 0));
   }
 
   private SegmentedTable(SortedRun<Segment> segments) {
@@ -51,14 +52,25 @@ public final class SegmentedTable {
     return size;
   }
 
+  /** An estimate that falls with each removal, though memory is given back a segment at a time. */
   public long heapBytes() {
-    return heapBytes;
+    return heapBytesOfEntries(liveBytes) + (long) segments.size() * Segment.OBJECT_BYTES;
+  }
+
+  /** What a value of that length adds to {@link #heapBytes}. */
+  public static int heapBytesFor(int valueLength) {
+    return (int) heapBytesOfEntries(Segment.entryBytes(valueLength));
+  }
+
+  /** For tests: what the segments' arrays really take. */
+  long allocatedBytes() {
+    return IntStream.range(0, segments.size()).mapToLong(i -> segments.value(i).heapBytes()).sum();
   }
 
   /** About the part of {@link #heapBytes} that lies within the bounds, to the nearest segment. */
   public long heapBytesWithin(Bounds bounds) {
     int spanned = segments.floor(bounds.last()) - segments.floor(bounds.first());
-    return spanned == 0 ? 0 : heapBytes / segments.size() * spanned;
+    return heapBytes() / segments.size() * spanned;
   }
 
   public @Nullable ByteReader get(Position key) {
@@ -74,24 +86,25 @@ public final class SegmentedTable {
   public void put(Position key, ByteWriter value, long due) {
     Objects.checkIndex(value.size(), MAX_VALUE_BYTES + 1);
     int index = segments.floor(key);
-    size += segments.value(index).remove(key) ? 0 : 1;
+    removeFrom(segments.value(index), key);
     if (!segments.value(index).hasRoomFor(value.size())) {
       makeRoom(index, value.size());
       index = segments.floor(key);
     }
     segments.value(index).append(value.array(), 0, value.size(), due);
     soonest = Math.min(soonest, due);
+    liveBytes += Segment.entryBytes(value.size());
+    size++;
   }
 
   public void remove(Position key) {
     int index = segments.floor(key);
     Segment segment = segments.value(index);
-    size -= segment.remove(key) ? 1 : 0;
+    removeFrom(segment, key);
     if (segment.size() == 0 && index > 0) {
-      heapBytes -= segment.heapBytes();
       segments.remove(index);
     } else if (segment.logBytes() > Math.max(SMALL_LOG_BYTES, 2 * segment.liveBytes())) {
-      replace(index, copyOf(segment, segment.entries(), 0));
+      segments.set(index, copyOf(segment, segment.entries(), 0));
     }
   }
 
@@ -177,11 +190,22 @@ public final class SegmentedTable {
     upper.soonest = soonest;
     for (int i = 0; i < upper.segments.size(); i++) {
       upper.size += upper.segments.value(i).size();
-      upper.heapBytes += upper.segments.value(i).heapBytes();
+      upper.liveBytes += upper.segments.value(i).liveBytes();
     }
     size -= upper.size;
-    heapBytes -= upper.heapBytes;
+    liveBytes -= upper.liveBytes;
     return upper;
+  }
+
+  /** A log is half as large again as its entries when it is made, and at most twice as large. */
+  private static long heapBytesOfEntries(long entryBytes) {
+    return entryBytes * 7 / 4;
+  }
+
+  private void removeFrom(Segment segment, Position key) {
+    int freedBytes = segment.remove(key);
+    liveBytes -= freedBytes;
+    size -= freedBytes == 0 ? 0 : 1;
   }
 
   private void makeRoom(int index, int valueLength) {
@@ -190,7 +214,7 @@ public final class SegmentedTable {
     if (full.liveBytes() > SPLIT_BYTES) {
       divide(index, middleOf(full), neededBytes);
     } else {
-      replace(index, copyOf(full, full.entries(), neededBytes));
+      segments.set(index, copyOf(full, full.entries(), neededBytes));
     }
   }
 
@@ -212,8 +236,8 @@ public final class SegmentedTable {
     int[] entries = whole.entries();
     int[] lower = Arrays.stream(entries).filter(e -> whole.key(e).compareTo(first) < 0).toArray();
     int[] upper = Arrays.stream(entries).filter(e -> whole.key(e).compareTo(first) >= 0).toArray();
-    replace(index, copyOf(whole, lower, neededBytes));
-    insert(index + 1, first, copyOf(whole, upper, neededBytes));
+    segments.set(index, copyOf(whole, lower, neededBytes));
+    segments.insert(index + 1, first, copyOf(whole, upper, neededBytes));
   }
 
   /** With room for half as much again, and at least for one entry of {@code neededBytes}. */
@@ -231,15 +255,5 @@ public final class SegmentedTable {
       source.copyTo(copy, entry);
     }
     return copy;
-  }
-
-  private void replace(int index, Segment segment) {
-    heapBytes += segment.heapBytes() - segments.value(index).heapBytes();
-    segments.set(index, segment);
-  }
-
-  private void insert(int index, Position first, Segment segment) {
-    heapBytes += segment.heapBytes();
-    segments.insert(index, first, segment);
   }
 }

@@ -79,7 +79,7 @@ class SegmentedTableTest {
       keys.add(new Position(workspace, random.nextLong(), random.nextLong()));
       new Item(keys.getLast(), 0, 64).putInto(table);
     }
-    assertThat(table.heapBytes()).isBetween(50_000 * 104L, 50_000 * 190L);
+    assertThat(table.allocatedBytes()).isBetween(table.heapBytes() * 6 / 10, table.heapBytes());
     assertThat(table.heapBytesWithin(Bounds.ofWorkspace(Position.MIN)))
         .isBetween(table.heapBytes() / 3, table.heapBytes() * 2 / 3);
     assertThat(keys)
@@ -88,10 +88,10 @@ class SegmentedTableTest {
 
     long whole = table.heapBytes();
     SegmentedTable upper = table.cutAt(new Position(1, 0, 0));
-    assertThat(table.heapBytes() + upper.heapBytes()).isBetween(whole - 200_000, whole + 200_000);
+    assertThat(table.heapBytes() + upper.heapBytes()).isBetween(whole - 1, whole + 200);
     keys.subList(100, keys.size())
         .forEach(key -> (key.workspace() == 0 ? table : upper).remove(key));
-    assertThat(table.heapBytes() + upper.heapBytes()).isLessThan(100_000);
+    assertThat(table.allocatedBytes() + upper.allocatedBytes()).isLessThan(100_000);
   }
 
   /** With few tags, many keys share a slot's tag and its place. */
