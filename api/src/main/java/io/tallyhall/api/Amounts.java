@@ -15,29 +15,36 @@ public final class Amounts {
   private final String[] meters;
   private final long[] values;
 
+  /** The meters must have passed {@link #checked}. */
   private Amounts(String[] meters, long[] values) {
-    Rules.checkRange("amounts", meters.length, 0, Rules.MAX_METERS_PER_REQUEST, " meters");
     for (int i = 0; i < meters.length; i++) {
-      Rules.checkName("each meter in amounts", meters[i]);
       if (values[i] < 0 || values[i] > Rules.MAX_AMOUNT) {
         Rules.checkAmount("amounts." + meters[i], values[i]);
       }
-      Rules.check(
-          i == 0 || meters[i - 1].compareTo(meters[i]) < 0,
-          "amounts must name each meter once, in order");
     }
     this.meters = meters;
     this.values = values;
   }
 
+  private static String[] checked(String... meters) {
+    Rules.checkRange("amounts", meters.length, 0, Rules.MAX_METERS_PER_REQUEST, " meters");
+    for (int i = 0; i < meters.length; i++) {
+      Rules.checkName("each meter in amounts", meters[i]);
+      Rules.check(
+          i == 0 || meters[i - 1].compareTo(meters[i]) < 0,
+          "amounts must name each meter once, in order");
+    }
+    return meters;
+  }
+
   public static Amounts of(String meter, long amount) {
-    return new Amounts(new String[] {meter}, new long[] {amount});
+    return new Amounts(checked(meter), new long[] {amount});
   }
 
   public static Amounts of(Map<String, Long> byMeter) {
     Map<String, Long> sorted = new TreeMap<>(byMeter);
     return new Amounts(
-        sorted.keySet().toArray(String[]::new),
+        checked(sorted.keySet().toArray(String[]::new)),
         sorted.values().stream().mapToLong(Long::longValue).toArray());
   }
 
@@ -79,14 +86,29 @@ public final class Amounts {
   }
 
   public static Amounts read(ByteReader in) {
+    return read(in, NONE);
+  }
+
+  /** Shares the names of {@code like} if it has the same, which spares making and checking them. */
+  public static Amounts read(ByteReader in, Amounts like) {
     int count = in.count();
-    String[] meters = new String[count];
+    if (count == 0) {
+      return NONE;
+    }
     long[] values = new long[count];
-    for (int i = 0; i < count; i++) {
+    int known = 0;
+    while (count == like.size() && known < count && in.skipIfNext(like.meters[known])) {
+      values[known++] = in.varint();
+    }
+    if (known == count) {
+      return new Amounts(like.meters, values);
+    }
+    String[] meters = Arrays.copyOf(like.meters, count);
+    for (int i = known; i < count; i++) {
       meters[i] = in.string();
       values[i] = in.varint();
     }
-    return count == 0 ? NONE : new Amounts(meters, values);
+    return new Amounts(checked(meters), values);
   }
 
   @Override

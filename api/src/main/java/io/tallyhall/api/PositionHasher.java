@@ -15,19 +15,23 @@ final class PositionHasher {
   private @Nullable String lastWorkspace;
   private long lastHash;
 
+  /** {@link #fields} begins with the last workspace, which takes this many bytes. */
+  private int workspaceBytes;
+
   long hash(String workspace) {
     if (!workspace.equals(lastWorkspace)) {
       fields.clear();
       lastHash = digest(fields.string(workspace)).fixed64();
       lastWorkspace = workspace;
+      workspaceBytes = fields.size();
     }
     return lastHash;
   }
 
   Position position(String workspace, String key) {
     long workspaceHash = hash(workspace);
-    fields.clear();
-    ByteReader keyHash = digest(fields.string(workspace).string(key));
+    fields.truncate(workspaceBytes);
+    ByteReader keyHash = digest(fields.string(key));
     return new Position(workspaceHash, keyHash.fixed64(), keyHash.fixed64());
   }
 

@@ -10,8 +10,6 @@ import io.tallyhall.api.UsageWindow;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
-import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,17 +88,17 @@ public final class RequestCodec {
 
   /** Throws {@link MalformedException} or {@link InvalidRequestException} on bad bytes. */
   public static Request read(ByteReader in) {
-    return read(Hello.VERSION, in);
+    return read(Hello.VERSION, in, null);
   }
 
-  private static Request read(int version, ByteReader in) {
+  private static Request read(int version, ByteReader in, Request.@Nullable Decide like) {
     int tag = in.u8();
     if (tag < OPS.length) {
       return new Request.Decide(
           OPS[tag],
+          like != null && in.skipIfNext(like.workspace()) ? like.workspace() : text(in),
           text(in),
-          text(in),
-          Amounts.read(in),
+          Amounts.read(in, like == null ? Amounts.NONE : like.amounts()),
           in.varint(),
           in.bool(),
           in.varint(),
@@ -149,9 +147,13 @@ public final class RequestCodec {
     return tag < OPS.length ? OPS[tag] : null;
   }
 
-  /** Bytes left over would be a field that this version does not know, and must not ignore. */
-  static Request readWhole(int version, ByteReader in) {
-    Request request = read(version, in);
+  /**
+   * Bytes left over would be a field that this version does not know, and must not ignore.
+   *
+   * @param like an earlier request, whose workspace and meters this one shares if it has the same
+   */
+  static Request readWhole(int version, ByteReader in, Request.@Nullable Decide like) {
+    Request request = read(version, in, like);
     checkVersion(request, version);
     if (in.remaining() > 0) {
       throw new MalformedException("the request has bytes after its last field");
@@ -178,11 +180,9 @@ public final class RequestCodec {
     return Fields.readOptional(in, ByteReader::varint);
   }
 
-  /** Decoding replaces bad bytes, which would make two different keys one. */
   private static String text(ByteReader in) {
-    byte[] bytes = in.bytes();
-    String text = new String(bytes, StandardCharsets.UTF_8);
-    if (text.indexOf(0xfffd) >= 0 && !Arrays.equals(bytes, text.getBytes(StandardCharsets.UTF_8))) {
+    String text = in.validString();
+    if (text == null) {
       throw new InvalidRequestException("workspace, key and owner must be valid UTF-8");
     }
     return text;

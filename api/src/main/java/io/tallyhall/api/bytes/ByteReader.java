@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link ByteWriter} wrote. Bad bytes throw {@link MalformedException}. */
 public final class ByteReader {
@@ -77,6 +78,29 @@ public final class ByteReader {
   public String string() {
     int length = count();
     return length == 0 ? "" : new String(buffer, take(length), length, StandardCharsets.UTF_8);
+  }
+
+  /** Null unless it is valid UTF-8. Decoding replaces bad bytes, which can make two texts one. */
+  public @Nullable String validString() {
+    int length = count();
+    int from = take(length);
+    String text = length == 0 ? "" : new String(buffer, from, length, StandardCharsets.UTF_8);
+    if (text.indexOf(0xfffd) < 0) {
+      return text;
+    }
+    byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
+    return Arrays.equals(encoded, 0, encoded.length, buffer, from, from + length) ? text : null;
+  }
+
+  /** Reads a string if it is that short ASCII text, and otherwise reads nothing. */
+  public boolean skipIfNext(String text) {
+    int length = text.length();
+    boolean same = length < remaining() && buffer[at] == length;
+    for (int i = 0; same && i < length; i++) {
+      same = buffer[at + 1 + i] == text.charAt(i);
+    }
+    at += same ? 1 + length : 0;
+    return same;
   }
 
   public <T> List<T> list(Function<ByteReader, T> readItem) {

@@ -128,8 +128,8 @@ public final class Node {
   }
 
   /** From any thread: does the part of these calls' look-ups that needs no decision thread. */
-  public void prepare(RangeCall[] calls, int count) {
-    RangeCall.probeFiles(calls, count, records);
+  public void prepare(RangeCall[] calls) {
+    RangeCall.probeFiles(calls, records);
   }
 
   /** Replies exactly once, within a few minutes at most. */

@@ -15,7 +15,7 @@ abstract class TurnScheduler implements LeaderContext {
    * A commit takes several turns and a census many, so long turns under overload would decide
    * nothing in time.
    */
-  private static final int STARTS_PER_TURN = 512;
+  private static final int STARTS_PER_TURN = 2_048;
 
   private static final int MIN_STARTS_PER_RANGE = 16;
   private static final long OVERLOAD_MEMORY_NANOS = 2_000_000_000;

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HugePages implements Memory {
   private static final long PAGE_BYTES = 2 << 20;
+
+  /** Below the filter of one full table of recent records, of which a busy node has a dozen. */
+  private static final long LEAST_BYTES = PAGE_BYTES / 4;
+
   private static final int MADV_HUGEPAGE = 14;
 
   /** Linked on first use, which an idle node never reaches. */
@@ -45,7 +49,7 @@ public final class HugePages implements Memory {
 
   @Override
   public MemorySegment allocate(Arena arena, long bytes) {
-    if (bytes < PAGE_BYTES) {
+    if (bytes < LEAST_BYTES) {
       return PLAIN.allocate(arena, bytes);
     }
     long rounded = Math.ceilDiv(bytes, PAGE_BYTES) * PAGE_BYTES;
@@ -54,7 +58,7 @@ public final class HugePages implements Memory {
       throw new OutOfMemoryError("no room for " + bytes + " bytes outside the heap");
     }
     // Only advice: where it is refused, the pages are small.
-    Libc.call(Libc.MADVISE, start, bytes, MADV_HUGEPAGE);
+    Libc.call(Libc.MADVISE, start, rounded, MADV_HUGEPAGE);
     MemorySegment memory = start.reinterpret(bytes, arena, freed -> Libc.call(Libc.FREE, freed));
     // A page at a time, because one long fill would hold up the collector's pauses.
     for (long at = 0; at < bytes; at += PAGE_BYTES) {

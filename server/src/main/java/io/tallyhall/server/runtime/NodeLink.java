@@ -4,12 +4,13 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.client.LocalNode;
 import io.tallyhall.node.admission.ConcurrencyLimiter;
 import io.tallyhall.node.admission.FlowController;
 import io.tallyhall.platform.Clock;
+import io.tallyhall.range.leader.RangeCall;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeLink implements LocalNode {
   private static final int MAX_BATCH = 256;
+  private static final int FIRST_ANSWERS = 8;
 
   /** Hears of every answer, on the I/O thread. */
   public interface Observer {
@@ -39,13 +41,13 @@ public final class NodeLink implements LocalNode {
 
   // The I/O thread's.
   private final ConcurrencyLimiter limiter;
-  private List<Attempt> admitted = new ArrayList<>();
+  private final List<Attempt> admitted = new ArrayList<>();
   private List<Attempt> refused = new ArrayList<>();
   private long askedNanos;
   private boolean inRound;
 
   // The decision thread's.
-  private List<Answered> answered = new ArrayList<>();
+  private Answers answered = new Answers(FIRST_ANSWERS);
 
   public NodeLink(RunningNode node, Executor ioThread, Clock clock, Observer observer) {
     this.node = node;
@@ -114,49 +116,63 @@ public final class NodeLink implements LocalNode {
 
   private void sendAdmitted() {
     if (!admitted.isEmpty()) {
-      List<Attempt> batch = admitted;
-      admitted = new ArrayList<>();
-      node.thread().submit(new DecisionThread.Batch(batch.size(), () -> start(batch)));
+      Attempt[] batch = admitted.toArray(new Attempt[0]);
+      admitted.clear();
+      node.logic().prepare(batch);
+      node.thread().submit(new DecisionThread.Batch(batch.length, () -> start(batch)));
     }
   }
 
-  private void start(List<Attempt> batch) {
-    // In a short loop of its own, so that the cache misses on the other thread's requests overlap.
-    long touched = 0;
+  private void start(Attempt[] batch) {
+    RangeCall.prefetch(batch);
     for (Attempt attempt : batch) {
-      touched += attempt.position.keyLow() + (attempt.request instanceof Request.Decide ? 1 : 0);
+      node.thread().linger().requestStarted();
+      node.logic().attempt(attempt);
     }
-    Prefetch.keep(touched);
-    batch.forEach(Attempt::start);
   }
 
   private void sendAnswered() {
-    List<Answered> batch = answered;
-    answered = new ArrayList<>();
+    Answers batch = answered;
+    answered = new Answers(Math.max(FIRST_ANSWERS, batch.size + batch.size / 4));
     ioThread.execute(() -> deliver(batch));
   }
 
-  private void deliver(List<Answered> batch) {
+  private void deliver(Answers batch) {
     long now = clock.nanos();
     // In a short loop of its own, so that the cache misses on the other thread's answers overlap.
-    for (Answered each : batch) {
-      limiter.leave(each.attempt().workspace, each.attempt().weight, each.answer());
+    for (int i = 0; i < batch.size; i++) {
+      limiter.leave(batch.attempts[i].workspace, batch.attempts[i].weight, batch.answers[i]);
     }
-    for (Answered each : batch) {
-      each.attempt().deliver(each.answer(), now);
+    for (int i = 0; i < batch.size; i++) {
+      batch.attempts[i].deliver(batch.answers[i], now);
     }
   }
 
-  /** Apart from the attempt, so that its cache lines stay with the I/O thread. */
-  private record Answered(Attempt attempt, Answer answer) {}
+  /** Apart from the attempts, so that their cache lines stay with the I/O thread. */
+  private static final class Answers {
+    Attempt[] attempts;
+    Answer[] answers;
+    int size;
 
-  private final class Attempt implements Consumer<Answer> {
-    final Request request;
-    final Position position;
+    Answers(int capacity) {
+      attempts = new Attempt[capacity];
+      answers = new Answer[capacity];
+    }
+
+    void add(Attempt attempt, Answer answer) {
+      if (size == attempts.length) {
+        attempts = Arrays.copyOf(attempts, 2 * size);
+        answers = Arrays.copyOf(answers, 2 * size);
+      }
+      attempts[size] = attempt;
+      answers[size++] = answer;
+    }
+  }
+
+  private final class Attempt extends RangeCall {
     final int workspace;
     final int weight;
     final long arrivedNanos;
-    final long timeoutMs;
     final Consumer<Answer> caller;
     boolean delivered;
 
@@ -166,12 +182,10 @@ public final class NodeLink implements LocalNode {
         long arrivedNanos,
         long timeoutMs,
         Consumer<Answer> caller) {
-      this.request = request;
-      this.position = position;
+      super(request, position, arrivedNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMs));
       this.workspace = ConcurrencyLimiter.hashOf(request);
       this.weight = ConcurrencyLimiter.weightOf(request);
       this.arrivedNanos = arrivedNanos;
-      this.timeoutMs = timeoutMs;
       this.caller = caller;
     }
 
@@ -182,25 +196,17 @@ public final class NodeLink implements LocalNode {
             new AssertionError("an attempt got a second answer: " + result));
       }
       delivered = true;
-      observer.answered(request, result, nowNanos - arrivedNanos);
+      observer.answered(request(), result, nowNanos - arrivedNanos);
       caller.accept(result);
     }
 
-    void start() {
-      node.thread().linger().requestStarted();
-      node.logic()
-          .attempt(
-              request, position, arrivedNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMs), this);
-    }
-
     @Override
-    public void accept(Answer result) {
+    public void reply(Answer result) {
       node.thread().linger().requestAnswered();
-
-      if (answered.isEmpty()) {
+      if (answered.size == 0) {
         node.thread().afterTurn(sendAnswered);
       }
-      answered.add(new Answered(this, result));
+      answered.add(this, result);
     }
   }
 }

@@ -1,8 +1,6 @@
 package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Position;
-import io.tallyhall.api.Request;
-import io.tallyhall.api.bytes.Prefetch;
 import java.util.function.Consumer;
 
 /**
@@ -12,7 +10,7 @@ import java.util.function.Consumer;
  */
 public final class Intake {
 
-  private static final int GROUP = 32;
+  private static final int GROUP = 64;
 
   private final ProposalPipeline pipeline;
   private final Consumer<RangeCall> start;
@@ -90,8 +88,8 @@ public final class Intake {
   }
 
   /**
-   * A call's time goes mostly to cache misses, on what another thread decoded and on the filters.
-   * Loading those for a whole group first lets the misses overlap.
+   * A look-up's time goes mostly to cache misses. Loading what a whole group needs first lets them
+   * overlap.
    */
   private void startGroup() {
     int count = grouped;
@@ -100,12 +98,6 @@ public final class Intake {
     pipeline.node().forgetClocks();
     for (int i = 0; i < count; i++) {
       positions[i] = group[i].position();
-      if (group[i].request() instanceof Request.Decide decide && !decide.amounts().isEmpty()) {
-        Prefetch.keep(
-            decide.workspace().charAt(0)
-                + decide.amounts().meter(0).charAt(0)
-                + decide.amounts().value(0));
-      }
     }
     pipeline.node().records().prefetch(positions, count);
     pipeline.ledger().prefetch(positions, count);

@@ -156,9 +156,9 @@ public final class ProposalPipeline {
     promisedBytes += bytes;
   }
 
-  /** Whether a call started now would go into the next entry. */
+  /** Whether a call started now would go into one of the next two entries. */
   boolean hasRoom() {
-    return queued.size() < BATCH_STEPS;
+    return queued.size() < 2 * BATCH_STEPS;
   }
 
   void whenRoomReturns(Runnable listener) {

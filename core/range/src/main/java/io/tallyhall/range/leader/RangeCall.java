@@ -4,6 +4,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.storage.KeyRecords;
 import java.util.function.Consumer;
 
@@ -52,25 +53,46 @@ public abstract class RangeCall {
     return filesRuledOut;
   }
 
+  /** Takes the result of any earlier probe of this position in the same store. */
+  public final void setFilesRuledOut(long probeResult) {
+    filesRuledOut = probeResult;
+  }
+
   /**
    * Probes the record files' filters for those calls that probably bring a new key. Any thread may,
    * before it hands the calls over to that store's node.
    */
-  public static void probeFiles(RangeCall[] calls, int count, KeyRecords records) {
-    Position[] positions = new Position[count];
+  public static void probeFiles(RangeCall[] calls, KeyRecords records) {
+    Position[] positions = new Position[calls.length];
     int keys = 0;
-    for (int i = 0; i < count; i++) {
-      if (calls[i].takesBudget()) {
-        positions[keys++] = calls[i].position;
+    for (RangeCall call : calls) {
+      if (call.takesBudget()) {
+        positions[keys++] = call.position;
       }
     }
     long[] results = new long[keys];
     records.probeFiles(positions, keys, results);
-    for (int i = 0, key = 0; key < keys; i++) {
-      if (calls[i].takesBudget()) {
-        calls[i].filesRuledOut = results[key++];
+    keys = 0;
+    for (RangeCall call : calls) {
+      if (call.takesBudget()) {
+        call.setFilesRuledOut(results[keys++]);
       }
     }
+  }
+
+  /** Loads calls that another thread has made into the cache, with the misses overlapping. */
+  public static void prefetch(RangeCall[] calls) {
+    long touched = 0;
+    for (RangeCall call : calls) {
+      touched += call.deadlineNanos + call.filesRuledOut;
+    }
+    for (RangeCall call : calls) {
+      touched += call.position.keyLow();
+      if (call.request instanceof Request.Decide decide) {
+        touched += decide.workspace().length() + decide.amounts().size();
+      }
+    }
+    Prefetch.keep(touched);
   }
 
   /** Whether it is a charge, a reserve or a record. */

@@ -5,6 +5,7 @@ import static io.tallyhall.simulation.world.World.MILLI;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.Tuning;
@@ -15,11 +16,14 @@ import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.range.leader.RangeCall;
 import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +38,7 @@ public final class SimulatedProcess implements Workers, Clock {
   private final ConcurrencyLimiter limiter;
   private final long[] laneClearAt = new long[Lane.values().length];
   private final Queue<Runnable> whilePaused = new ArrayDeque<>();
+  private final Map<Position, Long> firstProbes = new HashMap<>();
   private final List<Runnable> onExit = new ArrayList<>();
   private final List<Runnable> onDeath = new ArrayList<>();
   private @Nullable Node node;
@@ -97,8 +102,8 @@ public final class SimulatedProcess implements Workers, Clock {
       return;
     }
     limiter.enter(workspace, weight);
-    node()
-        .attempt(
+    RangeCall call =
+        RangeCall.of(
             request,
             request.position(),
             nanos() + timeoutMs * MILLI,
@@ -106,6 +111,20 @@ public final class SimulatedProcess implements Workers, Clock {
               limiter.leave(workspace, weight, answer);
               caller.accept(answer);
             });
+    probeFiles(call);
+    node().attempt(call);
+  }
+
+  /**
+   * An I/O thread's probe may be of any age by the time of the look-up. So half of the keys use the
+   * probe of their first attempt here, whatever has been filed, merged, imported or lost since.
+   */
+  private void probeFiles(RangeCall call) {
+    node().prepare(new RangeCall[] {call});
+    if ((call.position().keyLow() & 1) == 0) {
+      call.setFilesRuledOut(
+          firstProbes.computeIfAbsent(call.position(), _ -> call.filesRuledOut()));
+    }
   }
 
   /** Gives the decision thread something to do, followed by a turn. */
