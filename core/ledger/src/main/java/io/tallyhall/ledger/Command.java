@@ -23,6 +23,9 @@ public sealed interface Command {
     Position position();
   }
 
+  /** A command about an open hold. If that has run out, it expires instead. */
+  sealed interface OnHold extends OnKey {}
+
   /** A command that needs budget, which a holder may have to fetch or prove absent. */
   sealed interface Spending extends OnKey {
     Spending with(Proof proof);
@@ -62,7 +65,7 @@ public sealed interface Command {
    * @param version1 whether every limit takes only what fits the tightest, and has no overage
    */
   record Commit(Position position, Cost asked, boolean keptOpen, Proof proof, boolean version1)
-      implements Spending {
+      implements Spending, OnHold {
     public Commit(Position position, Cost asked, boolean keptOpen, Proof proof) {
       this(position, asked, keptOpen, proof, false);
     }
@@ -73,12 +76,12 @@ public sealed interface Command {
     }
   }
 
-  record Release(Position position) implements OnKey {}
+  record Release(Position position) implements OnHold {}
 
-  record Extend(Position position, long ttlMs) implements OnKey {}
+  record Extend(Position position, long ttlMs) implements OnHold {}
 
   /** Expires the hold if it is due, and tells how it stands. */
-  record Review(Position position) implements OnKey {}
+  record Review(Position position) implements OnHold {}
 
   /** Closes an unseen key, because its original may still be on its way. */
   record Close(Position position) implements OnKey {}

@@ -14,7 +14,6 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The state of one range, and what each command does to it. */
@@ -201,12 +200,8 @@ public final class Ledger {
     return switch (command) {
       case Command.Admit admit -> admit(admit);
       case Command.Close(Position position) -> close(position);
-      case Command.Commit commit -> onHold(commit, commit.keptOpen(), hold -> commit(hold, commit));
-      case Command.Release release ->
-          onHold(release, false, hold -> giveBack(hold, HoldState.RELEASED));
-      case Command.Extend extend -> onHold(extend, false, hold -> extend(hold, extend.ttlMs()));
       case Command.RecordWork work -> recordWork(work);
-      case Command.Review review -> onHold(review, false, hold -> hold);
+      case Command.OnHold onHold -> applyOnHold(onHold);
     };
   }
 
@@ -217,14 +212,21 @@ public final class Ledger {
     return record(position, new KeyRecord.Voided(timeMs));
   }
 
-  private Outcome onHold(Command.OnKey command, boolean keptOpen, Function<Hold, Outcome> action) {
+  private Outcome applyOnHold(Command.OnHold command) {
     Hold hold = holds.get(command.position());
     if (hold == null) {
       return Outcome.Plain.HOLD_GONE;
     }
-    return hold.expiresAtMs() <= timeMs && !keptOpen
-        ? giveBack(hold, HoldState.EXPIRED)
-        : action.apply(hold);
+    boolean keptOpen = command instanceof Command.Commit commit && commit.keptOpen();
+    if (hold.expiresAtMs() <= timeMs && !keptOpen) {
+      return giveBack(hold, HoldState.EXPIRED);
+    }
+    return switch (command) {
+      case Command.Commit commit -> commit(hold, commit);
+      case Command.Release _ -> giveBack(hold, HoldState.RELEASED);
+      case Command.Extend extend -> extend(hold, extend.ttlMs());
+      case Command.Review _ -> hold;
+    };
   }
 
   private Outcome admit(Command.Admit admit) {

@@ -39,8 +39,6 @@ public final class DecisionThread implements Executor {
   private final Clock clock;
   private final Linger linger;
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
-  private final SpinPolicy spinPolicy =
-      new SpinPolicy(Runtime.getRuntime().availableProcessors(), threads::getCurrentThreadCpuTime);
   private final ManualIoEventLoop sockets = Sockets.manualLoop();
   private final Queue<Runnable> urgent = new MpscUnboundedArrayQueue<>(1_024);
   private final Queue<Batch> batches = new MpscUnboundedArrayQueue<>(1_024);
@@ -48,8 +46,6 @@ public final class DecisionThread implements Executor {
   private final AtomicInteger waitingRequests = new AtomicInteger();
   private final AtomicBoolean asleep = new AtomicBoolean();
   private final Queue<Runnable> handovers = new ArrayDeque<>();
-  private long spunNanos;
-  private long busyNanos;
 
   public DecisionThread(Clock clock, Linger linger) {
     this.clock = clock;
@@ -99,11 +95,9 @@ public final class DecisionThread implements Executor {
     return waitingRequests.get();
   }
 
-  /** From this thread only: its CPU time, apart from spinning. */
+  /** From this thread only: its CPU time. */
   public long busyNanos() {
-    // Spinning is timed by the wall clock, so a thread that lost its core counts too much of it.
-    busyNanos = Math.max(busyNanos, threads.getCurrentThreadCpuTime() - spunNanos);
-    return busyNanos;
+    return threads.getCurrentThreadCpuTime();
   }
 
   Linger linger() {
@@ -114,8 +108,7 @@ public final class DecisionThread implements Executor {
     while (true) {
       long startNanos = clock.nanos();
       runUrgent();
-      int taken = runRequests();
-      waitingRequests.addAndGet(-taken);
+      waitingRequests.addAndGet(-runRequests());
       long dueNanos = turn.getAsLong();
       sockets.runNonBlockingTasks(0);
       while (!handovers.isEmpty()) {
@@ -123,13 +116,9 @@ public final class DecisionThread implements Executor {
       }
       long endNanos = clock.nanos();
       long nextNanos = linger.endTurn(startNanos, endNanos, peers.getAsInt());
-      if (spinPolicy.endTurn(startNanos, endNanos, taken)) {
-        spin(endNanos, nextNanos, Math.min(dueNanos, spinPolicy.endOfWindowNanos()));
-      } else {
-        // Unannounced, so that nobody pays for a wake-up.
-        LockSupport.parkNanos(nextNanos - endNanos);
-        readSockets(dueNanos - clock.nanos());
-      }
+      // Unannounced, so that nobody pays for a wake-up.
+      LockSupport.parkNanos(nextNanos - endNanos);
+      readSockets(dueNanos - clock.nanos());
     }
   }
 
@@ -160,16 +149,6 @@ public final class DecisionThread implements Executor {
       asleep.set(false);
       sockets.runNow();
     }
-  }
-
-  /** Reads the sockets from {@code nextNanos} on, until there is something to do. */
-  private void spin(long fromNanos, long nextNanos, long dueNanos) {
-    long nowNanos = fromNanos;
-    while (nowNanos < nextNanos || (sockets.runNow() == 0 && !hasInput() && nowNanos < dueNanos)) {
-      Thread.onSpinWait();
-      nowNanos = clock.nanos();
-    }
-    spunNanos += nowNanos - fromNanos;
   }
 
   private boolean hasInput() {
