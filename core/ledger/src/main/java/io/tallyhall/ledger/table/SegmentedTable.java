@@ -5,6 +5,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.Prefetch;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -28,6 +29,7 @@ public final class SegmentedTable {
   private static final int SMALL_LOG_BYTES = 2 << 10;
 
   private static final int SPARE_ROWS = 4;
+  private static final int SAMPLED_KEYS = 48;
 
   /** More segments than this do not stay in the cache. */
   private static final int CACHED_SEGMENTS = 2;
@@ -87,7 +89,7 @@ public final class SegmentedTable {
     Objects.checkIndex(value.size(), MAX_VALUE_BYTES + 1);
     int index = segments.floor(key);
     removeFrom(segments.value(index), key);
-    if (!segments.value(index).hasRoomFor(value.size())) {
+    while (!segments.value(index).hasRoomFor(value.size())) {
       makeRoom(index, value.size());
       index = segments.floor(key);
     }
@@ -118,6 +120,9 @@ public final class SegmentedTable {
     }
     int[] at = segments.floors(keys, count);
     long touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += segments.value(at[i]).size();
+    }
     for (int i = 0; i < count; i++) {
       touched += segments.value(at[i]).firstSlot(keys[i]);
     }
@@ -220,24 +225,25 @@ public final class SegmentedTable {
 
   /** Between workspaces if that is near, so {@link #heapBytesWithin} is 0 for a small one. */
   private static Position middleOf(Segment segment) {
-    int[] sorted = segment.entriesByKey();
-    int middle = 0;
-    for (int bytes = 0; bytes < segment.liveBytes() / 2; middle++) {
-      bytes += segment.bytesOf(sorted[middle]);
-    }
-    Position key = segment.key(sorted[middle]);
-    boolean smallWorkspace = segment.key(sorted[middle * 3 / 4]).workspace() != key.workspace();
+    int[] entries = segment.entries();
+    Position[] sample = new Position[Math.min(entries.length, SAMPLED_KEYS)];
+    Arrays.setAll(sample, i -> segment.key(entries[i * entries.length / sample.length]));
+    Arrays.sort(sample);
+    Position key = sample[sample.length / 2];
+    boolean smallWorkspace = sample[sample.length * 3 / 8].workspace() != key.workspace();
     return smallWorkspace ? key.firstOfWorkspace() : key;
   }
 
   /** Replaces a segment by two, of which the second begins at {@code first}. */
   private void divide(int index, Position first, int neededBytes) {
     Segment whole = segments.value(index);
-    int[] entries = whole.entries();
-    int[] lower = Arrays.stream(entries).filter(e -> whole.key(e).compareTo(first) < 0).toArray();
-    int[] upper = Arrays.stream(entries).filter(e -> whole.key(e).compareTo(first) >= 0).toArray();
-    segments.set(index, copyOf(whole, lower, neededBytes));
-    segments.insert(index + 1, first, copyOf(whole, upper, neededBytes));
+    IntArrayList lower = new IntArrayList(whole.size());
+    IntArrayList upper = new IntArrayList(whole.size());
+    for (int entry : whole.entries()) {
+      (whole.key(entry).compareTo(first) < 0 ? lower : upper).add(entry);
+    }
+    segments.set(index, copyOf(whole, lower.toIntArray(), neededBytes));
+    segments.insert(index + 1, first, copyOf(whole, upper.toIntArray(), neededBytes));
   }
 
   /** With room for half as much again, and at least for one entry of {@code neededBytes}. */
