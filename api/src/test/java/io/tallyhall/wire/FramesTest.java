@@ -299,6 +299,39 @@ class FramesTest {
     assertThat(refused).isBetween(1_000, 39_000);
   }
 
+  @Test
+  void neighboursInAFrameKeepTheirOwnWorkspacesAndMeters() {
+    List<String> workspaces =
+        List.of(
+            "shop",
+            "shop",
+            "shoq",
+            "sho",
+            "shop2",
+            "sh\u00f6p",
+            "sh\u00f6p",
+            "w".repeat(200),
+            "w".repeat(200));
+    List<Map<String, Long>> amounts =
+        List.of(
+            Map.of("a", 1L),
+            Map.of("a", 2L),
+            Map.of("ab", 3L),
+            Map.of("a", 4L, "b", 5L),
+            Map.of("a", 6L, "b", 7L),
+            Map.of("a", 8L, "c", 9L),
+            Map.of("b", 1L, "c", 2L));
+    List<Request> requests = new ArrayList<>();
+    for (int i = 0; i < workspaces.size() * amounts.size(); i++) {
+      requests.add(
+          Request.Decide.charge(
+              workspaces.get(i % workspaces.size()),
+              "k" + i,
+              Amounts.of(amounts.get(i % amounts.size()))));
+    }
+    assertThat(read(requestBodies(requests)).values()).containsExactlyElementsOf(requests);
+  }
+
   /** Frame bodies written by release 0.1.0, one to a line. */
   private static List<byte[]> recorded(String kind) throws IOException {
     try (InputStream file = FramesTest.class.getResourceAsStream("/protocol-1.txt")) {
