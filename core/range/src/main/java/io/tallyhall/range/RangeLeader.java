@@ -75,7 +75,7 @@ final class RangeLeader implements LedRange {
     Ledger ledger = pipeline.ledger();
     switch (call.request()) {
       case Request.Decide check when check.op() == Op.CHECK -> homeCalls.check(call, check);
-      case Request.Decide _ -> keyCalls.accept(call);
+      case Request.Decide decide -> keyCalls.accept(call, decide);
       case Request.ReadUsage usage -> homeCalls.usage(call, usage);
       case Request.PutLimit _, Request.DeleteLimit _, Request.Grant _ ->
           homeCalls.change(call, (Request.OnWorkspace) call.request());

@@ -26,8 +26,6 @@ import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeCall;
 import io.tallyhall.storage.KeyRecords;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt on one key: look it up, then replay its record or log a command. */
@@ -36,26 +34,15 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
 
   private final KeyCalls keys;
   private final Request.Decide request;
-  private List<RangeCall> duplicates = List.of();
+
   private @Nullable Command command;
   private @Nullable ParkedRequest parked;
   private boolean tooOld;
 
-  KeyAttempt(KeyCalls keys, RangeCall call) {
+  KeyAttempt(KeyCalls keys, RangeCall call, Request.Decide request) {
     super(keys.pipeline, call, true);
     this.keys = keys;
-    this.request = (Request.Decide) call.request();
-  }
-
-  boolean keepWaiting(RangeCall duplicate, int max) {
-    if (duplicates.isEmpty()) {
-      duplicates = new ArrayList<>(2);
-    }
-    return duplicates.size() < max && duplicates.add(duplicate);
-  }
-
-  boolean isCommit() {
-    return request.op() == Op.COMMIT;
+    this.request = request;
   }
 
   void lookUp() {
@@ -314,7 +301,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   }
 
   private void release() {
-    keys.release(call.position(), duplicates);
+    keys.release(call.position());
   }
 
   private @Nullable Account account() {

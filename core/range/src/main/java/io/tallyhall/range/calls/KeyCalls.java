@@ -1,11 +1,15 @@
 package io.tallyhall.range.calls;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeCall;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -18,8 +22,13 @@ public final class KeyCalls {
   final ProposalPipeline pipeline;
   final Escrow escrow;
 
-  /** By 64 bits of position: two keys that share them would merely take turns. */
-  private final Long2ObjectOpenHashMap<KeyAttempt> inFlight = new NeverShrinkingMap();
+  /**
+   * The call of each attempt in flight, by 64 bits of position: two keys that share them would
+   * merely take turns.
+   */
+  private final Long2IntOpenHashMap inFlight = new NeverShrinkingMap();
+
+  private final Long2ObjectOpenHashMap<List<RangeCall>> duplicates = new Long2ObjectOpenHashMap<>();
 
   private Answer.Allowed lastCharged = new Answer.Allowed(0, null, false);
 
@@ -28,21 +37,31 @@ public final class KeyCalls {
     this.escrow = escrow;
   }
 
-  public void accept(RangeCall call) {
-    KeyAttempt attempt = new KeyAttempt(this, call);
-    KeyAttempt earlier = inFlight.putIfAbsent(call.position().keyLow(), attempt);
-    if (earlier == null) {
-      attempt.lookUp();
-    } else if (!earlier.keepWaiting(call, MAX_DUPLICATES)) {
-      pipeline.refuseAsBusy(call, "busy: too many copies of this key are waiting");
+  public void accept(RangeCall call, Request.Decide request) {
+    long key = call.position().keyLow();
+    if (inFlight.containsKey(key)) {
+      keepWaiting(key, call);
+    } else {
+      inFlight.put(key, request.op().ordinal());
+      new KeyAttempt(this, call, request).lookUp();
+    }
+  }
+
+  private void keepWaiting(long key, RangeCall duplicate) {
+    List<RangeCall> waiting = duplicates.computeIfAbsent(key, _ -> new ArrayList<>(2));
+    if (waiting.size() < MAX_DUPLICATES) {
+      waiting.add(duplicate);
+    } else {
+      pipeline.refuseAsBusy(duplicate, "busy: too many copies of this key are waiting");
     }
   }
 
   /** Lets the copies that waited for an attempt start over, now that its outcome can be found. */
-  void release(Position position, List<RangeCall> duplicates) {
+  void release(Position position) {
     inFlight.remove(position.keyLow());
-    for (int i = 0; i < duplicates.size(); i++) {
-      pipeline.node().redispatch(duplicates.get(i));
+    List<RangeCall> waiting = duplicates.isEmpty() ? null : duplicates.remove(position.keyLow());
+    if (waiting != null) {
+      waiting.forEach(pipeline.node()::redispatch);
     }
   }
 
@@ -55,13 +74,12 @@ public final class KeyCalls {
   }
 
   public boolean isCommitting(Position position) {
-    KeyAttempt attempt = inFlight.get(position.keyLow());
-    return attempt != null && attempt.isCommit();
+    return inFlight.getOrDefault(position.keyLow(), -1) == Op.COMMIT.ordinal();
   }
 
   /** It fills and empties with every entry. The pipeline and the parked requests bound its size. */
   @SuppressWarnings("serial")
-  private static final class NeverShrinkingMap extends Long2ObjectOpenHashMap<KeyAttempt> {
+  private static final class NeverShrinkingMap extends Long2IntOpenHashMap {
     @Override
     protected void rehash(int slots) {
       if (slots > n) {

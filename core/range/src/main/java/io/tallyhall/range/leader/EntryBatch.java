@@ -3,6 +3,7 @@ package io.tallyhall.range.leader;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.CommandCodec;
 import io.tallyhall.ledger.Ledger;
@@ -59,11 +60,21 @@ public final class EntryBatch {
     ledger.advanceTo(stampMs);
     for (int i = 0; i < size; i++) {
       if (i % GROUP == 0) {
-        ledger.prefetch(commands, i, Math.min(i + GROUP, size));
+        prefetch(ledger, i, Math.min(i + GROUP, size));
       }
       Command command = commands[i];
       steps[i].applied(command == null ? Outcome.Plain.DONE : ledger.apply(command));
     }
+  }
+
+  /** The steps and their calls have left the cache while the entry was being replicated. */
+  private void prefetch(Ledger ledger, int from, int to) {
+    long touched = 0;
+    for (int i = from; i < to; i++) {
+      touched += steps[i] instanceof CallStep step ? step.call.position().keyLow() : 0;
+    }
+    Prefetch.keep(touched);
+    ledger.prefetch(commands, from, to);
   }
 
   void abandon() {

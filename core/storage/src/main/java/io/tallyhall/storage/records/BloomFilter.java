@@ -23,7 +23,7 @@ final class BloomFilter {
   private static final int BITS_PER_WORD_CHOICE = 6;
   private static final int LARGE_FILE_BITS = 17;
   private static final int SMALL_FILE_BITS = 24;
-  private static final long SMALL_FILE_RECORDS = 4 << 20;
+  private static final long SMALL_FILE_RECORDS = 2 << 20;
   private static final long COLLECTED_BYTES = 16 << 10;
 
   private final @Nullable Arena owner;
@@ -44,11 +44,7 @@ final class BloomFilter {
   }
 
   void addAll(long[] hashes, int count) {
-    long touched = 0;
-    for (int i = 0; i < count; i++) {
-      touched += word(lineOf(hashes[i]));
-    }
-    Prefetch.keep(touched);
+    prefetch(hashes, count);
     for (int i = 0; i < count; i++) {
       long line = lineOf(hashes[i]);
       long choices = Row.mix(hashes[i]);
@@ -59,8 +55,9 @@ final class BloomFilter {
     }
   }
 
-  /** One bit for each of at most 64 keys. The first pass has no branches, so its misses overlap. */
+  /** One bit for each of at most 64 keys. */
   long mayHold(long[] hashes, int count) {
+    prefetch(hashes, count);
     long passed = 0;
     for (int i = 0; i < count; i++) {
       passed |= firstBits(hashes[i]) << i;
@@ -110,6 +107,15 @@ final class BloomFilter {
     if (owner != null) {
       owner.close();
     }
+  }
+
+  /** The shorter the loop, the more of its cache misses overlap. */
+  private void prefetch(long[] hashes, int count) {
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += word(lineOf(hashes[i]));
+    }
+    Prefetch.keep(touched);
   }
 
   private long word(long offset) {

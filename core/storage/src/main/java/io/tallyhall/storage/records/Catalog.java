@@ -36,6 +36,7 @@ final class Catalog implements StoreCheck {
   private BloomFilter[] filters = new BloomFilter[0];
   private long[] fileMarks = new long[0];
   private long newestFileMark;
+  private long newestRecordMs;
   private volatile FileFilters published = new FileFilters(filters, KeyRecords.NOTHING_RULED_OUT);
   private List<LostRecords> losses;
   private List<Runnable> awaitingSave = new ArrayList<>();
@@ -144,6 +145,10 @@ final class Catalog implements StoreCheck {
 
   long newestFileMark() {
     return newestFileMark;
+  }
+
+  long newestRecordMs() {
+    return newestRecordMs;
   }
 
   /** The only method for other threads. */
@@ -356,6 +361,7 @@ final class Catalog implements StoreCheck {
     filters = files.stream().map(file -> file.filter).toArray(BloomFilter[]::new);
     fileMarks = files.stream().mapToLong(file -> file.mark).toArray();
     newestFileMark = Arrays.stream(fileMarks).max().orElse(0);
+    newestRecordMs = files.stream().mapToLong(file -> file.summary.newestMs()).max().orElse(0);
     published = new FileFilters(filters, mark + 1);
     memoryBytes = files.stream().mapToLong(file -> file.summary.memoryBytes()).sum();
   }

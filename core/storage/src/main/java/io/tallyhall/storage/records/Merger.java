@@ -21,7 +21,7 @@ final class Merger {
   /**
    * In a window still being written, a record is rewritten only to join a file this much larger.
    */
-  private static final double OPEN_GROWTH = 14.4;
+  private static final double OPEN_GROWTH = 7.2;
 
   /** A past window is worth more rewriting, since each of its filters is probed for a day. */
   private static final double PAST_GROWTH = 1.05;

@@ -48,18 +48,18 @@ final class RecordFinder {
       long ruledOut,
       KeyRecords.@Nullable Stored recent,
       KeyRecords.Lookup lookup) {
-    List<RecordFile> candidates =
-        ruledOut > catalog.newestFileMark() ? null : candidates(position, hash, ruledOut);
-    if (candidates == null) {
+    if (ruledOut > catalog.newestFileMark()) {
       answer(recent, lookup);
       return;
     }
-    KeyRecords.Stored known = recent != null ? recent : kept.find(position, hash);
-    if (known != null) {
-      candidates.removeIf(
-          file -> file.summary.newestMs() - known.endedAtMs() < KeyRecords.MIN_REUSE_MS);
-    }
-    if (candidates.isEmpty()) {
+    // A key that passed a probe is mostly a resend, whose record is still in memory.
+    boolean mayBeResend = recent == null && ruledOut == KeyRecords.NOTHING_RULED_OUT;
+    KeyRecords.Stored known = mayBeResend ? kept.find(position, hash) : recent;
+    List<RecordFile> candidates =
+        known != null && !mayBeReplaced(known, catalog.newestRecordMs())
+            ? null
+            : candidates(position, hash, ruledOut, known);
+    if (candidates == null) {
       answer(known, lookup);
     } else if (waitingReads == MAX_WAITING_READS) {
       lookup.unavailable();
@@ -68,7 +68,8 @@ final class RecordFinder {
     }
   }
 
-  private @Nullable List<RecordFile> candidates(Position position, long hash, long ruledOut) {
+  private @Nullable List<RecordFile> candidates(
+      Position position, long hash, long ruledOut, KeyRecords.@Nullable Stored known) {
     BloomFilter[] filters = catalog.filters();
     long[] marks = catalog.fileMarks();
     List<RecordFile> candidates = null;
@@ -80,14 +81,20 @@ final class RecordFinder {
       }
       for (; possible != 0; possible &= possible - 1) {
         int i = base + Long.numberOfTrailingZeros(possible);
+        FileSummary file = catalog.files().get(i).summary;
         if (filters[i].mayHold(hash)
-            && catalog.files().get(i).summary.bounds().contains(position)) {
+            && file.bounds().contains(position)
+            && (known == null || mayBeReplaced(known, file.newestMs()))) {
           candidates = candidates == null ? new ArrayList<>(2) : candidates;
           candidates.add(catalog.files().get(i));
         }
       }
     }
     return candidates;
+  }
+
+  private static boolean mayBeReplaced(KeyRecords.Stored known, long newestMs) {
+    return newestMs - known.endedAtMs() >= KeyRecords.MIN_REUSE_MS;
   }
 
   /** Waking a thread costs more than a cached read, so reads gather while a job is under way. */
