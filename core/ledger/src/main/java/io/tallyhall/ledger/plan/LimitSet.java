@@ -76,7 +76,7 @@ public final class LimitSet {
   }
 
   public int meterCount() {
-    return meters.length;
+    return index.meters.length;
   }
 
   /** The meter's index; for a new meter, the index that it will get. */
