@@ -175,7 +175,7 @@ public final class Ledger {
     return account.hasPeriods(limits, nowMs) && Headroom.isFree(account, limits, cost, nowMs);
   }
 
-  /** Keeps what lies before the first child. No hold or record is visited. */
+  /** Keeps what lies before the first child. Only the holds next to a cut are visited. */
   public List<Ledger> split(List<Bounds> children) {
     List<Ledger> made = new ArrayList<>();
     for (Bounds child : children.reversed()) {

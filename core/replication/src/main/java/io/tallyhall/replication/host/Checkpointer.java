@@ -26,7 +26,7 @@ public final class Checkpointer {
 
   /**
    * A log that grows faster is left to grow several times longer: after each checkpoint every
-   * account and page of holds in use is copied, however little has been logged.
+   * account in use is copied, however little has been logged.
    */
   private static final long FAST_BYTES_PER_MILLI = 6_000;
 
