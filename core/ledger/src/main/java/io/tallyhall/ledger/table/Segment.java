@@ -152,7 +152,7 @@ final class Segment {
     while (slots[slot] != 0) {
       slot = (slot + 1) & slotMask;
     }
-    slots[slot] = (entry + VALUE_AT) / ALIGNMENT << TAG_BITS | tag;
+    slots[slot] = (((entry + VALUE_AT) / ALIGNMENT) << TAG_BITS) | tag;
 
     end += entryBytes(length);
     liveBytes += entryBytes(length);
