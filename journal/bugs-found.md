@@ -138,3 +138,20 @@ Each came up once or twice in 100,000 seeds, and neither gave a wrong answer.
   applicants, and no test had a dead seed. It now follows the number of founders, and a seed's time starts when it is asked.
 - Seed 32023371 at `8d54a19`. A node that had not joined yet refused to start on a damaged log, and blamed its identity files.
   It has no replica to lose, so it now starts.
+
+## A node that asked itself for the directory
+
+Seeds 34030734 and 34154828 at `de7e48c`. A node had led the directory, and had since lost that replica and all others. Its last
+descriptor still named it as the leader, and a node always counts itself as reachable, so it sent every report to itself.
+
+The directory's reminders had hidden this, but they reach only the nodes that it lists. One of these two was replaced before it
+had registered, and the other came back from an old disk under a replaced identity. Now a node never picks itself, and a seed that
+is asked for addresses also says where the directory is.
+
+## A damaged voter with the best log, beside a lost node
+
+Seeds 34113613 and 34141553 at `de7e48c`. Of five replicas one was lost, one damaged, and three sound but restarted. The three
+waited for the damaged one's longer log. It waited for the lost node, and refused `vouch`.
+
+That refusal was reasoned and tested with three replicas, where a lost and a damaged one are a majority. A damaged replica now accepts
+`vouch` while sound voters that answer are a majority without it.

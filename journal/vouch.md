@@ -28,7 +28,7 @@ A damaged disk cannot list the groups that it has forgotten.
 |---|---|
 | A longer timer | Any outage can be longer. |
 | One mark, cleared when the directory lists no range that the node lacks | The directory lags behind splits, and may be what is down. |
-| **Every group counts as damaged until its replica here has recovered** | The mark never leaves the folder, so an empty replica made there years later cannot be vouched for. |
+| **Every group counts as damaged until its replica here has recovered** | The mark never leaves the folder, so an empty replica made there years later can be vouched for only beside a sound majority. |
 
 The last needs one log record for each repair, and a list in the checkpoint. Its cost falls only on a
 node that was once damaged, has missed a split, and has then lost a peer for good.

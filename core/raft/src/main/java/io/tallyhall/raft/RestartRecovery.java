@@ -116,7 +116,8 @@ final class RestartRecovery {
       return;
     }
     learnSettled(log.settledMembership());
-    if (unheard().isEmpty()) {
+    if (unheard().isEmpty()
+        && (givenUp.isEmpty() || !damaged || hasSoundMajorityWithout(givenUp))) {
       conclude();
     }
     if (phase == Phase.BEHIND && !log.last().isBefore(bestLog)) {
@@ -131,6 +132,9 @@ final class RestartRecovery {
   }
 
   VouchOutcome giveUpOn(Collection<Long> gone) {
+    if (isDamaged() && !hasSoundMajorityWithout(gone)) {
+      return VouchOutcome.DAMAGED;
+    }
     RecoveryWait wait = waitingFor();
     List<Long> awaited = wait == null ? List.of() : wait.nodes();
     if (Collections.disjoint(awaited, gone)) {
@@ -210,6 +214,21 @@ final class RestartRecovery {
     recoveringRuns.clear();
     reports.clear();
     givenUp.clear();
+  }
+
+  /** Such a majority knows of every vote and committed entry that a damaged disk has lost. */
+  private boolean hasSoundMajorityWithout(Collection<Long> gone) {
+    return memberships()
+        .map(Membership::voters)
+        .allMatch(
+            voters ->
+                2 * voters.stream().filter(node -> !gone.contains(node) && isSound(node)).count()
+                    > voters.size());
+  }
+
+  private boolean isSound(long node) {
+    Report report = reports.get(node);
+    return report != null && !report.damaged();
   }
 
   private void learnSettled(Membership settled) {

@@ -11,7 +11,7 @@ public enum VouchOutcome {
   PEER_ANSWERS,
   /** The voters that remain are no majority. */
   NO_MAJORITY,
-  /** Its disk was found damaged, and it has not recovered since. */
+  /** Its disk was found damaged, and no majority of sound voters makes up for that. */
   DAMAGED,
   /** It is not one of two committed voters. */
   NOT_A_PAIR,

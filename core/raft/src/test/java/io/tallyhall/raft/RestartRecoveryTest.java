@@ -121,6 +121,45 @@ class RestartRecoveryTest {
   }
 
   @Test
+  void aDamagedVoterWithTheBestLogGivesUpOnALostOneBesideASoundMajority() {
+    TestGroup five = withALostLeaderAndTheBestLogDamaged();
+    assertWaits(five, 3, Reason.BETTER_LOG, 2L);
+
+    giveUp(five, 2, VouchOutcome.ACCEPTED, 1L);
+
+    five.commit(five.awaitLeader().id, "after");
+    assertThat(five.node(2).applied).contains("acknowledged", "after");
+  }
+
+  @Test
+  void aDamagedVoterStopsGivingUpOnceTheSoundOnesAreNoMajority() {
+    TestGroup five = withALostLeaderAndTheBestLogDamaged();
+    giveUp(five, 2, VouchOutcome.ACCEPTED, 1L);
+    five.node(3).restartFromDamagedDisk();
+    five.run(5_000);
+
+    assertThat(five.leader()).isEmpty();
+    giveUp(five, 2, VouchOutcome.DAMAGED, 1L);
+  }
+
+  private static TestGroup withALostLeaderAndTheBestLogDamaged() {
+    var five = new TestGroup(5);
+    five.commit(1, "acknowledged");
+    five.blocked = envelope -> envelope.message() instanceof Append && envelope.to() != 2;
+    five.node(1).propose("on 1 and 2");
+    five.run(10);
+    five.node(1).crash();
+    five.blocked = _ -> false;
+    five.node(2).restartBesideDamage();
+    List.of(3, 4, 5).forEach(id -> five.node(id).restartFrom(five.node(id).disk));
+    five.run(1_000);
+    List.of(3, 4, 5).forEach(id -> giveUp(five, id, VouchOutcome.ACCEPTED, 1L));
+    five.run(5_000);
+    assertThat(five.leader()).isEmpty();
+    return five;
+  }
+
+  @Test
   void givingUpVoidsTheAnswersGivenWhileTheLostNodeLived() {
     var five = new TestGroup(5);
     five.node(1).crash();

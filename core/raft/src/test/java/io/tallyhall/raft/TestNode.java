@@ -89,6 +89,15 @@ final class TestNode implements RaftHost {
     open(RaftStart.empty(Vote.NONE, Membership.NONE).onDamagedDisk());
   }
 
+  /** The damage was to other files, and has left this group's log whole. */
+  void restartBesideDamage() {
+    crash();
+    up = true;
+    applied.clear();
+    digest = disk.read().digest();
+    open(disk.read().start().onDamagedDisk());
+  }
+
   long propose(String command) {
     long index = raft().propose(Entry.FIRST_HOST_KIND, command.getBytes(StandardCharsets.UTF_8));
     turn();

@@ -222,10 +222,9 @@ public final class DirectoryClient {
   private long nextHop() {
     RandomGenerator random = environment.random();
     RangeDescriptor directory = routes.get(ReplicaHost.DIRECTORY);
-    long node = directory == null ? Peers.NOBODY : directory.contact(book, random);
-    boolean promising = book.isReachable(node) && node != book.selfId();
+    long node = directory == null ? Peers.NOBODY : directory.contactElsewhere(book, random);
     List<Long> peers = List.copyOf(replicas.peers());
-    return promising || isRelay() || peers.isEmpty() || random.nextBoolean()
+    return book.isReachable(node) || isRelay() || peers.isEmpty() || random.nextBoolean()
         ? node
         : peers.get(random.nextInt(peers.size()));
   }

@@ -6,6 +6,7 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.ReplicaHost;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -140,9 +141,16 @@ public final class HealthCheck {
     String text =
         "%1$s, which %2$s has to hear from: start %1$s or, if lost for good, vouch for %2$s";
     return stuck.stream()
-        .filter(each -> !each.stuck().damaged() && !downAmong(each.stuck().unheard()).isEmpty())
-        .findFirst()
+        .filter(each -> !downAmong(each.stuck().unheard()).isEmpty())
+        .filter(each -> !each.stuck().damaged() || hasSoundMajority(group))
+        .min(Comparator.comparing(each -> each.stuck().damaged()))
         .map(each -> advise(group, downAmong(each.stuck().unheard()), text, each.node(), false));
+  }
+
+  private boolean hasSoundMajority(RangeDescriptor group) {
+    List<Long> voters = group.voters();
+    int damaged = nodesOf(stuckAmong(group, voters), StuckReplica::damaged).size();
+    return 2 * (downAmong(voters).size() + damaged) < voters.size();
   }
 
   private AdminReply.Wait explainPair(RangeDescriptor group, List<Long> down) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,9 +67,17 @@ public final class AddressDiscovery {
     this.seeds = seeds;
     this.startedMillis = timers.nowMillis();
     this.nextSearchMillis = startedMillis + EAGER_GAP_MILLIS;
-    rpc.serveGuests(
-        WHO_IS,
-        (_, asked, reply) -> reply.accept(new RangePage(List.of(), book.members(asked.ids()))));
+    rpc.serveGuests(WHO_IS, (_, asked, reply) -> reply.accept(whoIs(asked)));
+  }
+
+  /** Also says where the directory is, since all the replicas that the asker knows may be gone. */
+  private RangePage whoIs(Ids asked) {
+    RangePage known = routes.pageOf(ReplicaHost.DIRECTORY);
+    return new RangePage(
+        known.ranges(),
+        Stream.concat(known.members().stream(), book.members(asked.ids()).stream())
+            .distinct()
+            .toList());
   }
 
   /** Asks a group's leader about the members that this node has no address for. */
@@ -104,7 +113,8 @@ public final class AddressDiscovery {
     RangeDescriptor directoryGroup = routes.get(ReplicaHost.DIRECTORY);
     wanted.addAll(directoryGroup == null ? List.of() : directoryGroup.voters());
     wanted.removeIf(book::isReachable);
-    if (!wanted.isEmpty()) {
+    boolean knowsNobody = replicas.all().isEmpty() && directory.firstHop() == Peers.NOBODY;
+    if (!wanted.isEmpty() || knowsNobody) {
       search(new Ids(List.copyOf(wanted)));
     }
   }

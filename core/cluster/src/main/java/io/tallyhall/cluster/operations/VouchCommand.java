@@ -1,7 +1,6 @@
 package io.tallyhall.cluster.operations;
 
 import io.tallyhall.cluster.admin.AdminReply;
-import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
@@ -12,8 +11,6 @@ import io.tallyhall.cluster.operations.VouchService.Scope;
 import io.tallyhall.cluster.operations.VouchService.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /**
@@ -72,7 +69,6 @@ public final class VouchCommand {
 
   private void probe(Prepared peers, Scope scope, Consumer<Statement> done) {
     List<Long> silent = new ArrayList<>();
-    Set<Long> damaged = new TreeSet<>();
     book.learn(peers.members());
     AsyncSteps.forAll(
         peers.ids(),
@@ -85,14 +81,10 @@ public final class VouchCommand {
                 answer -> {
                   if (answer == null) {
                     silent.add(id);
-                  } else {
-                    answer.stuck().stream()
-                        .filter(StuckReplica::damaged)
-                        .forEach(stuck -> damaged.add(stuck.group()));
                   }
                   next.run();
                 }),
-        () -> done.accept(new Statement(peers.run(), scope, silent, List.copyOf(damaged))));
+        () -> done.accept(new Statement(peers.run(), scope, silent)));
   }
 
   private void deliver(Member member, Statement statement, VouchReport report, Runnable done) {

@@ -32,11 +32,8 @@ public final class VouchService {
   /** The other members of the replicas in scope, and where to reach those that are known. */
   record Prepared(long run, List<Long> ids, List<Member> members) {}
 
-  /**
-   * @param silent the peers that did not answer the node that the operator called
-   * @param damagedElsewhere ranges of which one that did answer has a damaged replica
-   */
-  record Statement(long run, Scope scope, List<Long> silent, List<Long> damagedElsewhere) {}
+  /** {@code silent} has the peers that did not answer the node that the operator called. */
+  record Statement(long run, Scope scope, List<Long> silent) {}
 
   /** {@code detail} says what changed, or else why the replica refused. */
   record Result(long range, boolean changed, String detail) {}
@@ -135,8 +132,6 @@ public final class VouchService {
       return VouchOutcome.NOT_A_PAIR;
     } else if (!otherVoters(view).allMatch(statement.silent()::contains)) {
       return VouchOutcome.PEER_ANSWERS;
-    } else if (statement.damagedElsewhere().contains(view.group())) {
-      return VouchOutcome.LEARNER_IN_DOUBT;
     } else if (listed != null
         && listed.generation() > view.generation()
         && !listed.voters().equals(view.voters())) {

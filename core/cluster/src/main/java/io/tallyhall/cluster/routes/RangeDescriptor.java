@@ -53,11 +53,21 @@ public record RangeDescriptor(
 
   /** The leader if it seems to answer; otherwise any voter, which may know better. */
   public long contact(AddressBook book, RandomGenerator random) {
-    if (leader != Peers.NOBODY && book.isReachable(leader)) {
+    return contactAmong(voters, book, random);
+  }
+
+  /** The same, but never this node, which an old descriptor may still name. May be nobody. */
+  public long contactElsewhere(AddressBook book, RandomGenerator random) {
+    List<Long> others = voters.stream().filter(voter -> voter != book.selfId()).toList();
+    return others.isEmpty() ? Peers.NOBODY : contactAmong(others, book, random);
+  }
+
+  private long contactAmong(List<Long> nodes, AddressBook book, RandomGenerator random) {
+    if (nodes.contains(leader) && book.isReachable(leader)) {
       return leader;
     }
-    List<Long> reachable = voters.stream().filter(book::isReachable).toList();
-    List<Long> choices = reachable.isEmpty() ? voters : reachable;
+    List<Long> reachable = nodes.stream().filter(book::isReachable).toList();
+    List<Long> choices = reachable.isEmpty() ? nodes : reachable;
     return choices.get(random.nextInt(choices.size()));
   }
 }

@@ -66,6 +66,20 @@ class DiagnosisTest {
     assertThat(health.unavailable()).singleElement().matches(wait -> wait.vouch() == null);
   }
 
+  @Test
+  void aDamagedVoterIsAdvisedOnlyBesideASoundMajority() {
+    List<Long> voters = List.of(1L, 2L, 3L, 4L, 5L);
+    up(2, stuck(ReplicaView.Wait.PEERS, true, 1L));
+    List.of(3, 4, 5).forEach(node -> up(node, stuck(ReplicaView.Wait.BEST_LOG, false, 2L)));
+
+    assertThat(health(voters, List.of()).unavailable())
+        .map(Wait::vouch)
+        .containsExactly(new Advice("n2", false));
+
+    up(3, stuck(ReplicaView.Wait.PEERS, true, 1L));
+    assertThat(health(voters, List.of()).unavailable()).allMatch(wait -> wait.vouch() == null);
+  }
+
   private static StuckReplica stuck(ReplicaView.Wait wait, boolean damaged, Long... unheard) {
     return new StuckReplica(RANGE, wait, List.of(unheard), damaged, null);
   }

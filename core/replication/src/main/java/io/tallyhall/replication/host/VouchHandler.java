@@ -8,7 +8,7 @@ import io.tallyhall.replication.local.ReplicaRegistry;
 import java.util.Collection;
 import java.util.function.Consumer;
 
-/** Passes a {@code vouch} command to one replica, unless that replica's disk was damaged. */
+/** Passes a {@code vouch} command to one replica. */
 public final class VouchHandler {
   private final HostContext host;
   private final ReplicaRegistry replicas;
@@ -20,10 +20,10 @@ public final class VouchHandler {
 
   public VouchOutcome giveUpOn(long group, Collection<Long> gone) {
     LocalReplica replica = replicas.get(group);
-    if (replicas.damage().affects(group)) {
-      return VouchOutcome.DAMAGED;
+    if (replica != null) {
+      return replica.drive().giveUpOn(gone);
     }
-    return replica == null ? VouchOutcome.NOT_WAITING : replica.drive().giveUpOn(gone);
+    return replicas.damage().affects(group) ? VouchOutcome.DAMAGED : VouchOutcome.NOT_WAITING;
   }
 
   public void goOnAlone(long group, Consumer<VouchOutcome> done) {
