@@ -23,6 +23,7 @@ class StaleDirectoryRouteTest {
     remove(cluster, former);
     List.of("node-1", "node-2").forEach(name -> former.disk.takeFrom(whileLeading, name));
     former.start();
+    cluster.run(1_000);
 
     assertFindsTheDirectory(cluster, former);
   }
@@ -43,6 +44,7 @@ class StaleDirectoryRouteTest {
     }
     away.disk = oldCopy;
     away.start();
+    cluster.run(30_000);
 
     assertFindsTheDirectory(cluster, away);
   }
@@ -53,7 +55,6 @@ class StaleDirectoryRouteTest {
   }
 
   private static void assertFindsTheDirectory(TestCluster cluster, TestNode node) {
-    cluster.run(30_000);
     var health = cluster.admin(node, new AdminRequest.ReadStatus(), AdminReply.Health.class);
     assertThat(health.stale()).isFalse();
   }

@@ -27,7 +27,7 @@ final class CallCheck {
       if (answer != null
           && !(answer instanceof Answer.Retry)
           && key.attempts.stream()
-              .noneMatch(attempt -> !attempt.equals(call) && repeats(answer, call, attempt))) {
+              .noneMatch(attempt -> repeats(answer, call, attempt) && !calls.contains(attempt))) {
         throw new Violation("router", "no node gave this answer\n  " + call);
       }
       inDoubt |=

@@ -65,6 +65,19 @@ class HistoryTest {
   }
 
   @Test
+  void catchesTwoCallsWithAnAnswerThatNoNodeGave() {
+    Answer.Allowed invented = new Answer.Allowed(allowed().decidedAtMs(), null, true);
+    answer(charge("a", 1), new Answer.Retry(Status.UNKNOWN, "", 0, null));
+    for (int i = 0; i < 2; i++) {
+      Exchange call = new Exchange(charge("a", 1), ++nowMs * 1_000_000);
+      call.finish(invented, ++nowMs * 1_000_000);
+      history.addCall(call);
+      history.addIfJoined(call);
+    }
+    assertBroken("router");
+  }
+
+  @Test
   void catchesALostDecision() {
     answer(charge("a", 1), allowed());
     answer(Request.Decide.lookup("w", "a"), NOT_FOUND);
