@@ -43,6 +43,11 @@ public final class ClusterCommands {
             default -> "unavailable in part";
           });
       out.printf("nodes:      %s of %s up%n", health.path("nodes_up"), health.path("nodes"));
+      for (JsonNode slow : health.path("slow")) {
+        out.printf(
+            "slow:       %s (%s), which hands over its leadership%n",
+            slow.path("node").asText(), slow.path("cause").asText());
+      }
       out.printf(
           "ranges:     %s and the directory (%s unavailable, %s short of replicas, %s moving)%n",
           health.path("ranges"),

@@ -4,6 +4,7 @@ import io.tallyhall.cluster.clock.MajorityClock;
 import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
+import io.tallyhall.cluster.load.ResourceMeter;
 import io.tallyhall.cluster.messaging.RangeMessageRouter;
 import io.tallyhall.cluster.messaging.RouteFinder;
 import io.tallyhall.cluster.net.AddressBook;
@@ -24,6 +25,7 @@ final class BaseServices {
   final Environment environment;
   final Timers timers;
   final RandomGenerator random;
+  final ResourceMeter resources;
   final AddressBook book;
   final PeerTransport transport;
   final RpcEndpoint rpc;
@@ -39,6 +41,7 @@ final class BaseServices {
     this.environment = environment;
     timers = environment.timers();
     random = environment.random();
+    resources = new ResourceMeter(environment.clock());
     book = new AddressBook(environment.clock(), self);
     transport = new PeerTransport(environment.network(), book);
     rpc = new RpcEndpoint(environment, transport, book);

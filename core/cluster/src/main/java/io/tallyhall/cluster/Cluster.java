@@ -8,6 +8,7 @@ import io.tallyhall.cluster.clock.MajorityClock;
 import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
+import io.tallyhall.cluster.load.ResourceMeter;
 import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.JoinService;
 import io.tallyhall.cluster.membership.NodeFile;
@@ -68,6 +69,11 @@ public final class Cluster implements ReplicaListener {
 
   public RangeMessageRouter messenger() {
     return base.messenger;
+  }
+
+  /** The node tells it of its turns, and has it time the log. */
+  public ResourceMeter resources() {
+    return base.resources;
   }
 
   public RouteFinder finder() {

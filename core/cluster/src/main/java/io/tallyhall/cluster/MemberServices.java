@@ -8,6 +8,7 @@ import io.tallyhall.cluster.gossip.AddressDiscovery;
 import io.tallyhall.cluster.gossip.DescriptorPublisher;
 import io.tallyhall.cluster.gossip.Heartbeats;
 import io.tallyhall.cluster.gossip.NodeReporter;
+import io.tallyhall.cluster.health.SlowNodeDetector;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.NodeLoadMeter;
@@ -22,6 +23,7 @@ import io.tallyhall.cluster.operations.MoveCommand;
 import io.tallyhall.cluster.operations.SplitCommand;
 import io.tallyhall.cluster.operations.VouchCommand;
 import io.tallyhall.cluster.operations.VouchService;
+import io.tallyhall.cluster.placement.Departure;
 import io.tallyhall.cluster.placement.MoveRequester;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.Clock;
@@ -39,12 +41,16 @@ final class MemberServices {
   /** A starting node ticks faster for a while. */
   private static final Retry.Policy STARTING_TICKS = Retry.Policy.every(50).within(5_000);
 
+  /** A node that stays slow for this long gives away its replicas too. */
+  private static final long SLOW_EVICTION_MILLIS = 60_000;
+
   private final BaseServices base;
   private final ReplicaHost host;
   private final LocalRanges ranges;
   private final NodeFile file;
   private final JoinResponse joined;
   private final NodeLoadMeter meter;
+  private final SlowNodeDetector slowNodeDetector;
   private final DirectoryService directory;
   private final Heartbeats heartbeats;
   private final AddressDiscovery addressDiscovery;
@@ -71,7 +77,10 @@ final class MemberServices {
     Clock clock = base.environment.clock();
     int replicas = joined.replicas();
     PeerLoads peerLoads = new PeerLoads(clock, base.book);
-    meter = new NodeLoadMeter(clock, base.replicas, ranges);
+    meter = new NodeLoadMeter(clock, base.replicas, ranges, base.resources);
+    slowNodeDetector =
+        new SlowNodeDetector(
+            clock, base.timers, base.book, base.rpc, base.replicas, peerLoads, base.resources);
     directory =
         new DirectoryService(
             base.environment,
@@ -259,14 +268,35 @@ final class MemberServices {
       heartbeats.sendAll();
     }
     meter.measure();
+    checkSlowness();
     availability.check();
     report();
     placing.failureDetector.tick();
     placing.handover.stepAsideUnless(base.agreedClock.isKnown() && ranges.hasRoom());
-    if (placing.placement.tick(
-        reporter.status() == MemberStatus.DRAINING, readiness.isStopping())) {
+    placing.ramp.tick(meter.actual());
+    if (placing.placement.tick(departure(), readiness.isStopping())) {
       reporter.reportSooner();
     }
+  }
+
+  private void checkSlowness() {
+    if (slowNodeDetector.tick(meter.actual().applied())) {
+      meter.setSlow(slowNodeDetector.slow());
+      heartbeats.sendAll();
+      reporter.reportSooner();
+    }
+    if (slowNodeDetector.slow() != null) {
+      placing.handover.stepAside();
+    }
+  }
+
+  private Departure departure() {
+    if (reporter.status() == MemberStatus.DRAINING) {
+      return Departure.DRAINING;
+    }
+    return slowNodeDetector.slowForMillis() >= SLOW_EVICTION_MILLIS
+        ? Departure.SLOW
+        : Departure.NONE;
   }
 
   private void report() {

@@ -5,6 +5,7 @@ import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.placement.Balancer;
 import io.tallyhall.cluster.placement.FailureDetector;
+import io.tallyhall.cluster.placement.LeadershipRamp;
 import io.tallyhall.cluster.placement.LeadershipTransfer;
 import io.tallyhall.cluster.placement.MoveExecutor;
 import io.tallyhall.cluster.placement.MoveRequester;
@@ -23,6 +24,7 @@ final class PlacementServices {
   final FailureDetector failureDetector;
   final MoveRequester moveRequester;
   final Splitter splitter;
+  final LeadershipRamp ramp;
   final Placement placement;
 
   PlacementServices(
@@ -41,7 +43,9 @@ final class PlacementServices {
         new MoveRequester(
             base.timers, base.random, base.book, base.rpc, base.routes, base.finder, replicas);
     splitter = new Splitter(base.timers, base.rpc, base.routes, host, ranges, handover);
-    var offers = new Offers(base.timers, base.rpc, base.replicas, meter, host.memory(), peerLoads);
+    ramp = new LeadershipRamp(base.timers);
+    var offers =
+        new Offers(base.timers, base.rpc, base.replicas, meter, host.memory(), peerLoads, ramp);
     var moveExecutor =
         new MoveExecutor(
             base.timers,

@@ -46,6 +46,7 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
     Bounds bounds;
     long group = -1;
     long ledSinceNanos;
+    Replica replica;
 
     Range(Bounds bounds) {
       this.bounds = bounds;
@@ -67,6 +68,7 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
 
     @Override
     public void lead(Replica replica) {
+      this.replica = replica;
       group = replica.group();
       ledSinceNanos = environment.clock().nanos();
       led.put(group, this);
@@ -114,6 +116,13 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   /** The true demand on the ranges led here. */
   double ledRate() {
     return led.values().stream().mapToDouble(range -> demand.rate(range.bounds)).sum();
+  }
+
+  void proposeInEach() {
+    led.values().stream()
+        .map(range -> range.replica)
+        .filter(Replica::canPropose)
+        .forEach(replica -> replica.propose(new byte[1], this));
   }
 
   boolean leads(Position position) {

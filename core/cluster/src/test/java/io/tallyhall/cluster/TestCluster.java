@@ -192,7 +192,7 @@ final class TestCluster {
     from.contacts.add(address);
     from.bytes += frame.length;
     at(
-        nanos() + latencyNanos,
+        nanos() + latencyNanos + from.sendDelayNanos,
         () -> {
           TestNode to = listening.get(address);
           if (to == null) {

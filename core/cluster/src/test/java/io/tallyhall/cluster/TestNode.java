@@ -43,6 +43,12 @@ final class TestNode implements Clock {
   MemoryDisk disk;
   long skewMillis;
   long bootNanos;
+  long sendDelayNanos;
+  long syncDelayNanos;
+
+  /** How long it waits for a core before each turn. */
+  long turnDelayNanos;
+
   int format = ClusterFormat.NEWEST;
   long retentionMs = 86_400_000;
   long maxClockJumpMs = 3_600_000;
@@ -122,7 +128,7 @@ final class TestNode implements Clock {
           RecordStore.open(environment, storage, agreedClock(), cluster::retentionMs);
       host =
           ReplicaHost.open(
-              environment,
+              environment.withWorkers(cluster.resources().timing(environment.workers())),
               cluster.transport(),
               records,
               storage,
@@ -221,7 +227,7 @@ final class TestNode implements Clock {
   private void wakeAt(long worldNanos) {
     if (worldNanos < wakeNanos) {
       wakeNanos = worldNanos;
-      world.at(worldNanos, () -> turn(worldNanos));
+      world.at(worldNanos + turnDelayNanos, () -> turn(worldNanos));
     }
   }
 
@@ -247,7 +253,7 @@ final class TestNode implements Clock {
       public <T> void submit(
           Lane lane, Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
         world.at(
-            world.nanos() + WORK_NANOS,
+            world.nanos() + WORK_NANOS + (lane == Lane.LOG ? syncDelayNanos : 0),
             () -> {
               try {
                 if (run == ofRun) {

@@ -8,6 +8,7 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryState;
 import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.ResourceMeter;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.node.backup.BackupService;
@@ -32,6 +33,7 @@ import java.util.function.Consumer;
 public final class Node {
   private final Cluster cluster;
   private final Environment environment;
+  private final ResourceMeter resources;
   private final RecordStore records;
   private final RangeService ranges;
   private final ReplicaHost host;
@@ -40,6 +42,7 @@ public final class Node {
   private Node(NodeSettings settings, Environment environment, Tuning tuning) throws IOException {
     cluster = new Cluster(settings.forCluster(tuning.placement()), environment);
     this.environment = environment;
+    resources = cluster.resources();
     records =
         RecordStore.open(
             environment, tuning.storage(), cluster.agreedClock(), cluster::retentionMs);
@@ -52,7 +55,7 @@ public final class Node {
             cluster.finder()::route);
     host =
         ReplicaHost.open(
-            environment,
+            environment.withWorkers(resources.timing(environment.workers())),
             cluster.transport(),
             records,
             tuning.storage(),
@@ -102,6 +105,7 @@ public final class Node {
 
   /** Takes a frame from another node's {@link Network#send}. A malformed one is dropped. */
   public void receive(byte[] frame) {
+    resources.working();
     cluster.transport().receive(frame);
   }
 
@@ -115,6 +119,7 @@ public final class Node {
    * no delay and the best route known. Any node answers {@link Request.FindRoutes}.
    */
   public void attempt(RangeCall call) {
+    resources.working();
     if (call.request() instanceof Request.FindRoutes) {
       cluster.finder().findRoutes(call.position(), call::reply);
     } else {
@@ -173,6 +178,7 @@ public final class Node {
         peers(),
         cluster.agreedClock().isKnown(),
         cluster.agreedClock().errorMillis(),
+        load.slow(),
         StateStats.of(host, ranges, cluster.sharedSettings().values().size()),
         records.stats());
   }
@@ -184,11 +190,13 @@ public final class Node {
 
   /** Does all that is due, and returns the {@link Clock#nanos} by which it must run again. */
   public long turn() {
+    resources.working();
     environment.timers().runDue();
     cluster.deliverLocally();
     ranges.flush();
     host.flush();
     cluster.flush();
+    resources.turnEnded();
     return host.hasWork() || cluster.hasWork()
         ? environment.clock().nanos()
         : environment.timers().nextDueNanos();

@@ -1,6 +1,8 @@
 package io.tallyhall.node;
 
+import io.tallyhall.cluster.load.SlowResource;
 import io.tallyhall.storage.records.RecordStore;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's gauges.
@@ -8,6 +10,7 @@ import io.tallyhall.storage.records.RecordStore;
  * @param leaderless replicas here that know of no leader
  * @param recovering replicas here that may not vote yet
  * @param clockErrorMs how far this machine's clock is ahead of the agreed time
+ * @param slow null unless this node is much slower than its peers
  */
 public record NodeStats(
     int replicas,
@@ -17,5 +20,6 @@ public record NodeStats(
     int peers,
     boolean clockKnown,
     long clockErrorMs,
+    @Nullable SlowResource slow,
     StateStats state,
     RecordStore.Stats records) {}

@@ -22,6 +22,10 @@ public record Environment(
     this(clock, timers, random, network, disk, workers, Memory.PLAIN, Zones.UTC_ONLY);
   }
 
+  public Environment withWorkers(Workers other) {
+    return new Environment(clock, timers, random, network, disk, other, memory, zones);
+  }
+
   public Environment withZones(Zones table) {
     return new Environment(clock, timers, random, network, disk, workers, memory, table);
   }

@@ -13,6 +13,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.cluster.load.SlowResource;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.server.runtime.NodeLink;
 import io.tallyhall.server.runtime.RunningNode;
@@ -144,6 +145,17 @@ public final class Metrics implements NodeLink.Observer {
         "clock_error_seconds",
         "How far this machine's clock is ahead of the agreed time",
         () -> state().stats().clockErrorMs() / 1e3);
+    GaugeWithCallback.builder()
+        .name("tallyhall_slow")
+        .help("1 if this makes the node much slower than its peers")
+        .labelNames("cause")
+        .callback(
+            report -> {
+              for (SlowResource cause : SlowResource.values()) {
+                report.call(cause == state().stats().slow() ? 1 : 0, cause.label());
+              }
+            })
+        .register(registry);
     gauge(
         "waiting_requests",
         "Requests queued for the decision thread",

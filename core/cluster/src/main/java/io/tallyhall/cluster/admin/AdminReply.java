@@ -39,6 +39,7 @@ public sealed interface AdminReply {
    * @param unavailable the first hundred of them, and the directory (range 0)
    * @param recovering up to a hundred ranges that decide, but have a replica waiting for a dead
    *     node
+   * @param slow up to a hundred nodes that are much slower than their peers
    */
   record Health(
       String state,
@@ -51,7 +52,8 @@ public sealed interface AdminReply {
       int unavailableRanges,
       @Nullable String directoryLeader,
       List<Wait> unavailable,
-      List<Wait> recovering)
+      List<Wait> recovering,
+      List<SlowNode> slow)
       implements AdminReply {
     public Health(
         int nodes,
@@ -62,12 +64,13 @@ public sealed interface AdminReply {
         int unavailableRanges,
         @Nullable String directoryLeader,
         List<Wait> unavailable,
-        List<Wait> recovering) {
+        List<Wait> recovering,
+        List<SlowNode> slow) {
       this(
           stateOf(
               unavailableRanges == ranges,
               !unavailable.isEmpty(),
-              nodesUp < nodes || underReplicated > 0),
+              nodesUp < nodes || underReplicated > 0 || !slow.isEmpty()),
           directoryLeader == null,
           nodes,
           nodesUp,
@@ -77,7 +80,8 @@ public sealed interface AdminReply {
           unavailableRanges,
           directoryLeader,
           unavailable,
-          recovering);
+          recovering,
+          slow);
     }
 
     private static String stateOf(boolean allWait, boolean someWait, boolean degraded) {
@@ -132,6 +136,9 @@ public sealed interface AdminReply {
    * @param vouch what ends the wait if they cannot be brought back; null if no vouch would
    */
   record Wait(long range, String waitsFor, List<String> nodes, @Nullable Advice vouch) {}
+
+  /** {@code cause} is {@code network}, {@code cpu} or {@code disk}. */
+  record SlowNode(String node, String cause) {}
 
   /** The node to vouch for. */
   record Advice(String node, boolean alone) {}

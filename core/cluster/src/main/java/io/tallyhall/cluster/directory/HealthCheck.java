@@ -3,6 +3,7 @@ package io.tallyhall.cluster.directory;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
+import io.tallyhall.cluster.load.SlowResource;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.ReplicaHost;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class HealthCheck {
 
   private final LongFunction<String> names;
   private final Set<Long> up = new HashSet<>();
+  private final List<AdminReply.SlowNode> slow = new ArrayList<>();
   private final Set<Long> withoutTime = new HashSet<>();
   private final Map<Long, List<StuckOn>> stuckByGroup = new TreeMap<>();
 
@@ -38,6 +40,10 @@ public final class HealthCheck {
     up.add(node);
     if (report == null) {
       return;
+    }
+    SlowResource slowResource = report.load().slow();
+    if (slowResource != null && slow.size() < MAX_WAITS) {
+      slow.add(new AdminReply.SlowNode(report.member().name(), slowResource.label()));
     }
     if (!report.knowsTime()) {
       withoutTime.add(node);
@@ -105,7 +111,8 @@ public final class HealthCheck {
         unavailable,
         directoryLeader,
         waits,
-        recovering);
+        recovering,
+        slow);
   }
 
   private AdminReply.Wait waitForTime(RangeDescriptor group) {

@@ -1,23 +1,47 @@
 package io.tallyhall.cluster.load;
 
+import org.jspecify.annotations.Nullable;
+
 /**
- * How busy a node is, counting the moves that it has agreed to as done. Rates are requests a
- * second: {@code led} of the ranges that it leads, {@code applied} of all that it has a replica of.
+ * How busy a node is, counting the moves that it has agreed to as done. Rates are requests a second
+ * that callers offer: {@code led} of the ranges that it leads, {@code applied} of all that it has a
+ * replica of.
  *
  * @param open whether it takes more; not while it starts, drains, stops or lacks disk
+ * @param busy the part of its time that its decision thread works, from 0 to 1
+ * @param slow null unless it is much slower than its peers
  */
-public record Load(double led, double applied, int leaders, int replicas, boolean open) {
+public record Load(
+    double led,
+    double applied,
+    int leaders,
+    int replicas,
+    boolean open,
+    double busy,
+    @Nullable SlowResource slow) {
   /** What a range weighs before any request, so that an idle cluster balances by count. */
   public static final double IDLE_WEIGHT = 5;
 
-  public static final Load NONE = new Load(0, 0, 0, 0, false);
+  public static final Load NONE = new Load(0, 0, 0, 0, false, 0, null);
+
+  /** Below this, busy time says little: a node with less load takes more and emptier turns. */
+  private static final double STRAINED = 0.7;
 
   public double ledWeight() {
-    return led + IDLE_WEIGHT * leaders;
+    return led * (1 + strain()) + IDLE_WEIGHT * leaders;
   }
 
   public double appliedWeight() {
-    return applied + IDLE_WEIGHT * replicas;
+    return applied * (1 + strain()) + IDLE_WEIGHT * replicas;
+  }
+
+  /** 0 for a node with time to spare, rising to 1 for one that has none. */
+  public double strain() {
+    return Math.max(0, (busy - STRAINED) / (1 - STRAINED));
+  }
+
+  public boolean canLead() {
+    return open && slow == null;
   }
 
   /** With that range's leadership and its replica each gained (1), lost (-1) or neither (0). */
@@ -27,6 +51,8 @@ public record Load(double led, double applied, int leaders, int replicas, boolea
         applied + rate * replica,
         leaders + leadership,
         replicas + replica,
-        open);
+        open,
+        busy,
+        slow);
   }
 }

@@ -40,12 +40,16 @@ public final class NodeLoadMeter {
   private final Clock clock;
   private final LocalReplicas replicas;
   private final LocalRanges ranges;
+  private final ResourceMeter resources;
   private final Map<Long, Gauge> gauges = new LinkedHashMap<>();
   private final Map<Long, PendingChange> pending = new LinkedHashMap<>();
   private long splitMillis;
+  private @Nullable SlowResource slow;
   private BooleanSupplier willing = () -> false;
 
-  public NodeLoadMeter(Clock clock, LocalReplicas replicas, LocalRanges ranges) {
+  public NodeLoadMeter(
+      Clock clock, LocalReplicas replicas, LocalRanges ranges, ResourceMeter resources) {
+    this.resources = resources;
     this.clock = clock;
     this.replicas = replicas;
     this.ranges = ranges;
@@ -55,6 +59,10 @@ public final class NodeLoadMeter {
   /** Sets what {@link Load#open} depends on, beside the disk. */
   public void openWhile(BooleanSupplier condition) {
     willing = condition;
+  }
+
+  public void setSlow(@Nullable SlowResource resource) {
+    slow = resource;
   }
 
   public void changed(ReplicaView view) {
@@ -89,6 +97,7 @@ public final class NodeLoadMeter {
 
   /** Call a few times a second. */
   public void measure() {
+    resources.measure();
     long now = clock.monotonicMillis();
     pending.values().removeIf(change -> change.untilMillis() < now);
     gauges.forEach(
@@ -175,7 +184,8 @@ public final class NodeLoadMeter {
 
   /** As it is now. */
   public Load actual() {
-    Load load = new Load(0, 0, 0, 0, willing.getAsBoolean() && ranges.hasRoom());
+    Load load =
+        new Load(0, 0, 0, 0, willing.getAsBoolean() && ranges.hasRoom(), resources.busy(), slow);
     for (Gauge gauge : gauges.values()) {
       load = load.plus(gauge.rate, gauge.leading ? 1 : 0, 1);
     }

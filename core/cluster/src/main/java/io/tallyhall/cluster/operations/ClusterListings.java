@@ -276,6 +276,7 @@ public final class ClusterListings {
         Math.max(listed.unavailableRanges(), near.unavailableRanges()),
         null,
         List.copyOf(waits.values()),
-        near.recovering());
+        near.recovering(),
+        near.slow());
   }
 }

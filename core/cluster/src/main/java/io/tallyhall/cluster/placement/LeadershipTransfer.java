@@ -10,6 +10,7 @@ import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Predicate;
 
 /** Gives leadership away: of one group, of a split's children, or of everything before a stop. */
 public final class LeadershipTransfer {
@@ -48,24 +49,36 @@ public final class LeadershipTransfer {
     this.peerLoads = peerLoads;
   }
 
-  /** Prefers a follower that takes load, but uses any that has caught up. */
+  /** Prefers a follower that is fit to lead, but uses any that has caught up. */
   void toAnyFollower(ReplicaView view) {
-    List<Long> followers =
+    if (!toFollower(view, this::canLead)) {
+      toFollower(view, _ -> true);
+    }
+  }
+
+  /** Hands every group to a follower that is fit to lead, where there is one. */
+  public void stepAside() {
+    ledWithASuccessor().forEach(view -> toFollower(view, this::canLead));
+  }
+
+  /** False if no such follower has caught up. */
+  private boolean toFollower(ReplicaView view, Predicate<Long> suits) {
+    List<Long> successors =
         view.voters().stream()
             .filter(id -> id != book.selfId() && host.hasCaughtUp(view.group(), id))
+            .filter(suits)
             .toList();
-    List<Long> open = followers.stream().filter(this::isOpen).toList();
-    List<Long> successors = open.isEmpty() ? followers : open;
     if (!successors.isEmpty()) {
       host.transferLeadership(
           view.group(), successors.get(Math.floorMod(turn++, successors.size())));
     }
+    return !successors.isEmpty();
   }
 
   /** Assigns a new child to the next of its voters in turn, this node included. */
   void assignChild(ReplicaView child) {
     List<Long> successors =
-        child.voters().stream().filter(id -> id == book.selfId() || isOpen(id)).sorted().toList();
+        child.voters().stream().filter(id -> id == book.selfId() || canLead(id)).sorted().toList();
     long successor = successors.get(Math.floorMod(turn++, successors.size()));
     if (successor != book.selfId()) {
       children.add(new Child(child.group(), successor, timers.nowMillis() + SPREAD_TIMEOUT_MILLIS));
@@ -122,6 +135,11 @@ public final class LeadershipTransfer {
         .filter(view -> view.leader() == book.selfId())
         .filter(view -> view.voters().stream().anyMatch(this::isOpen))
         .toList();
+  }
+
+  private boolean canLead(long id) {
+    PeerLoads.MemberLoad peer = peerLoads.all().get(id);
+    return peer != null && peer.load().canLead();
   }
 
   private boolean isOpen(long id) {

@@ -34,7 +34,12 @@ public final class Offers {
       double threshold) {
 
     /** How much more even the two nodes would be; not positive if the move is not worth it. */
-    double gain(Load taker) {
+    double gain(
+        Load taker) { // Slow nodes share replicas among themselves, since a distant zone stays slow
+      // for good.
+      if (taker.slow() != null && (lead || giver.slow() == null)) {
+        return 0;
+      }
       double weight = rate + Load.IDLE_WEIGHT;
       double gap =
           lead
@@ -67,6 +72,7 @@ public final class Offers {
   private final NodeLoadMeter meter;
   private final StateMemory memory;
   private final PeerLoads peerLoads;
+  private final LeadershipRamp ramp;
   private final Set<Long> refusers = new HashSet<>();
   private final Set<Long> offered = new HashSet<>();
 
@@ -76,7 +82,9 @@ public final class Offers {
       LocalReplicas replicas,
       NodeLoadMeter meter,
       StateMemory memory,
-      PeerLoads peerLoads) {
+      PeerLoads peerLoads,
+      LeadershipRamp ramp) {
+    this.ramp = ramp;
     this.timers = timers;
     this.rpc = rpc;
     this.replicas = replicas;
@@ -137,6 +145,9 @@ public final class Offers {
     Set<Long> peers = replicas.peers();
     boolean tooManyPeers = peers.size() >= MAX_PEERS && !peers.contains(giver);
     if (!offer.needed() && (tooManyPeers || offer.gain(load) <= 0)) {
+      return false;
+    }
+    if (!offer.needed() && offer.lead() && !ramp.admits(offer.rate(), offer.giver())) {
       return false;
     }
     long expectedMillis = offer.replica() ? REPLICA_EXPECTED_MILLIS : LEADERSHIP_EXPECTED_MILLIS;

@@ -51,10 +51,11 @@ public final class Placement {
   }
 
   /** Call a few times a second. Returns whether this node needs more places for its replicas. */
-  public boolean tick(boolean draining, boolean stopping) {
+  public boolean tick(Departure departure, boolean stopping) {
+    boolean leaving = departure != Departure.NONE;
 
     long now = timers.nowMillis();
-    if (draining
+    if (leaving
         || meter.actual().applied() >= 1
         || relocations.underWay() > 0
         || !peerLoads.overview().gone().isEmpty()) {
@@ -64,10 +65,10 @@ public final class Placement {
       return false;
     }
     lookedMillis = now;
-    boolean wanting = !stopping && repairer.tick(draining);
+    boolean wanting = !stopping && repairer.tick(departure);
     if (!stopping) {
       splitPolicy.tick();
     }
-    return balancer.tick(settings.balance() && !draining && !stopping) || wanting;
+    return balancer.tick(settings.balance() && !leaving && !stopping) || wanting;
   }
 }

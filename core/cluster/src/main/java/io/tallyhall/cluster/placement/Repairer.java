@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The moves that are needed whatever the load. A leader replaces dead voters, adds missing ones and
- * clears up after abandoned moves. Any node moves its own replicas away when it drains, or when
- * they share a host or zone with another that they need not.
+ * clears up after abandoned moves. Any node moves its own replicas away when it drains or stays
+ * slow, or when they share a host or zone with another that they need not.
  */
 public final class Repairer {
   private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);
@@ -74,9 +74,9 @@ public final class Repairer {
   }
 
   /** Returns whether a replica still lacks a place. */
-  boolean tick(boolean draining) {
+  boolean tick(Departure departure) {
     unfinishedSinceMillis.keySet().removeIf(group -> !replicas.leads(group));
-    boolean mayLeave = draining || timers.nowMillis() >= nextOverlapCheckMillis;
+    boolean mayLeave = departure != Departure.NONE || timers.nowMillis() >= nextOverlapCheckMillis;
     if (mayLeave) {
       nextOverlapCheckMillis = timers.nowMillis() + OVERLAP_CHECK_MILLIS;
     }
@@ -90,7 +90,7 @@ public final class Repairer {
       } else if (relocations.underWay() < MOVES_AT_ONCE) {
         wanting |= view.serving() && repair(view);
         if (mayLeave && !relocations.isBusy(view.group()) && relocations.isHealthy(view)) {
-          wanting |= leave(view, draining);
+          wanting |= leave(view, departure);
         }
       }
     }
@@ -145,23 +145,29 @@ public final class Repairer {
     return best.isEmpty();
   }
 
-  private boolean leave(ReplicaView view, boolean draining) {
+  private boolean leave(ReplicaView view, Departure departure) {
     int overlap = relocations.overlap(book.self(), view, book.selfId());
-    if (!draining && overlap == 0) {
+    if (departure == Departure.NONE && overlap == 0) {
       return false;
     }
     Optional<MemberLoad> best =
         bestPlace(view, book.selfId())
             .filter(
-                taker ->
-                    draining || relocations.overlap(taker.member(), view, book.selfId()) < overlap);
+                taker -> {
+                  int there = relocations.overlap(taker.member(), view, book.selfId());
+                  return switch (departure) {
+                    case NONE -> there < overlap;
+                    case SLOW -> there <= overlap && taker.load().slow() == null;
+                    case DRAINING -> true;
+                  };
+                });
     best.ifPresent(
         taker ->
             relocations.moveAway(
                 taker.member().id(),
-                needed(view, view.serving()),
+                needed(view, view.serving() && taker.load().canLead()),
                 () -> nextOverlapCheckMillis = timers.nowMillis()));
-    return draining && best.isEmpty();
+    return departure == Departure.DRAINING && best.isEmpty();
   }
 
   private Offers.Offer needed(ReplicaView view, boolean lead) {
@@ -170,7 +176,7 @@ public final class Repairer {
     return new Offers.Offer(view.group(), rate, bytes, lead, true, true, Load.NONE, 0);
   }
 
-  /** The least overlap with the voters that stay; then a copy already begun; then the lightest. */
+  /** The least overlap with the voters that stay; then a copy already begun; then the fittest. */
   private Optional<MemberLoad> bestPlace(ReplicaView view, long leaving) {
     return offers.takers().stream()
         .filter(taker -> !view.voters().contains(taker.member().id()))
@@ -178,6 +184,7 @@ public final class Repairer {
             Comparator.<MemberLoad>comparingInt(
                     taker -> relocations.overlap(taker.member(), view, leaving))
                 .thenComparing(taker -> !view.learners().contains(taker.member().id()))
+                .thenComparing(taker -> taker.load().slow() != null)
                 .thenComparingDouble(taker -> taker.load().appliedWeight()));
   }
 
