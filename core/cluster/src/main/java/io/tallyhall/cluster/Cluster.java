@@ -1,5 +1,6 @@
 package io.tallyhall.cluster;
 
+import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
@@ -13,6 +14,7 @@ import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.JoinService;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.messaging.RangeMessageRouter;
+import io.tallyhall.cluster.messaging.RouteAnnouncer;
 import io.tallyhall.cluster.messaging.RouteFinder;
 import io.tallyhall.cluster.net.PeerTransport;
 import io.tallyhall.cluster.net.Retry;
@@ -23,6 +25,7 @@ import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaListener;
 import io.tallyhall.replication.ReplicaView;
 import java.io.IOException;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,8 @@ public final class Cluster implements ReplicaListener {
   private final NodeFile file;
   private final BaseServices base;
   private final JoinService joinService;
+  private final RouteAnnouncer announcer;
+  private Consumer<List<Route>> routeListener = _ -> {};
   private @Nullable MemberServices member;
 
   /** Blocks to read or make the node's identity. */
@@ -45,6 +50,12 @@ public final class Cluster implements ReplicaListener {
     this.settings = settings;
     this.file = NodeFile.open(environment, settings.profile());
     this.base = new BaseServices(environment, file.content().self(), file.content().settings());
+    this.announcer =
+        new RouteAnnouncer(
+            base.timers,
+            base.routes,
+            () -> member != null && member.isBusy(),
+            changed -> routeListener.accept(changed));
     this.joinService =
         new JoinService(environment, settings.bootstrap(), base.transport, base.rpc, file);
   }
@@ -117,6 +128,7 @@ public final class Cluster implements ReplicaListener {
   public void changed(ReplicaView replica) {
     base.replicas.changed(replica);
     base.routes.observe(replica);
+    announcer.changed(replica);
     if (member != null) {
       member.changed(replica);
     }
@@ -126,6 +138,7 @@ public final class Cluster implements ReplicaListener {
   public void dropped(ReplicaView last) {
     base.replicas.dropped(last.group());
     base.routes.observe(last);
+    announcer.dropped(last.group());
     if (member != null) {
       member.dropped(last.group());
     }
@@ -177,6 +190,11 @@ public final class Cluster implements ReplicaListener {
             retry.again();
           }
         });
+  }
+
+  /** Gives the routes that this node's callers should hear of unasked. */
+  public void watchRoutes(Consumer<List<Route>> listener) {
+    routeListener = listener;
   }
 
   public boolean isReady() {

@@ -15,6 +15,7 @@ import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.NodeFile;
+import io.tallyhall.cluster.messaging.RouteAnnouncer;
 import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.operations.AdminService;
 import io.tallyhall.cluster.operations.ClusterListings;
@@ -226,6 +227,10 @@ final class MemberServices {
 
   Load load() {
     return meter.actual();
+  }
+
+  boolean isBusy() {
+    return meter.recentLedRate() >= RouteAnnouncer.LEAST_RATE;
   }
 
   boolean isReady() {

@@ -54,6 +54,7 @@ final class PlacementServices {
             base.routes,
             host,
             ranges,
+            meter,
             failureDetector,
             handover,
             replicas);

@@ -3,6 +3,7 @@ package io.tallyhall.node;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Route;
 import io.tallyhall.cluster.Cluster;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
@@ -150,6 +151,11 @@ public final class Node {
   /** Gives the cluster's settings as soon as they are known, and after every change. */
   public void watchSettings(Consumer<SortedMap<String, String>> listener) {
     cluster.watchSettings(listener);
+  }
+
+  /** Gives changed routes that this node's callers should hear of unasked. */
+  public void watchRoutes(Consumer<List<Route>> listener) {
+    cluster.watchRoutes(listener);
   }
 
   /** A member that knows the time, and whose replicas have caught up with their leaders. */

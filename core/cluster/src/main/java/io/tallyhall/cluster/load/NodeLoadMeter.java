@@ -44,6 +44,7 @@ public final class NodeLoadMeter {
   private final Map<Long, Gauge> gauges = new LinkedHashMap<>();
   private final Map<Long, PendingChange> pending = new LinkedHashMap<>();
   private long splitMillis;
+  private double recentLedRate;
   private @Nullable SlowResource slow;
   private BooleanSupplier willing = () -> false;
 
@@ -107,6 +108,7 @@ public final class NodeLoadMeter {
             follow(gauge, led.requestsPerSecond(), now);
           }
         });
+    recentLedRate = Math.max(actual().led(), (1 - SMOOTHING) * recentLedRate);
   }
 
   private static void follow(Gauge gauge, double measured, long nowMillis) {
@@ -137,6 +139,11 @@ public final class NodeLoadMeter {
 
   public void stopExpecting(long group) {
     pending.remove(group);
+  }
+
+  /** The led rate, without the dip while new ranges are not measured yet. */
+  public double recentLedRate() {
+    return recentLedRate;
   }
 
   public double rate(long group) {

@@ -7,31 +7,26 @@ import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Predicate;
 
 /** Gives leadership away: of one group, of a split's children, or of everything before a stop. */
 public final class LeadershipTransfer {
-  /** One child at a time, so that callers are never redirected for many ranges at once. */
-  private static final long SPREAD_GAP_MILLIS = 10;
+  /** A new child can be handed over after its followers' first answer. */
+  private static final Retry.Policy CHILD_RETRY = Retry.Policy.backingOff(1, 0.2, 50).within(2_000);
 
-  private static final long SPREAD_TIMEOUT_MILLIS = 2_000;
   private static final Retry.Policy STOP_RETRY = Retry.Policy.every(20).within(4_000);
   private static final long UNFIT_DELAY_MILLIS = 3_000;
 
   /** After the last handover, callers need a moment to be sent on to the new leaders. */
   private static final long REDIRECT_MILLIS = 300;
 
-  private record Child(long group, long successor, long untilMillis) {}
-
   private final Timers timers;
   private final AddressBook book;
   private final LocalReplicas replicas;
   private final ReplicaHost host;
   private final PeerLoads peerLoads;
-  private final Queue<Child> children = new ArrayDeque<>();
+
   private int turn;
   private long fitMillis;
 
@@ -75,16 +70,28 @@ public final class LeadershipTransfer {
     return !successors.isEmpty();
   }
 
-  /** Assigns a new child to the next of its voters in turn, this node included. */
+  /**
+   * Gives a new child to the next of its voters in turn, this node included. All go at once, so
+   * that their handovers share frames and syncs.
+   */
   void assignChild(ReplicaView child) {
     List<Long> successors =
         child.voters().stream().filter(id -> id == book.selfId() || canLead(id)).sorted().toList();
     long successor = successors.get(Math.floorMod(turn++, successors.size()));
     if (successor != book.selfId()) {
-      children.add(new Child(child.group(), successor, timers.nowMillis() + SPREAD_TIMEOUT_MILLIS));
-      if (children.size() == 1) {
-        timers.after(SPREAD_GAP_MILLIS, this::transferNextChild);
-      }
+      Runnable transfer =
+          () ->
+              Retry.run(
+                  timers,
+                  CHILD_RETRY,
+                  retry -> {
+                    if (replicas.leads(child.group())
+                        && !host.transferLeadership(child.group(), successor)) {
+                      retry.again();
+                    }
+                  });
+      // Not from within the host's report of the child.
+      timers.after(0, transfer);
     }
   }
 
@@ -116,18 +123,6 @@ public final class LeadershipTransfer {
           }
         },
         finish);
-  }
-
-  private void transferNextChild() {
-    Child child = children.remove();
-    if (replicas.leads(child.group())
-        && !host.transferLeadership(child.group(), child.successor())
-        && timers.nowMillis() < child.untilMillis()) {
-      children.add(child);
-    }
-    if (!children.isEmpty()) {
-      timers.after(SPREAD_GAP_MILLIS, this::transferNextChild);
-    }
   }
 
   private List<ReplicaView> ledWithASuccessor() {

@@ -3,6 +3,8 @@ package io.tallyhall.cluster.placement;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.load.LocalRanges;
+import io.tallyhall.cluster.load.NodeLoadMeter;
+import io.tallyhall.cluster.messaging.RouteAnnouncer;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
@@ -26,6 +28,9 @@ public final class MoveExecutor {
   /** A move that is not repeated for this long has lost the node that wanted it. */
   static final long LEASE_MILLIS = 1_500;
 
+  /** How long the callers of a busy node get to connect to the next leader of a range. */
+  private static final long CONNECT_MILLIS = 600;
+
   private record Copy(boolean complete) {}
 
   private static final RpcMethod<Move, Copy> HAS_COPY =
@@ -33,10 +38,12 @@ public final class MoveExecutor {
 
   private static final class Lease {
     final long move;
+    final long startedMillis;
     long renewedMillis;
     long stalledUntilMillis = Long.MIN_VALUE;
 
-    Lease(long move) {
+    Lease(long move, long nowMillis) {
+      this.startedMillis = nowMillis;
       this.move = move;
     }
   }
@@ -46,6 +53,7 @@ public final class MoveExecutor {
   private final RpcEndpoint rpc;
   private final ReplicaHost host;
   private final LocalRanges ranges;
+  private final NodeLoadMeter meter;
   private final FailureDetector failureDetector;
   private final LeadershipTransfer handover;
   private final int configuredReplicas;
@@ -58,6 +66,7 @@ public final class MoveExecutor {
       RouteCache routes,
       ReplicaHost host,
       LocalRanges ranges,
+      NodeLoadMeter meter,
       FailureDetector failureDetector,
       LeadershipTransfer handover,
       int configuredReplicas) {
@@ -66,6 +75,7 @@ public final class MoveExecutor {
     this.rpc = rpc;
     this.host = host;
     this.ranges = ranges;
+    this.meter = meter;
     this.failureDetector = failureDetector;
     this.handover = handover;
     this.configuredReplicas = configuredReplicas;
@@ -95,7 +105,7 @@ public final class MoveExecutor {
       return Move.State.DONE;
     }
     if (!isLeased(move.group())) {
-      leases.put(move.group(), new Lease(move.id()));
+      leases.put(move.group(), new Lease(move.id(), timers.nowMillis()));
     }
     Lease lease = requireNonNull(leases.get(move.group()));
     if (lease.move != move.id()) {
@@ -131,7 +141,7 @@ public final class MoveExecutor {
         || view.voters().stream().anyMatch(failureDetector::isDead)) {
       // A learner that was vouched for could be promoted first, but then no voter could be spared.
       removeDeadVoter(move, view);
-    } else if (hasStalled(move, lease)) {
+    } else if (callersHaveConnected(move, lease) && hasStalled(move, lease)) {
       host.promote(group, move.to());
     }
     return Move.State.UNDER_WAY;
@@ -179,6 +189,14 @@ public final class MoveExecutor {
       return Move.State.DONE;
     }
     return Move.State.UNDER_WAY;
+  }
+
+  /** An overloaded node cannot wait for them. */
+  private boolean callersHaveConnected(Move move, Lease lease) {
+    return !move.lead()
+        || meter.recentLedRate() < RouteAnnouncer.LEAST_RATE
+        || ranges.isOverloaded()
+        || timers.nowMillis() - lease.startedMillis >= CONNECT_MILLIS;
   }
 
   private boolean hasStalled(Move move, Lease lease) {

@@ -97,14 +97,17 @@ public final class RouteCache {
         || requireNonNull(hints.get(range.group())).confirmedMillis >= sinceMillis;
   }
 
-  /** A descriptor from this cache, with addresses for clients. */
+  /**
+   * A descriptor from this cache, with addresses for clients. Learners are named, so that clients
+   * can connect to them.
+   */
   public Route route(RangeDescriptor range) {
     Hint hint = requireNonNull(hints.get(range.group()));
     if (hint.route != null && hint.routeBookChanges == book.changes()) {
       return hint.route;
     }
     Member leader = book.member(range.leader());
-    List<String> voters = book.members(range.voters()).stream().map(Member::binary).toList();
+    List<String> addresses = book.members(range.nodes()).stream().map(Member::binary).toList();
     Route route =
         new Route(
             range.group(),
@@ -112,8 +115,8 @@ public final class RouteCache {
             range.generation(),
             range.term(),
             leader == null ? null : leader.binary(),
-            voters);
-    hint.route = voters.size() == range.voters().size() ? route : null;
+            addresses);
+    hint.route = addresses.size() == range.nodes().size() ? route : null;
     hint.routeBookChanges = book.changes();
     return route;
   }

@@ -1,0 +1,81 @@
+package io.tallyhall.cluster.messaging;
+
+import io.tallyhall.api.Route;
+import io.tallyhall.cluster.directory.DirectoryProtocol;
+import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.Timers;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/**
+ * Tells a busy node's callers of changes to the ranges that it leads: a split's children, a replica
+ * on its way, a successor. They then need no redirect, and can connect to a node before it leads.
+ */
+public final class RouteAnnouncer {
+  /** Below this many requests a second, redirects cost less than telling every caller. */
+  public static final double LEAST_RATE = 2_000;
+
+  private static final long GATHER_MILLIS = 1;
+
+  /** Bounds how many announcements a connection gets. */
+  private static final long GAP_MILLIS = 10;
+
+  private final Timers timers;
+  private final RouteCache routes;
+  private final BooleanSupplier isBusy;
+  private final Consumer<List<Route>> callers;
+  private final Set<Long> led = new HashSet<>();
+  private final Set<Long> changed = new LinkedHashSet<>();
+  private boolean scheduled;
+
+  public RouteAnnouncer(
+      Timers timers, RouteCache routes, BooleanSupplier isBusy, Consumer<List<Route>> callers) {
+    this.timers = timers;
+    this.routes = routes;
+    this.isBusy = isBusy;
+    this.callers = callers;
+  }
+
+  public void changed(ReplicaView view) {
+    boolean ours = view.serving() || led.contains(view.group());
+    if (view.group() == ReplicaHost.DIRECTORY || !ours || view.leader() == Peers.NOBODY) {
+      return;
+    }
+    boolean newlyLed = view.serving() && led.add(view.group());
+    if (!view.serving()) {
+      led.remove(view.group());
+    }
+    // A range that was handed over has been announced by its former leader.
+    if ((!newlyLed || view.term() == 1) && changed.size() < DirectoryProtocol.PAGE) {
+      changed.add(view.group());
+      if (!scheduled) {
+        scheduled = true;
+        timers.after(GATHER_MILLIS, this::announce);
+      }
+    }
+  }
+
+  public void dropped(long group) {
+    led.remove(group);
+  }
+
+  private void announce() {
+    scheduled = !changed.isEmpty();
+    if (scheduled) {
+      if (isBusy.getAsBoolean()) {
+        callers.accept(
+            changed.stream().map(routes::get).filter(Objects::nonNull).map(routes::route).toList());
+      }
+      changed.clear();
+      timers.after(GAP_MILLIS, this::announce);
+    }
+  }
+}
