@@ -98,7 +98,7 @@ public final class NodeLoadMeter {
 
   /** Call a few times a second. */
   public void measure() {
-    resources.measure();
+    resources.measure(ranges.isOverloaded());
     long now = clock.monotonicMillis();
     pending.values().removeIf(change -> change.untilMillis() < now);
     gauges.forEach(

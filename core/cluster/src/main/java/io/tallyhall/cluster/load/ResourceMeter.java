@@ -40,11 +40,11 @@ public final class ResourceMeter {
     workingSinceNanos = IDLE;
   }
 
-  /** Call a few times a second. */
-  void measure() {
+  /** Call a few times a second. A node that refuses requests counts as fully busy. */
+void measure(boolean overloaded) {
     long now = clock.nanos();
     if (now > measuredNanos) {
-      busy += BUSY_SMOOTHING * (Math.min(1, (double) workedNanos / (now - measuredNanos)) - busy);
+      double share = overloaded ? 1 : Math.min(1, (double) workedNanos / (now - measuredNanos)); busy += BUSY_SMOOTHING * (share - busy);
       workedNanos = 0;
       measuredNanos = now;
     }
