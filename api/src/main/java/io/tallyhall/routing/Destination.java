@@ -17,9 +17,11 @@ final class Destination {
   @Nullable String trouble;
 
   long nextPingNanos;
+  long nextConnectAheadNanos;
 
   Destination(String address, long nowNanos) {
     this.address = address;
     this.nextPingNanos = nowNanos;
+    this.nextConnectAheadNanos = nowNanos;
   }
 }

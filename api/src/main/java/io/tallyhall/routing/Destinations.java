@@ -18,6 +18,12 @@ final class Destinations {
   private static final int SWEEPS_BEFORE_SILENT = 20;
   private static final long PING_GAP_NANOS = MILLISECONDS.toNanos(50);
 
+  /** Spreads the handshakes of many clients that are told of a node at once. */
+  private static final long CONNECT_SPREAD_NANOS = MILLISECONDS.toNanos(400);
+
+  /** Less than the time after which an unused connection is closed. */
+  private static final long CONNECT_AHEAD_GAP_NANOS = MILLISECONDS.toNanos(10_000);
+
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final List<String> seeds;
@@ -80,6 +86,18 @@ final class Destinations {
       }
     }
     return null;
+  }
+
+  /** Pings the replicas, so that no call waits for a handshake when one of them comes to lead. */
+  void connectAhead(Route route) {
+    long now = scheduler.nanos();
+    for (String address : route.replicas()) {
+      Destination node = at(address);
+      if (now - node.nextConnectAheadNanos >= 0) {
+        node.nextConnectAheadNanos = now + CONNECT_AHEAD_GAP_NANOS;
+        scheduler.after(random.nextLong(CONNECT_SPREAD_NANOS), () -> ping(node));
+      }
+    }
   }
 
   void unreachable(Destination node, String reason) {

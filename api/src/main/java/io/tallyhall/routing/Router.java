@@ -23,9 +23,16 @@ public final class Router {
   /** How long past its timeout an attempt's answer is still awaited. */
   public static final long LATE_ANSWER_MS = 10_000;
 
+  /** The id of routes that a node sends unasked. No request has it. */
+  public static final long ANNOUNCEMENT = 0;
+
   static final long SWEEP_NANOS = MILLISECONDS.toNanos(25);
 
   private static final long LOOKUP_TIMEOUT_MS = 1_000;
+
+  /** One attempt in this many connects to its range's followers, so a quiet client does not. */
+  private static final int CONNECT_AHEAD_EVERY = 256;
+
   private static final int MAX_HOPS = 4;
   private static final long BUSY_RETRY_MS = 10;
 
@@ -42,6 +49,7 @@ public final class Router {
   private List<Attempt> awaitingRoutes = new ArrayList<>();
   private long lastId;
   private int inFlight;
+  private int routed;
   private boolean lookingUp;
   private boolean sweepScheduled;
 
@@ -85,6 +93,9 @@ public final class Router {
       lookUp(position);
     } else {
       offer(nodes.aim(route, null), attempt, timeoutMs);
+      if (route != null && ++routed % CONNECT_AHEAD_EVERY == 0) {
+        nodes.connectAhead(route);
+      }
     }
   }
 
@@ -106,6 +117,9 @@ public final class Router {
     Attempt attempt = node.window.answered(id);
     if (answer instanceof Answer.Routes found) {
       found.routes().forEach(this::learn);
+      if (id == ANNOUNCEMENT) {
+        found.routes().forEach(nodes::connectAhead);
+      }
     } else if (answer instanceof Answer.Retry retry && retry.route() != null) {
       learn(retry.route());
     }

@@ -12,8 +12,11 @@ import io.tallyhall.node.Tuning;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.server.binary.BinaryConnection;
+import io.tallyhall.server.binary.BinaryConnections;
 import io.tallyhall.server.http.FairForwarder;
+import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.http.HttpApi;
+import io.tallyhall.server.http.HttpWarmUp;
 import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.net.Address;
 import io.tallyhall.server.net.CallerMemory;
@@ -34,6 +37,7 @@ import io.tallyhall.server.runtime.WorkerThreads;
 import io.tallyhall.server.security.Credentials;
 import io.tallyhall.server.security.Tokens;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.HashMap;
@@ -95,7 +99,7 @@ public final class Server {
     paths = settings.node().testing() ? new FaultyPaths(clock, tokens) : TrafficPaths.DIRECT;
     disk = new FolderDisk(settings.data());
     if (settings.warmUp().isPositive()) {
-      WarmUp.forAtMost(settings.warmUp());
+      HttpWarmUp.json(WarmUp.forAtMost(settings.warmUp()));
     }
     metrics = new Metrics(disk, settings.indexMemoryBytes());
     if (credentials != null) {
@@ -159,7 +163,9 @@ public final class Server {
             .withMaxCalls(MAX_FORWARDED_PER_THREAD);
     Map<EventLoop, NodeLink> links = new HashMap<>();
     Map<EventLoop, FairForwarder> forwarders = new HashMap<>();
+    Map<EventLoop, BinaryConnections> binary = new HashMap<>();
     for (EventLoop loop : clientSockets.loops()) {
+      binary.put(loop, new BinaryConnections(loop));
       NodeLink link = new NodeLink(node, loop, clock, metrics);
       links.put(loop, link);
       forwarders.put(
@@ -186,12 +192,14 @@ public final class Server {
         self.binary(),
         Credentials::forClients,
         (channel, admitted) -> {
-          BinaryConnection.serve(
-              channel,
-              memory.open(channel),
-              requireNonNull(links.get(channel.eventLoop())),
-              tokens,
-              admitted);
+          var connection =
+              BinaryConnection.serve(
+                  channel,
+                  memory.open(channel),
+                  requireNonNull(links.get(channel.eventLoop())),
+                  tokens,
+                  admitted);
+          requireNonNull(binary.get(channel.eventLoop())).add(channel, connection);
           paths.binaryOpened(channel);
         });
     listen(
@@ -207,7 +215,11 @@ public final class Server {
               admitted);
           paths.httpOpened(channel);
         });
+    node.watchRoutes(routes -> binary.values().forEach(each -> each.announce(routes)));
     node.start(tokens::update);
+    if (settings.warmUp().isPositive()) {
+      scrapeOwnMetrics();
+    }
     log.info(
         "{} serves HTTP on {}, the binary protocol on {} and peers on {}, {} TLS",
         self.name(),
@@ -232,6 +244,19 @@ public final class Server {
         bindAddress(settings, advertised),
         tls(tlsUse),
         channel -> connections.accept(channel, serve));
+  }
+
+  private void scrapeOwnMetrics() throws IOException {
+    InetSocketAddress bound = bindAddress(settings, settings.node().http());
+    InetAddress host =
+        bound.getAddress().isAnyLocalAddress()
+            ? InetAddress.getLoopbackAddress()
+            : bound.getAddress();
+    HttpWarmUp.scrape(
+        clientSockets.loops().getFirst(),
+        new Address(host.getHostAddress(), bound.getPort()),
+        tls(Credentials::toNodes),
+        tokens.forwardingToken());
   }
 
   private CallerMemory callerMemory() {

@@ -14,6 +14,7 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.routing.Router;
@@ -22,6 +23,9 @@ import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import io.tallyhall.wire.Hello;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -43,6 +47,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   private static final Pattern ADDRESS = Pattern.compile("([^/\\s]+):(\\d{1,5})");
 
+  /** A TLS handshake takes milliseconds, for which the calls to other nodes would wait. */
+  private static final Executor HANDSHAKES = handshakeThreads();
+
   private final String address;
   private final EventLoop loop;
   private final Router router;
@@ -59,6 +66,20 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     this.router = router;
     this.forget = forget;
     this.pacedFlush = new PacedFlush(loop, this::flush);
+  }
+
+  /** The queue has at most one task for each connection. */
+  private static Executor handshakeThreads() {
+    var pool =
+        new ThreadPoolExecutor(
+            2,
+            2,
+            IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("tallyhall-tls", true));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   static InetSocketAddress parseAddress(String address) {
@@ -162,7 +183,9 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
         if (tls != null) {
           socket
               .pipeline()
-              .addLast(tls.newHandler(socket.alloc(), remote.getHostString(), remote.getPort()));
+              .addLast(
+                  tls.newHandler(
+                      socket.alloc(), remote.getHostString(), remote.getPort(), HANDSHAKES));
         }
         int length = Frames.LENGTH_BYTES;
         socket

@@ -16,6 +16,7 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.client.PacedFlush;
 import io.tallyhall.node.admission.FlowController;
+import io.tallyhall.routing.Router;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.NodeLink;
@@ -78,7 +79,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   /** A connection that is not {@code admitted} is answered {@code busy}, and soon closed. */
-  public static void serve(
+  public static BinaryConnection serve(
       Channel channel, CallerMemory.Share memory, NodeLink node, Tokens tokens, boolean admitted) {
     var connection = new BinaryConnection(channel, node, tokens, admitted);
     channel
@@ -99,6 +100,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
             },
             connection);
     Sockets.whileOpen(channel, CHECK_SECONDS, connection::checkProgress);
+    return connection;
   }
 
   @Override
@@ -154,6 +156,16 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     log.debug("Closing the connection from {}", channel.remoteAddress(), cause);
     channel.close();
+  }
+
+  /** Only to a caller that has lately sent something, and that reads its answers. */
+  void announce(Answer.Routes routes) {
+    if (version >= 2
+        && silentSeconds <= CHECK_SECONDS
+        && access instanceof Access.Granted
+        && channel.isWritable()) {
+      answer(Router.ANNOUNCEMENT, routes);
+    }
   }
 
   private void greet(Hello hello) {

@@ -54,7 +54,7 @@ final class AdminEndpoints {
   }
 
   private void relay(HttpCall call, AdminRequest request) {
-    node.admin(request, call.thread(), reply -> call.reply(response(reply)));
+    node.admin(request, HttpCall.OFF_THREAD, reply -> call.replyFromAnyThread(response(reply)));
   }
 
   private static AdminRequest split(JsonFields body) {

@@ -11,6 +11,8 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.server.security.Access;
 import java.util.Map;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,10 @@ record HttpCall(
     ForwardedCalls forwarded,
     EventLoop thread,
     Responder responder) {
+  /** For replies that take too long to write on an I/O thread: metrics and listings. */
+  static final Executor OFF_THREAD =
+      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("reply").factory());
+
   private static final String KEY_HEADER = "Idempotency-Key";
 
   /** A variable of the path, which is always there. */
@@ -92,6 +98,10 @@ record HttpCall(
 
   void relay(Request request) {
     ask(request, answer -> reply(Responses.of(answer)));
+  }
+
+  void replyFromAnyThread(FullHttpResponse response) {
+    thread.execute(() -> reply(response));
   }
 
   /** Once, on {@link #thread}. */

@@ -39,9 +39,9 @@ final class ProbeEndpoints {
         Routes.Guard.of(Scope.READ),
         call ->
             node.readState(
-                call.thread(),
+                HttpCall.OFF_THREAD,
                 state ->
-                    call.reply(
+                    call.replyFromAnyThread(
                         Responses.content(
                             Status.OK.httpCode(),
                             Metrics.CONTENT_TYPE,

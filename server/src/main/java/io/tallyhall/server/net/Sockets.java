@@ -111,7 +111,7 @@ public final class Sockets {
 
   /** {@code failed} runs on the loop, if no connection is made. */
   @SuppressWarnings("FutureReturnValueIgnored")
-  static void dial(
+  public static void dial(
       EventLoop loop,
       Address address,
       @Nullable SslContext tls,

@@ -1,11 +1,13 @@
 package io.tallyhall.server.runtime;
 
+import io.tallyhall.api.Route;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeStats;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -30,6 +32,11 @@ public final class RunningNode {
     thread.execute(() -> node.watchSettings(settingsListener::accept));
     // A census pays every delay many times over, so fuller frames are not worth waiting for then.
     thread.start(node::turn, () -> node.awaitsCensus() ? 0 : node.peers());
+  }
+
+  /** The listener runs on the decision thread. */
+  public void watchRoutes(Consumer<List<Route>> listener) {
+    thread.execute(() -> node.watchRoutes(listener));
   }
 
   /** On the decision thread, between turns. */

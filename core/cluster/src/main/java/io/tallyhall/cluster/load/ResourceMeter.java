@@ -41,10 +41,11 @@ public final class ResourceMeter {
   }
 
   /** Call a few times a second. A node that refuses requests counts as fully busy. */
-void measure(boolean overloaded) {
+  void measure(boolean overloaded) {
     long now = clock.nanos();
     if (now > measuredNanos) {
-      double share = overloaded ? 1 : Math.min(1, (double) workedNanos / (now - measuredNanos)); busy += BUSY_SMOOTHING * (share - busy);
+      double share = overloaded ? 1 : Math.min(1, (double) workedNanos / (now - measuredNanos));
+      busy += BUSY_SMOOTHING * (share - busy);
       workedNanos = 0;
       measuredNanos = now;
     }

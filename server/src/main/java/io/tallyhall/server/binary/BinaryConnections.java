@@ -1,0 +1,31 @@
+package io.tallyhall.server.binary;
+
+import io.netty.channel.Channel;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Route;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+
+/** One I/O thread's open binary connections. */
+public final class BinaryConnections {
+  private final Executor ioThread;
+  private final Set<BinaryConnection> open = new HashSet<>();
+
+  public BinaryConnections(Executor ioThread) {
+    this.ioThread = ioThread;
+  }
+
+  /** On the I/O thread. */
+  public void add(Channel channel, BinaryConnection connection) {
+    open.add(connection);
+    channel.closeFuture().addListener(_ -> open.remove(connection));
+  }
+
+  /** From any thread. */
+  public void announce(List<Route> routes) {
+    Answer.Routes answer = new Answer.Routes(routes);
+    ioThread.execute(() -> List.copyOf(open).forEach(connection -> connection.announce(answer)));
+  }
+}
