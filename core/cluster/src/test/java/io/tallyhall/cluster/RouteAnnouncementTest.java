@@ -1,0 +1,67 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Route;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminReply.RangeInfo;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.placement.PlacementSettings;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class RouteAnnouncementTest {
+  private final TestCluster cluster = new TestCluster();
+  private final Map<Long, Route> announced = new HashMap<>();
+
+  @Test
+  void aSplitIsLedByAllThreeReplicasAtOnceAndCallersAreTold() {
+    TestNode leader = leaderOfHotRange(80_000);
+    cluster.ask(leader, new AdminRequest.Split("hot", 32, true, 0));
+    cluster.await("it has split", 1_000, () -> announced.size() == 32);
+    cluster.run(20);
+
+    assertThat(leader.ranges.ledRate()).isLessThan(30_000);
+    assertThat(cluster.ranges("hot"))
+        .allMatch(range -> (range.leader() + ":2").equals(announced.get(range.id()).leader()));
+  }
+
+  @Test
+  void callersHearOfANodeWellBeforeItLeads() {
+    TestNode leader = leaderOfHotRange(80_000);
+    RangeInfo range = cluster.ranges("hot").getFirst();
+    TestNode next =
+        cluster.nodes.stream()
+            .filter(n -> !range.replicas().contains(n.name))
+            .findAny()
+            .orElseThrow();
+    cluster.ask(leader, new AdminRequest.Move(range.id(), leader.name, next.name, 0));
+
+    cluster.await("it is announced", 1_000, () -> announced.containsKey(range.id()));
+    assertThat(announced.get(range.id()).replicas()).contains(next.name + ":2");
+    long notice = cluster.await("it leads", 2_000, () -> next.ranges.leads(Position.home("hot")));
+    assertThat(notice).isGreaterThan(500);
+  }
+
+  @Test
+  void aQuietNodeAnnouncesNothing() {
+    TestNode leader = leaderOfHotRange(100);
+    cluster.admin(leader, new AdminRequest.Split("hot", 32, true, 0), AdminReply.Ranges.class);
+    assertThat(announced).isEmpty();
+  }
+
+  private TestNode leaderOfHotRange(int rate) {
+    cluster.placement = new PlacementSettings(4, 200, 2L << 30, 30_000, false);
+    cluster.plan(4).startAll();
+    cluster.admin(
+        cluster.node("n1"), new AdminRequest.Split("hot", 1, true, 0), AdminReply.Ranges.class);
+    cluster.demand.set("hot", rate, 0);
+    cluster.run(5_000);
+    TestNode leader = cluster.leaderOf(Position.home("hot")).orElseThrow();
+    leader.cluster.watchRoutes(
+        routes -> routes.forEach(route -> announced.put(route.range(), route)));
+    return leader;
+  }
+}
