@@ -23,6 +23,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Too few of this node's peers agree on the time."}
+      - alert: TallyhallSlowNode
+        expr: tallyhall_slow == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "This node's {{ $labels.cause }} is much slower than its peers', so it leads nothing."}
       - alert: TallyhallRefusing
         expr: >
           sum(rate(tallyhall_attempts_total{status=~"busy|moving|unknown"}[5m]))

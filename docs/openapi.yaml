@@ -1258,7 +1258,7 @@ components:
     Health:
       type: object
       additionalProperties: false
-      required: [status, state, stale, nodes, nodes_up, ranges, under_replicated, moving, unavailable_ranges, directory_leader, unavailable, recovering]
+      required: [status, state, stale, nodes, nodes_up, ranges, under_replicated, moving, unavailable_ranges, directory_leader, unavailable, recovering, slow]
       properties:
         status: { enum: [ok] }
         state: { enum: [healthy, degraded, partly_unavailable, unavailable] }
@@ -1275,6 +1275,16 @@ components:
           type: array
           description: Up to 100 ranges that decide, but have a replica waiting for a node that is down.
           items: { $ref: "#/components/schemas/Wait" }
+        slow:
+          type: array
+          description: Up to 100 nodes that are much slower than their peers, and so hand over their leadership.
+          items:
+            type: object
+            additionalProperties: false
+            required: [node, cause]
+            properties:
+              node: { type: string }
+              cause: { enum: [network, cpu, disk] }
     Token:
       type: object
       additionalProperties: false

@@ -46,6 +46,9 @@ export const nodesView = () => {
         moving: count(status.moving),
         unavailable: count(status.unavailable_ranges),
       }),
+      ...status.slow.map((/** @type {{node: string, cause: string}} */ slow) =>
+        note(`${slow.node} is slow (${slow.cause}), and hands over its leadership.`),
+      ),
       ...waits(status),
     );
     // Unhealthy nodes go first, because only the first rows are shown.
