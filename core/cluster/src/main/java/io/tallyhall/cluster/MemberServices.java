@@ -45,7 +45,9 @@ final class MemberServices {
   /** A node that stays slow for this long gives away its replicas too. */
   private static final long SLOW_EVICTION_MILLIS = 60_000;
 
-  private final BaseServices base;
+  private static final double SLOWEST_COPY_PACE = 0.125;
+
+private final BaseServices base;
   private final ReplicaHost host;
   private final LocalRanges ranges;
   private final NodeFile file;
@@ -273,8 +275,7 @@ final class MemberServices {
       heartbeats.sendAll();
     }
     meter.measure();
-    checkSlowness();
-    availability.check();
+    checkSlowness(); paceCopies(); availability.check();
     report();
     placing.failureDetector.tick();
     placing.handover.stepAsideUnless(base.agreedClock.isKnown() && ranges.hasRoom());
@@ -295,7 +296,10 @@ final class MemberServices {
     }
   }
 
-  private Departure departure() {
+  /** Copies use spare time, unless they are what will end an overload or restore a lost replica. */
+private void paceCopies() { boolean urgent = ranges.isOverloaded() || !base.replicas.peers().stream().allMatch(base.book::isReachable); double spare = 1 - meter.actual().busy(); host.paceSnapshots(urgent ? 1 : Math.max(SLOWEST_COPY_PACE, spare * spare)); }
+
+private Departure departure() {
     if (reporter.status() == MemberStatus.DRAINING) {
       return Departure.DRAINING;
     }

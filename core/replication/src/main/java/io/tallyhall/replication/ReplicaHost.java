@@ -221,7 +221,10 @@ public final class ReplicaHost {
             .toList());
   }
 
-  public StateMemory memory() {
+  /** Sends snapshots at that share of {@link ReplicationSettings#snapshotBytesPerSecond}. */
+public void paceSnapshots(double share) { sender.setPace(share); }
+
+public StateMemory memory() {
     return memory;
   }
 

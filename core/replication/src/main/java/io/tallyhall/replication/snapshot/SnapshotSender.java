@@ -18,6 +18,7 @@ public final class SnapshotSender {
   private final SnapshotRequests requests;
   private final List<OutgoingSnapshot> running = new ArrayList<>();
   private long allowance;
+  private double pace = 1;
 
   public SnapshotSender(HostContext host, ReplicaRegistry replicas, SnapshotRequests requests) {
     this.host = host;
@@ -25,8 +26,13 @@ public final class SnapshotSender {
     this.requests = requests;
   }
 
+  public void setPace(double share) {
+    pace = share;
+  }
+
   public void tick() {
-    long perTick = host.settings().snapshotBytesPerSecond() * Raft.TICK_MILLIS / 1_000;
+    long perTick =
+        (long) (pace * host.settings().snapshotBytesPerSecond() * Raft.TICK_MILLIS / 1_000);
     allowance = Math.min(allowance + perTick, perTick);
     // Each in turn gets the first claim on the allowance.
     Collections.rotate(running, 1);
