@@ -47,7 +47,7 @@ final class MemberServices {
 
   private static final double SLOWEST_COPY_PACE = 0.125;
 
-private final BaseServices base;
+  private final BaseServices base;
   private final ReplicaHost host;
   private final LocalRanges ranges;
   private final NodeFile file;
@@ -275,7 +275,9 @@ private final BaseServices base;
       heartbeats.sendAll();
     }
     meter.measure();
-    checkSlowness(); paceCopies(); availability.check();
+    checkSlowness();
+    paceCopies();
+    availability.check();
     report();
     placing.failureDetector.tick();
     placing.handover.stepAsideUnless(base.agreedClock.isKnown() && ranges.hasRoom());
@@ -297,9 +299,14 @@ private final BaseServices base;
   }
 
   /** Copies use spare time, unless they are what will end an overload or restore a lost replica. */
-private void paceCopies() { boolean urgent = ranges.isOverloaded() || !base.replicas.peers().stream().allMatch(base.book::isReachable); double spare = 1 - meter.actual().busy(); host.paceSnapshots(urgent ? 1 : Math.max(SLOWEST_COPY_PACE, spare * spare)); }
+  private void paceCopies() {
+    boolean urgent =
+        ranges.isOverloaded() || !base.replicas.peers().stream().allMatch(base.book::isReachable);
+    double spare = 1 - meter.actual().busy();
+    host.paceSnapshots(urgent ? 1 : Math.max(SLOWEST_COPY_PACE, spare * spare));
+  }
 
-private Departure departure() {
+  private Departure departure() {
     if (reporter.status() == MemberStatus.DRAINING) {
       return Departure.DRAINING;
     }

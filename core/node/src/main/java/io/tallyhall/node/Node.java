@@ -10,6 +10,7 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.directory.DirectoryState;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.ResourceMeter;
+import io.tallyhall.node.admission.RefusalSampler;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.node.backup.BackupService;
@@ -136,6 +137,11 @@ public final class Node {
   /** From any thread: does the part of these calls' look-ups that needs no decision thread. */
   public void prepare(RangeCall[] calls) {
     RangeCall.probeFiles(calls, records);
+  }
+
+  /** Takes one sample from a {@link RefusalSampler}. */
+  public void noteRefusals(String workspace) {
+    ranges.countRefused(workspace, RefusalSampler.REFUSALS_PER_SAMPLE);
   }
 
   /** Replies exactly once, within a few minutes at most. */

@@ -127,6 +127,10 @@ final class RangeLeader implements LedRange {
     escrow.evictUnowned();
   }
 
+  void countRefused(String workspace, Position home, int refused) {
+    load.countRefused(workspace, home, refused);
+  }
+
   @Override
   public double requestsPerSecond() {
     return load.requestsPerSecond();

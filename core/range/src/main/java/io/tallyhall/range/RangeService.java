@@ -24,6 +24,7 @@ import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateBudget;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.storage.KeyRecords;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -116,6 +117,24 @@ public final class RangeService {
   public void attempt(RangeCall call) {
     tickQuickly();
     dispatch(call);
+  }
+
+  /** Counts refusals at the edge as demand, on one of the workspace's ranges that are led here. */
+  public void countRefused(String workspace, int refused) {
+    Position home = Position.home(workspace);
+    RangeLeader atHome = leaderOf(home);
+    List<RangeLeader> leaders =
+        new ArrayList<>(byFirstPosition.subMap(home, false, home.lastOfWorkspace(), true).values());
+    if (atHome != null) {
+      leaders.add(atHome);
+    }
+    if (!leaders.isEmpty()) {
+      tickQuickly();
+      context.noteOverload();
+      leaders
+          .get(environment.random().nextInt(leaders.size()))
+          .countRefused(workspace, home, refused);
+    }
   }
 
   /** False if this node does not lead that position. */

@@ -222,9 +222,11 @@ public final class ReplicaHost {
   }
 
   /** Sends snapshots at that share of {@link ReplicationSettings#snapshotBytesPerSecond}. */
-public void paceSnapshots(double share) { sender.setPace(share); }
+  public void paceSnapshots(double share) {
+    sender.setPace(share);
+  }
 
-public StateMemory memory() {
+  public StateMemory memory() {
     return memory;
   }
 

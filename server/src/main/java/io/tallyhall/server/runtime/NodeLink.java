@@ -1,5 +1,7 @@
 package io.tallyhall.server.runtime;
 
+import io.tallyhall.api.Rules;
+
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
@@ -7,6 +9,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.client.LocalNode;
 import io.tallyhall.node.admission.ConcurrencyLimiter;
 import io.tallyhall.node.admission.FlowController;
+import io.tallyhall.node.admission.RefusalSampler;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.range.leader.RangeCall;
 import java.util.ArrayList;
@@ -42,6 +45,7 @@ public final class NodeLink implements LocalNode {
   // The I/O thread's.
   private final ConcurrencyLimiter limiter;
   private final List<Attempt> admitted = new ArrayList<>();
+  private final RefusalSampler refusals = new RefusalSampler();
   private List<Attempt> refused = new ArrayList<>();
   private long askedNanos;
   private boolean inRound;
@@ -74,6 +78,9 @@ public final class NodeLink implements LocalNode {
       }
     } else {
       refused.add(attempt);
+      if (request instanceof Request.OnWorkspace named) {
+        countRefusal(named.workspace());
+      }
     }
   }
 
@@ -89,7 +96,15 @@ public final class NodeLink implements LocalNode {
     }
     beginRound();
     observer.refusedUnread(op);
+    countRefusal(workspace);
     return limiter.refusal(askedNanos);
+  }
+
+  private void countRefusal(String workspace) {
+    // The name of an unread request has not been checked.
+if (workspace.length() <= Rules.MAX_TEXT_BYTES && refusals.sample()) {
+      node.thread().execute(() -> node.logic().noteRefusals(workspace));
+    }
   }
 
   private void beginRound() {

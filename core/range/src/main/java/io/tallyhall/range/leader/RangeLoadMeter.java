@@ -29,11 +29,23 @@ public final class RangeLoadMeter {
   public void count(RangeCall call) {
     rate.count();
     if (requests++ % SAMPLE_EVERY == 0 && call.request() instanceof Request.OnWorkspace request) {
-      if (samples.size() == SAMPLES) {
-        samples.remove();
-      }
-      samples.add(new Sample(request.workspace(), call.position().firstOfWorkspace()));
+      add(new Sample(request.workspace(), call.position().firstOfWorkspace()));
     }
+  }
+
+  /** Counts requests that were refused before they reached this range. */
+  public void countRefused(String workspace, Position home, int refused) {
+    rate.count(refused);
+    for (int i = 0; i < refused / SAMPLE_EVERY; i++) {
+      add(new Sample(workspace, home));
+    }
+  }
+
+  private void add(Sample sample) {
+    if (samples.size() == SAMPLES) {
+      samples.remove();
+    }
+    samples.add(sample);
   }
 
   public void tick(long nowNanos) {

@@ -18,6 +18,10 @@ public final class Rate {
     sinceTick++;
   }
 
+  public void count(int events) {
+    sinceTick += events;
+  }
+
   public void tick(long nowNanos) {
     double elapsed = (double) (nowNanos - tickedAtNanos);
     perSecond = (perSecond * SMOOTHING_NANOS + sinceTick * 1e9) / (SMOOTHING_NANOS + elapsed);

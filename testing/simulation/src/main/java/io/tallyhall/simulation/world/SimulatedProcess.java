@@ -11,6 +11,7 @@ import io.tallyhall.node.Node;
 import io.tallyhall.node.Tuning;
 import io.tallyhall.node.admission.ConcurrencyLimiter;
 import io.tallyhall.node.admission.FlowController;
+import io.tallyhall.node.admission.RefusalSampler;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Network;
@@ -36,6 +37,7 @@ public final class SimulatedProcess implements Workers, Clock {
   private final Machine machine;
   private final SeededRandom random;
   private final ConcurrencyLimiter limiter;
+  private final RefusalSampler refusals = new RefusalSampler();
   private final long[] laneClearAt = new long[Lane.values().length];
   private final Queue<Runnable> whilePaused = new ArrayDeque<>();
   private final Map<Position, Long> firstProbes = new HashMap<>();
@@ -98,6 +100,9 @@ public final class SimulatedProcess implements Workers, Clock {
     int weight = ConcurrencyLimiter.weightOf(request);
     limiter.adapt(nanos());
     if (!limiter.admits(workspace, timeoutMs, request.settles())) {
+      if (request instanceof Request.OnWorkspace named && refusals.sample()) {
+        node().noteRefusals(named.workspace());
+      }
       caller.accept(limiter.refusal(nanos()));
       return;
     }
