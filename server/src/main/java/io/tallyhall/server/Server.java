@@ -14,7 +14,6 @@ import io.tallyhall.platform.Timers;
 import io.tallyhall.server.binary.BinaryConnection;
 import io.tallyhall.server.binary.BinaryConnections;
 import io.tallyhall.server.http.FairForwarder;
-import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.http.HttpApi;
 import io.tallyhall.server.http.HttpWarmUp;
 import io.tallyhall.server.metrics.Metrics;

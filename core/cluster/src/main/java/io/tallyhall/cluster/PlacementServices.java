@@ -12,6 +12,7 @@ import io.tallyhall.cluster.placement.MoveRequester;
 import io.tallyhall.cluster.placement.Offers;
 import io.tallyhall.cluster.placement.Placement;
 import io.tallyhall.cluster.placement.PlacementSettings;
+import io.tallyhall.cluster.placement.Regrouper;
 import io.tallyhall.cluster.placement.Relocations;
 import io.tallyhall.cluster.placement.Repairer;
 import io.tallyhall.cluster.placement.SplitPolicy;
@@ -73,6 +74,17 @@ final class PlacementServices {
             moveRequester,
             relocations,
             replicas);
+    var regrouper =
+        new Regrouper(
+            base.timers,
+            base.book,
+            base.replicas,
+            meter,
+            peerLoads,
+            host.memory(),
+            offers,
+            moveRequester,
+            relocations);
     var balancer =
         new Balancer(
             base.timers,
@@ -84,6 +96,7 @@ final class PlacementServices {
             offers,
             moveRequester,
             relocations,
+            regrouper,
             ranges);
     var splitPolicy =
         new SplitPolicy(
@@ -98,6 +111,14 @@ final class PlacementServices {
             settings);
     placement =
         new Placement(
-            base.timers, meter, peerLoads, relocations, settings, repairer, balancer, splitPolicy);
+            base.timers,
+            meter,
+            peerLoads,
+            relocations,
+            settings,
+            repairer,
+            regrouper,
+            balancer,
+            splitPolicy);
   }
 }

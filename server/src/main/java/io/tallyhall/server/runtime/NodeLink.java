@@ -1,11 +1,10 @@
 package io.tallyhall.server.runtime;
 
-import io.tallyhall.api.Rules;
-
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
 import io.tallyhall.client.LocalNode;
 import io.tallyhall.node.admission.ConcurrencyLimiter;
 import io.tallyhall.node.admission.FlowController;
@@ -102,7 +101,7 @@ public final class NodeLink implements LocalNode {
 
   private void countRefusal(String workspace) {
     // The name of an unread request has not been checked.
-if (workspace.length() <= Rules.MAX_TEXT_BYTES && refusals.sample()) {
+    if (workspace.length() <= Rules.MAX_TEXT_BYTES && refusals.sample()) {
       node.thread().execute(() -> node.logic().noteRefusals(workspace));
     }
   }

@@ -29,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A new cluster: its founders in a ring, and the ranges that follow from that. Each founder leads a
- * few equal stretches of workspaces, followed by the nearest founders on other hosts and zones, so
- * it has a handful of peers however large the ring is.
+ * few equal stretches of workspaces. Consecutive founders form a replica set, and follow each
+ * other's ranges, so a founder has only two or four peers.
  *
  * @param firstGroup the ranges are numbered up from here
  */
@@ -103,17 +103,34 @@ record BootstrapPlan(
     return new Position(Long.divideUnsigned(-1, ranges()) * index, 0, 0);
   }
 
+  /** From the leader's own set, unless other founders lie further apart. The last set is larger. */
   private List<Long> voters(int leader, int direction) {
-    List<Member> chosen = new ArrayList<>(List.of(ring.get(leader)));
-    while (chosen.size() < ReplicationPolicy.wanted(ring.size(), replicas)) {
+    int size = ReplicationPolicy.wanted(ring.size(), replicas);
+    int lastSet = (ring.size() / size - 1) * size;
+    int first = Math.min(leader - leader % size, lastSet);
+    List<Member> set = ring.subList(first, first == lastSet ? ring.size() : first + size);
+    List<Member> inSet = nearestApart(set, leader - first, direction, size);
+    List<Member> anywhere = nearestApart(ring, leader, direction, size);
+    return (overlap(inSet) <= overlap(anywhere) ? inSet : anywhere)
+        .stream().map(Member::id).toList();
+  }
+
+  private static List<Member> nearestApart(
+      List<Member> among, int leader, int direction, int size) {
+    List<Member> chosen = new ArrayList<>(List.of(among.get(leader)));
+    while (chosen.size() < size) {
       chosen.add(
           IntStream.rangeClosed(1, REACH)
-              .mapToObj(step -> ring.get(Math.floorMod(leader + direction * step, ring.size())))
+              .mapToObj(step -> among.get(Math.floorMod(leader + direction * step, among.size())))
               .filter(member -> !chosen.contains(member))
               .min(Comparator.comparingInt(member -> ReplicationPolicy.overlap(member, chosen)))
               .orElseThrow());
     }
-    return chosen.stream().map(Member::id).toList();
+    return chosen;
+  }
+
+  private static int overlap(List<Member> members) {
+    return members.stream().mapToInt(member -> ReplicationPolicy.overlap(member, members)).sum();
   }
 
   private static RangeDescriptor group(long id, Bounds bounds, List<Long> voters) {

@@ -12,14 +12,17 @@ import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
 /**
  * Sheds this node's load to lighter nodes, cheapest way first: hand a follower the leadership; move
- * a led replica with its leadership; move a followed replica. The first two always make the led
- * loads more even, and the third makes the applied loads more even without touching the led ones,
- * so under steady load balancing comes to an end.
+ * a led replica with its leadership, which the taker's {@link Regrouper} follows with the other
+ * replicas; move a followed replica. The first two always make the led loads more even, and the
+ * third makes the applied loads more even without touching the led ones, so under steady load
+ * balancing comes to an end.
  */
 public final class Balancer {
   /** Of the mean load: the gap between two nodes that is left alone. */
@@ -45,6 +48,9 @@ public final class Balancer {
   /** Copies slow every node that they touch, so only an overloaded node starts them faster. */
   private static final long COPY_GAP_MILLIS = 200;
 
+  /** A follower waits this long after ranges have moved, since their new leaders may relieve it. */
+  private static final long REGROUP_MILLIS = 1_500;
+
   private static final long ACTIVE_MILLIS = 3_000;
   private static final long TRIGGER_DELAY_MILLIS = 500;
   private static final long STEP_GAP_MILLIS = 20;
@@ -63,6 +69,7 @@ public final class Balancer {
   private final Offers offers;
   private final MoveRequester moveRequester;
   private final Relocations relocations;
+  private final Regrouper regrouper;
   private final LocalRanges ranges;
   private final Set<Long> handedOver = new HashSet<>();
   private double peakMeanLed;
@@ -71,6 +78,7 @@ public final class Balancer {
   private long unevenSinceMillis = EVEN;
   private long activeUntilMillis = Long.MIN_VALUE;
   private long nextCopyMillis = Long.MIN_VALUE;
+  private long regroupedMillis = Long.MIN_VALUE;
   private boolean active;
 
   public Balancer(
@@ -83,7 +91,9 @@ public final class Balancer {
       Offers offers,
       MoveRequester moveRequester,
       Relocations relocations,
+      Regrouper regrouper,
       LocalRanges ranges) {
+    this.regrouper = regrouper;
     this.ranges = ranges;
     this.timers = timers;
     this.book = book;
@@ -108,6 +118,9 @@ public final class Balancer {
     peakMeanLed = Math.max(peakMeanLed * decay, peerLoads.meanLed(own));
     tickedMillis = now;
     active = enabled;
+    if (moveRequester.isMovingALeader() || isBeingRegrouped(now)) {
+      regroupedMillis = now + REGROUP_MILLIS;
+    }
     if (choose().isPresent()) {
       unevenSinceMillis = Math.min(unevenSinceMillis, now);
       step();
@@ -115,6 +128,11 @@ public final class Balancer {
       unevenSinceMillis = EVEN;
     }
     return own.led() > 2 * peerLoads.overview().meanLed() + threshold(1, 1);
+  }
+
+  private boolean isBeingRegrouped(long now) {
+    return now < regroupedMillis
+        && replicas.all().stream().anyMatch(view -> !view.learners().isEmpty());
   }
 
   private void step() {
@@ -134,7 +152,10 @@ public final class Balancer {
     if (handover.isPresent() || moveRequester.count() >= MOVES_AT_ONCE) {
       return handover;
     }
-    return best(movable, takers, own, true, true).or(() -> best(movable, takers, own, false, true));
+    Optional<Plan> ledCopy = best(movable, takers, own, true, true);
+    return ledCopy.isPresent() || timers.nowMillis() < regroupedMillis
+        ? ledCopy
+        : best(movable, takers, own, false, true);
   }
 
   private boolean isMovable(ReplicaView view) {
@@ -142,6 +163,7 @@ public final class Balancer {
         && view.waitsFor() == ReplicaView.Wait.NOTHING
         && meter.isSteady(view.group())
         && !handedOver.contains(view.group())
+        && !regrouper.isPending(view.group())
         && !relocations.isBusy(view.group());
   }
 
@@ -153,10 +175,14 @@ public final class Balancer {
         continue;
       }
       double threshold = threshold(lead ? 1 : view.voters().size(), replica ? COPY_FACTOR : 1);
+      if (!lead && sharesItsLoad(view, own, threshold)) {
+        continue;
+      }
       double rate = meter.rate(view.group());
       long bytes = host.memory().bytesOf(view.group());
       Offers.Offer offer =
-          new Offers.Offer(view.group(), rate, bytes, lead, replica, false, own, threshold);
+          new Offers.Offer(
+              view.group(), rate, bytes, lead, replica, Offers.Reason.BALANCE, own, threshold);
       for (MemberLoad taker : takers) {
         boolean newPeer = !replicas.peers().contains(taker.member().id());
         double gain = offer.gain(taker.load()) / (newPeer ? NEW_PEER_FACTOR : 1);
@@ -166,6 +192,15 @@ public final class Balancer {
       }
     }
     return Optional.ofNullable(best);
+  }
+
+  /** If all its voters are as loaded, moving one would only break up a replica set. */
+  private boolean sharesItsLoad(ReplicaView view, Load own, double threshold) {
+    Map<Long, MemberLoad> known = peerLoads.all();
+    return view.voters().stream()
+        .map(known::get)
+        .filter(Objects::nonNull)
+        .allMatch(voter -> voter.load().appliedWeight() > own.appliedWeight() - threshold / 2);
   }
 
   private boolean suits(ReplicaView view, Offers.Offer offer, MemberLoad taker) {

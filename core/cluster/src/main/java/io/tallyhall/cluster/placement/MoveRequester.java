@@ -93,6 +93,10 @@ public final class MoveRequester {
     return jobs.values().stream().anyMatch(job -> job.move.group() == group && !job.blocked);
   }
 
+  boolean isMovingALeader() {
+    return jobs.values().stream().anyMatch(job -> job.move.lead());
+  }
+
   int count() {
     return (int) jobs.values().stream().filter(job -> !job.blocked).count();
   }

@@ -11,17 +11,25 @@ import io.tallyhall.replication.StateMemory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /**
  * Asks a node before giving it anything. Many nodes may pick the same light node from stale loads;
  * only that node knows what it has already agreed to.
  */
 public final class Offers {
+  /** Why an offer is made. The taker weighs only the first against its load. */
+  enum Reason {
+    BALANCE,
+    REGROUP,
+    /** A repair or a drain, which may use the memory that is kept in reserve. */
+    NEEDED
+  }
+
   /**
    * A range's leadership, replica or both.
    *
    * @param threshold the gap in load below which the move is not worth making
-   * @param needed true for a repair or a drain, which load does not decide
    */
   record Offer(
       long group,
@@ -29,9 +37,14 @@ public final class Offers {
       long heapBytes,
       boolean lead,
       boolean replica,
-      boolean needed,
+      Reason reason,
       Load giver,
       double threshold) {
+
+    static Offer regardlessOfLoad(
+        Reason reason, long group, double rate, long heapBytes, boolean lead) {
+      return new Offer(group, rate, heapBytes, lead, true, reason, Load.NONE, 0);
+    }
 
     /** How much more even the two nodes would be; not positive if the move is not worth it. */
     double gain(
@@ -75,6 +88,7 @@ public final class Offers {
   private final LeadershipRamp ramp;
   private final Set<Long> refusers = new HashSet<>();
   private final Set<Long> offered = new HashSet<>();
+  private LongConsumer ledRangeAccepted = _ -> {};
 
   public Offers(
       Timers timers,
@@ -102,6 +116,13 @@ public final class Offers {
     return peerLoads.all().values().stream()
         .filter(taker -> taker.load().open() && !refusers.contains(taker.member().id()))
         .toList();
+  }
+
+  /**
+   * The listener hears of each range that balancing is about to copy here, for this node to lead.
+   */
+  void onLedRangeAccepted(LongConsumer listener) {
+    ledRangeAccepted = listener;
   }
 
   boolean isOffered(long group) {
@@ -139,19 +160,25 @@ public final class Offers {
     }
     // A copy that has been begun is counted already.
     long growth = offer.heapBytes() - memory.bytesOf(offer.group());
-    if (offer.replica() && growth > 0 && !memory.fitsReplica(growth, offer.needed())) {
+    if (offer.replica()
+        && growth > 0
+        && !memory.fitsReplica(growth, offer.reason() == Reason.NEEDED)) {
       return false;
     }
     Set<Long> peers = replicas.peers();
     boolean tooManyPeers = peers.size() >= MAX_PEERS && !peers.contains(giver);
-    if (!offer.needed() && (tooManyPeers || offer.gain(load) <= 0)) {
+    boolean balancing = offer.reason() == Reason.BALANCE;
+    if (balancing && (tooManyPeers || offer.gain(load) <= 0)) {
       return false;
     }
-    if (!offer.needed() && offer.lead() && !ramp.admits(offer.rate(), offer.giver())) {
+    if (balancing && offer.lead() && !ramp.admits(offer.rate(), offer.giver())) {
       return false;
     }
     long expectedMillis = offer.replica() ? REPLICA_EXPECTED_MILLIS : LEADERSHIP_EXPECTED_MILLIS;
     meter.expect(offer.group(), offer.rate(), offer.lead(), true, expectedMillis);
+    if (balancing && offer.lead() && offer.replica()) {
+      ledRangeAccepted.accept(offer.group());
+    }
     return true;
   }
 }

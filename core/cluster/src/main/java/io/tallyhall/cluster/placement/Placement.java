@@ -19,6 +19,7 @@ public final class Placement {
   private final Relocations relocations;
 
   private final Repairer repairer;
+  private final Regrouper regrouper;
   private final Balancer balancer;
   private final SplitPolicy splitPolicy;
   private long activeMillis;
@@ -31,6 +32,7 @@ public final class Placement {
       Relocations relocations,
       PlacementSettings settings,
       Repairer repairer,
+      Regrouper regrouper,
       Balancer balancer,
       SplitPolicy splitPolicy) {
     this.timers = timers;
@@ -41,6 +43,7 @@ public final class Placement {
     this.settings = settings;
 
     this.repairer = repairer;
+    this.regrouper = regrouper;
     this.balancer = balancer;
     this.splitPolicy = splitPolicy;
     this.activeMillis = timers.nowMillis();
@@ -68,6 +71,7 @@ public final class Placement {
     boolean wanting = !stopping && repairer.tick(departure);
     if (!stopping) {
       splitPolicy.tick();
+      regrouper.tick();
     }
     return balancer.tick(settings.balance() && !leaving && !stopping) || wanting;
   }

@@ -1,6 +1,5 @@
 package io.tallyhall.cluster.placement;
 
-import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
@@ -173,7 +172,7 @@ public final class Repairer {
   private Offers.Offer needed(ReplicaView view, boolean lead) {
     double rate = meter.rate(view.group());
     long bytes = host.memory().bytesOf(view.group());
-    return new Offers.Offer(view.group(), rate, bytes, lead, true, true, Load.NONE, 0);
+    return Offers.Offer.regardlessOfLoad(Offers.Reason.NEEDED, view.group(), rate, bytes, lead);
   }
 
   /** The least overlap with the voters that stay; then a copy already begun; then the fittest. */

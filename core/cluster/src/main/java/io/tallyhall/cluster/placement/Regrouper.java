@@ -1,0 +1,154 @@
+package io.tallyhall.cluster.placement;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.NodeLoadMeter;
+import io.tallyhall.cluster.load.PeerLoads;
+import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.platform.Timers;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.replication.StateMemory;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Keeps a node's peers few. When balancing has given it a range to lead, it moves that range's
+ * other replicas to its replica set: the nodes that it shares most of its ranges with. Each peer
+ * costs a frame in every turn.
+ */
+public final class Regrouper {
+  /** A range that takes no step for this long stays as it is. */
+  private static final long TIMEOUT_MILLIS = 30_000;
+
+  private static final int MOVES_AT_ONCE = 3;
+
+  /** How much more than the node that it relieves a node may end up with. */
+  private static final double TOLERANCE = 0.15;
+
+  private final Timers timers;
+  private final AddressBook book;
+  private final LocalReplicas replicas;
+  private final NodeLoadMeter meter;
+  private final PeerLoads peerLoads;
+  private final StateMemory memory;
+  private final Offers offers;
+  private final MoveRequester moveRequester;
+  private final Relocations relocations;
+
+  /** The ranges to regroup, each with its deadline. */
+  private final Map<Long, Long> pending = new LinkedHashMap<>();
+
+  public Regrouper(
+      Timers timers,
+      AddressBook book,
+      LocalReplicas replicas,
+      NodeLoadMeter meter,
+      PeerLoads peerLoads,
+      StateMemory memory,
+      Offers offers,
+      MoveRequester moveRequester,
+      Relocations relocations) {
+    this.timers = timers;
+    this.book = book;
+    this.replicas = replicas;
+    this.meter = meter;
+    this.peerLoads = peerLoads;
+    this.memory = memory;
+    this.offers = offers;
+    this.moveRequester = moveRequester;
+    this.relocations = relocations;
+    offers.onLedRangeAccepted(this::renew);
+  }
+
+  boolean isPending(long group) {
+    return pending.containsKey(group);
+  }
+
+  void tick() {
+    for (long group : List.copyOf(pending.keySet())) {
+      ReplicaView view = replicas.view(group);
+      if (relocations.isBusy(group) || (view != null && !view.voters().contains(book.selfId()))) {
+        // A copy may take many minutes.
+        renew(group);
+      } else if (view != null && view.serving() && relocations.underWay() < MOVES_AT_ONCE) {
+        step(view);
+      }
+    }
+    pending.values().removeIf(deadline -> deadline < timers.nowMillis());
+  }
+
+  private void renew(long group) {
+    pending.put(group, timers.nowMillis() + TIMEOUT_MILLIS);
+  }
+
+  private void step(ReplicaView view) {
+    List<Long> set = replicaSet();
+    if (set.size() != view.voters().size() || set.containsAll(view.voters())) {
+      pending.remove(view.group());
+    } else if (relocations.isHealthy(view)) {
+      for (MemberLoad taker : offers.takers()) {
+        Member to = taker.member();
+        if (set.contains(to.id()) && !view.voters().contains(to.id()) && taker.load().canLead()) {
+          Optional<Member> from = replacedBy(to, view, set);
+          if (from.isPresent()) {
+            if (wouldUnbalance(view.group(), from.get(), taker.load())) {
+              pending.remove(view.group());
+            } else {
+              move(view.group(), from.get(), to);
+            }
+            return;
+          }
+        }
+      }
+    }
+  }
+
+  /** A voter outside the set whose place that node can take without sharing more hosts or zones. */
+  private Optional<Member> replacedBy(Member to, ReplicaView view, List<Long> set) {
+    return book.members(view.voters()).stream()
+        .filter(from -> !set.contains(from.id()))
+        .filter(
+            from ->
+                relocations.overlap(to, view, from.id())
+                    <= relocations.overlap(from, view, from.id()))
+        .min(Comparator.comparingInt(from -> relocations.overlap(to, view, from.id())));
+  }
+
+  private boolean wouldUnbalance(long group, Member from, Load to) {
+    MemberLoad giver = peerLoads.all().get(from.id());
+    return giver != null
+        && to.plus(meter.rate(group), 0, 1).appliedWeight()
+            > (1 + TOLERANCE) * giver.load().appliedWeight();
+  }
+
+  private void move(long group, Member from, Member to) {
+    offers.make(
+        to.id(),
+        Offers.Offer.regardlessOfLoad(
+            Offers.Reason.REGROUP, group, meter.rate(group), memory.bytesOf(group), false),
+        () -> moveRequester.start(group, from.id(), to.id(), false, _ -> {}));
+  }
+
+  /** Empty on a node that has no other range. */
+  private List<Long> replicaSet() {
+    return replicas.all().stream()
+        .filter(view -> view.group() != ReplicaHost.DIRECTORY && !isPending(view.group()))
+        .filter(relocations::isHealthy)
+        .map(view -> view.voters().stream().sorted().toList())
+        .collect(groupingBy(voters -> voters, LinkedHashMap::new, counting()))
+        .entrySet()
+        .stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .orElse(List.of());
+  }
+}
