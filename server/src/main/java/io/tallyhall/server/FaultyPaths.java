@@ -58,15 +58,15 @@ final class FaultyPaths implements TrafficPaths {
   /** A node that is cut off from the servers can only try a request itself. */
   @Override
   public Forwarder forwarder(Forwarder forwarder, NodeLink local) {
-    return (request, answer) -> {
+    return (request, waitedMs, answer) -> {
       if (partition.cutsServers()) {
         local.attempt(
             request,
             request.position(),
-            Forwarding.TIMEOUT_MS,
+            Forwarding.TIMEOUT_MS - waitedMs,
             given -> answer.ended(given, false));
       } else {
-        forwarder.send(request, answer);
+        forwarder.send(request, waitedMs, answer);
       }
     };
   }

@@ -23,7 +23,7 @@ final class Forwarding implements Forwarder {
   }
 
   @Override
-  public void send(Request request, Resender.Listener answer) {
-    client.resender().forward(request, request.position(), TIMEOUT_MS, answer);
+  public void send(Request request, long waitedMs, Resender.Listener answer) {
+    client.resender().forward(request, request.position(), TIMEOUT_MS - waitedMs, answer);
   }
 }

@@ -23,11 +23,12 @@ public final class FairForwarder {
     return shares.admits(workspaceOf(request), room);
   }
 
-  void send(Request request, Resender.Listener listener) {
+  void send(Request request, long waitedMs, Resender.Listener listener) {
     int workspace = workspaceOf(request);
     shares.enter(workspace, 1);
     forwarder.send(
         request,
+        waitedMs,
         (answer, resent) -> {
           shares.leave(workspace, 1);
           listener.ended(answer, resent);

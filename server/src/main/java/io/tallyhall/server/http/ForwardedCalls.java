@@ -5,10 +5,14 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.server.net.CallerMemory;
 import java.math.BigInteger;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that one HTTP request has forwarded, and what their answers take until it ends. */
@@ -20,15 +24,26 @@ final class ForwardedCalls {
       new Answer.Retry(
           Status.BUSY, Answer.Retry.nothingCharged("busy: too many calls under way"), 100, null);
 
+  /** Calls that find no room try again this often, until {@link Responses#REFUSAL_DELAY_MS}. */
+  static final long RETRY_MS = 25;
+
+  interface Timer {
+    void after(long delayMs, Runnable task);
+  }
+
+  private record Waiting(Request request, int item, Consumer<Answer> listener) {}
+
   private final FairForwarder forwarder;
-  private final Consumer<Runnable> afterRefusalDelay;
+  private final LongSupplier nanos;
+  private final Timer timer;
   private final CallerMemory.Share memory;
   private final Consumer<Throwable> failed;
 
   /** The forwarder holds only indexes, so that ending frees what these refer to at once. */
   private final List<Consumer<Answer>> listeners = new ArrayList<>(1);
 
-  private final List<Consumer<Answer>> refused = new ArrayList<>(0);
+  private final Queue<Waiting> waiting = new ArrayDeque<>(0);
+  private long waitingSinceNanos;
   private final BitSet resentItems = new BitSet();
   private long heldBytes;
   private boolean ended;
@@ -36,9 +51,11 @@ final class ForwardedCalls {
   ForwardedCalls(
       FairForwarder forwarder,
       CallerMemory.Share memory,
-      Consumer<Runnable> afterRefusalDelay,
+      Timer timer,
+      LongSupplier nanos,
       Consumer<Throwable> failed) {
-    this.afterRefusalDelay = afterRefusalDelay;
+    this.timer = timer;
+    this.nanos = nanos;
     this.forwarder = forwarder;
     this.memory = memory;
     this.failed = failed;
@@ -49,17 +66,23 @@ final class ForwardedCalls {
     if (ended) {
       return;
     }
-    if (!forwarder.hasRoomFor(request)) {
-      if (refused.isEmpty()) {
-        afterRefusalDelay.accept(this::refuseAll);
-      }
-      refused.add(listener);
+    if (forwarder.hasRoomFor(request)) {
+      forward(request, 0, item, listener);
       return;
     }
+    if (waiting.isEmpty()) {
+      waitingSinceNanos = nanos.getAsLong();
+      timer.after(RETRY_MS, this::retry);
+    }
+    waiting.add(new Waiting(request, item, listener));
+  }
+
+  private void forward(Request request, long waitedMs, int item, Consumer<Answer> listener) {
     int index = listeners.size();
     listeners.add(listener);
     forwarder.send(
         request,
+        waitedMs,
         (answer, resent) -> {
           if (resent && isReplay(answer)) {
             resentItems.set(item);
@@ -89,17 +112,27 @@ final class ForwardedCalls {
   void end() {
     ended = true;
     listeners.clear();
-    refused.clear();
+    waiting.clear();
     if (heldBytes > 0) {
       memory.giveBack(heldBytes);
       heldBytes = 0;
     }
   }
 
-  private void refuseAll() {
-    List<Consumer<Answer>> all = List.copyOf(refused);
-    refused.clear();
-    all.forEach(listener -> listener.accept(NO_ROOM));
+  private void retry() {
+    long waitedMs = TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong() - waitingSinceNanos);
+    boolean isTooLate = waitedMs >= Responses.REFUSAL_DELAY_MS;
+    while (!waiting.isEmpty() && (isTooLate || forwarder.hasRoomFor(waiting.element().request()))) {
+      Waiting call = waiting.remove();
+      if (isTooLate) {
+        call.listener().accept(NO_ROOM);
+      } else {
+        forward(call.request(), waitedMs, call.item(), call.listener());
+      }
+    }
+    if (!waiting.isEmpty()) {
+      timer.after(RETRY_MS, this::retry);
+    }
   }
 
   private static boolean isReplay(Answer answer) {

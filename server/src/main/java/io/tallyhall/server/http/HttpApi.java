@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** A node's HTTP port: its endpoints, and what all its connections share. */
 public final class HttpApi {
   /** For the large bodies of all requests that are running. */
-  private static final long MAX_BUFFERED_BYTES = 32 << 20;
+  static final long MAX_BUFFERED_BYTES = 32 << 20;
 
   final Routes routes = new Routes();
   final BoundedCounter bufferedBytes = new BoundedCounter(MAX_BUFFERED_BYTES);

@@ -73,7 +73,8 @@ final class HttpExchange implements Responder {
     this.head = head;
     this.channel = channel;
     this.memory = memory;
-    this.forwarded = new ForwardedCalls(forwarder, memory, this::afterRefusalDelay, this::fail);
+    this.forwarded =
+        new ForwardedCalls(forwarder, memory, this::afterMs, System::nanoTime, this::fail);
     this.answered = answered;
     hold(RequestHead.bytes(head));
   }
@@ -94,6 +95,12 @@ final class HttpExchange implements Responder {
     }
     if (refusal == null) {
       awaitsContinue = HttpUtil.is100ContinueExpected(head);
+      // Refused before it arrives, a body is neither copied nor parsed.
+      long length = HttpUtil.getContentLength(head, 0L);
+      if (length > SMALL_BODY_BYTES
+          && api.bufferedBytes.taken() + length > HttpApi.MAX_BUFFERED_BYTES) {
+        refuseLargeBody();
+      }
     } else if (HttpUtil.is100ContinueExpected(head)) {
       refuseAndClose(refusal);
     } else {
@@ -134,8 +141,7 @@ final class HttpExchange implements Responder {
       heldBytes -= content.length;
       memory.giveBack(content.length);
       if (!api.bufferedBytes.tryTake(content.length)) {
-        afterRefusalDelay(
-            () -> respond(Responses.busy("this node has too many large requests under way")));
+        refuseLargeBody();
         return;
       }
       quotaTaken = content.length;
@@ -255,8 +261,15 @@ final class HttpExchange implements Responder {
     return channel.eventLoop().schedule(guarded, delayNanos, TimeUnit.NANOSECONDS);
   }
 
-  private void afterRefusalDelay(Runnable refuse) {
-    var _ = after(TimeUnit.MILLISECONDS.toNanos(Responses.REFUSAL_DELAY_MS), refuse);
+  private void afterMs(long delayMs, Runnable task) {
+    var _ = after(TimeUnit.MILLISECONDS.toNanos(delayMs), task);
+  }
+
+  private void refuseLargeBody() {
+    body = null;
+    afterMs(
+        Responses.REFUSAL_DELAY_MS,
+        () -> respond(Responses.busy("this node has too many large requests under way")));
   }
 
   @Override

@@ -22,25 +22,30 @@ class ForwardedCallsTest {
   private final List<Answer> answers = new ArrayList<>();
   private final List<Runnable> delayed = new ArrayList<>();
   private final List<Throwable> failures = new ArrayList<>();
+  private long nowMs;
   private final ForwardedCalls calls =
       new ForwardedCalls(
-          new FairForwarder((_, listener) -> sent.add(listener), ROOM),
+          new FairForwarder((_, _, listener) -> sent.add(listener), ROOM),
           new CallerMemory(1_000, () -> 0).open(new EmbeddedChannel()),
-          delayed::add,
+          (_, task) -> delayed.add(task),
+          () -> nowMs * 1_000_000,
           failures::add);
 
   @Test
-  void callsBeyondTheRoomAreNotSentAndAreRefusedTogetherLater() {
+  void callsBeyondTheRoomWaitForItAndAreRefusedAfterASecond() {
     for (int item = 0; item < ROOM + 2; item++) {
       calls.send(REQUEST, item, answers::add);
     }
     sent.getFirst().ended(FIRST, false);
+    delayed.removeFirst().run();
+    assertThat(sent).hasSize(ROOM + 1);
     assertThat(answers).containsExactly(FIRST);
-    assertThat(delayed).singleElement().satisfies(Runnable::run);
-    assertThat(answers)
-        .extracting(Answer::status)
-        .containsExactly(Status.ALLOWED, Status.BUSY, Status.BUSY);
-    assertThat(sent).hasSize(ROOM);
+
+    nowMs = Responses.REFUSAL_DELAY_MS;
+    delayed.removeFirst().run();
+    assertThat(answers).extracting(Answer::status).containsExactly(Status.ALLOWED, Status.BUSY);
+    assertThat(sent).hasSize(ROOM + 1);
+    assertThat(delayed).isEmpty();
   }
 
   @Test
