@@ -12,6 +12,10 @@
  * VOUCH: a node is lost for good, and an operator has a restarted one stop waiting for it.
  * ALONE: one of two voters is lost for good, and the other drops it. No disk is old.
  *
+ * SWAP: a learner may be promoted in joint consensus with the voter that it replaces.
+ * SEAL: node 0 may stop cleanly once and restart twice, each time from the sealed disk or any other.
+ * With SEAL=2 an operator may also vouch for its first restart while the seal's holder is away.
+ *
  * A request and its effect on the receiver are one step. The sender may act on the reply at any
  * later time, also after the receiver's restart, which stands for delay. Loss is a step not taken.
  */
@@ -24,6 +28,13 @@
 #endif
 #ifndef ALONE
 #define ALONE 0
+#endif
+
+#ifndef SWAP
+#define SWAP 0
+#endif
+#ifndef SEAL
+#define SEAL 0
 #endif
 
 #define NODES (VOTERS + LEARNER)
@@ -40,18 +51,26 @@ typedef Entry {
   byte change;    /* the last membership entry on that path */
   byte previous;  /* the membership entry before that one */
   byte voters;
-  byte learners
+  byte learners;
+  byte swapping
 };
 Entry entry[ENTRIES + 1];
 byte entries = 1;
 byte committed = 1;
 byte committedInOwnTerm = 1;  /* the rest were committed by a later entry, in its term */
 #define RECENCY(e) (entry[e].term * 8 + (e))
+#ifndef BROKEN_SWAP_NEEDS_ONE_MAJORITY
+#define STAYING(e) (entry[e].voters & ~entry[e].swapping)
+#else
+#define STAYING(e) entry[e].voters
+#endif
+#define QUORUM(set, e) (MAJORITY(set, entry[e].voters) \
+  || (entry[e].swapping != 0 && 2 * SIZE((set) & STAYING(e)) >= SIZE(entry[e].voters)))
 #define SETTLED(e) (HAS(committed, entry[e].change) -> entry[e].change : entry[e].previous)
 #define STANDS(n, e) HAS(entry[e].voters, n)
 #define DROPPED(n, e) (!HAS(entry[SETTLED(e)].voters | entry[SETTLED(e)].learners, n))
 
-mtype = { ASKING, FOLLOWER, CANDIDATE, LEADER };
+mtype = { ASKING, FOLLOWER, CANDIDATE, LEADER, STOPPED };
 typedef Replica {
   mtype role;
   byte term;     /* it votes only in a later term, so this also stands for its vote */
@@ -62,7 +81,7 @@ typedef Replica {
 Replica node[NODES];
 
 /* Only nodes below OLD_DISKS restart. An answer is the sender's last entry plus one. */
-typedef Answers { byte from[NODES]; byte recovering };
+typedef Answers { byte from[NODES]; byte recovering; byte recovered };
 Answers heard[OLD_DISKS];
 byte restarted;
 byte committedAtRestart[OLD_DISKS];
@@ -74,11 +93,15 @@ byte electedWith[TERMS + 1];  /* the log of each term's leader when elected, plu
 byte handoverTerm, handoverFrom, handoverTo;
 bool handoverInFlight, voteKept;
 
+/* The seal: what node 0's disk held when it stopped, and who still keeps the value. */
+bool sealed, depositInFlight, runHasSeal, sealReturned, holderIsOwedAQuestion;
+byte sealLast, sealTerm, sealHolder, keepers, restarts;
+
 /* A lost node takes no step and answers nothing, but its last requests may still arrive. */
 byte lost;
 #define ALIVE(n) (!HAS(lost, n))
 
-hidden byte i, e, settled, needed, counted, answered, best;
+hidden byte i, e, settled, needed, counted, answered, best, unchanged;
 
 inline follow(n, newTerm) {
   node[n].term = MAX(node[n].term, newTerm);
@@ -127,7 +150,8 @@ inline stand(n) {
   && RECENCY(node[c].last) >= MAX(RECENCY(node[n].last), node[n].bar))
 #define KEPT_FOR(n, c) (voteKept && (n) == handoverFrom && (c) == handoverTo \
   && node[n].term == handoverTerm && node[c].term == handoverTerm)
-#define TAKES_PART(n) (node[n].role != ASKING)
+#define TAKES_PART(n) (node[n].role != ASKING && node[n].role != STOPPED)
+#define RUNS(n) (node[n].role != STOPPED)
 
 inline vote(n, c) {
   follow(n, node[c].term);
@@ -159,15 +183,17 @@ inline takeOver(n) {
 #endif
 }
 
-inline append(n, newVoters, newLearners) {
+#define SAME_MEMBERS(a, b) (entry[a].voters == entry[b].voters && entry[a].swapping == entry[b].swapping)
+
+inline append(n, newVoters, newLearners, newSwapping) {
   e = node[n].last;
   entry[entries].term = node[n].term;
   entry[entries].path = entry[e].path | BIT(entries);
   entry[entries].voters = newVoters;
   entry[entries].learners = newLearners;
-  entry[entries].change = (entry[entries].voters == entry[e].voters -> entry[e].change : entries);
-  entry[entries].previous =
-    (entry[entries].voters == entry[e].voters -> entry[e].previous : entry[e].change);
+  entry[entries].swapping = newSwapping;
+  entry[entries].change = (SAME_MEMBERS(entries, e) -> entry[e].change : entries);
+  entry[entries].previous = (SAME_MEMBERS(entries, e) -> entry[e].previous : entry[e].change);
   node[n].last = entries;
   node[n].support = BIT(n);
   entries++
@@ -175,6 +201,7 @@ inline append(n, newVoters, newLearners) {
 
 #define VOTERS_OF(n) entry[node[n].last].voters
 #define LEARNERS_OF(n) entry[node[n].last].learners
+#define SWAPPING_OF(n) entry[node[n].last].swapping
 #define MAY_APPEND(n) (node[n].role == LEADER && entries <= ENTRIES)
 #define MAY_CHANGE(n) (CHANGES && MAY_APPEND(n) && HAS(committed, entry[node[n].last].change) \
   && entry[node[n].last].term == node[n].term && HAS(committed, node[n].last))
@@ -185,6 +212,20 @@ inline append(n, newVoters, newLearners) {
 #else
 #define MAY_REMOVE(n, p) CAN_SPARE(n, p)
 #endif
+
+#define MAY_SWAP(n, p) (SWAP && MAY_CHANGE(n) && LEARNERS_OF(n) != 0 && HAS(VOTERS_OF(n), p) \
+  && SIZE(VOTERS_OF(n)) % 2 == 1)
+/* To remove any voter but those two, the swap is ended first. */
+#ifndef BROKEN_SWAP_LETS_ANY_VOTER_GO
+#define WITHOUT(n, p) (SWAPPING_OF(n) == 0 || HAS(SWAPPING_OF(n), p) -> VOTERS_OF(n) & ~BIT(p) : VOTERS_OF(n))
+#else
+#define WITHOUT(n, p) (VOTERS_OF(n) & ~BIT(p))
+#endif
+
+inline remove(n, p) {
+  needed = WITHOUT(n, p);
+  append(n, needed, LEARNERS_OF(n), 0)
+}
 
 #define KNOWS_NO_MORE(p, n) (ALIVE(p) \
   && RECENCY(entry[node[p].last].change) <= RECENCY(entry[node[n].last].change))
@@ -199,7 +240,7 @@ inline append(n, newVoters, newLearners) {
 
 inline goAlone(n) {
   node[n].term++;
-  append(n, BIT(n), LEARNERS_OF(n));
+  append(n, BIT(n), LEARNERS_OF(n), 0);
   follow(n, 0)
 }
 
@@ -231,6 +272,12 @@ inline commit(n) {
   node[n].support = 0
 }
 
+inline forgetAnswers(n) {
+  for (i : 0 .. NODES - 1) { heard[n].from[i] = 0 }
+  heard[n].recovering = 0;
+  heard[n].recovered = 0
+}
+
 inline restart(n, oldLast) {
   restarted = restarted | BIT(n);
   committedAtRestart[n] = committed;
@@ -239,7 +286,39 @@ inline restart(n, oldLast) {
   node[n].role = ASKING;
   node[n].last = oldLast;
   node[n].term = entry[oldLast].term;
-  node[n].support = 0
+  node[n].support = 0;
+  node[n].bar = 0;
+  forgetAnswers(n);
+  keepers = keepers & ~BIT(n);
+  restarts = restarts + (SEAL && n == 0);
+  runHasSeal = runHasSeal && n != 0;
+  sealReturned = sealReturned && n != 0
+}
+
+#define MAY_SEAL(n, p) (SEAL && (n) == 0 && !sealed && restarts == 0 && STANDS(n, node[n].last) \
+  && HAS(committed, entry[node[n].last].change) && STANDS(p, node[n].last))
+
+/* The holder draws the value before the disk has it, so both are one step. */
+inline stopCleanly(n, holder) {
+  sealed = true;
+  sealLast = node[n].last;
+  sealTerm = node[n].term;
+  node[n].role = STOPPED;
+  node[n].support = 0;
+#if defined(BROKEN_SEAL_HAS_TWO_HOLDERS)
+  keepers = VOTERS_OF(n) & ~BIT(n)
+#elif defined(BROKEN_SEAL_IS_SENT_TO_THE_HOLDER)
+  depositInFlight = true;
+  sealHolder = holder
+#else
+  keepers = BIT(holder)
+#endif
+}
+
+inline restartSealed(n) {
+  restart(n, sealLast);
+  node[n].term = sealTerm;
+  runHasSeal = true
 }
 
 inline hear(n, peer) {
@@ -253,6 +332,18 @@ inline hear(n, peer) {
   fi;
 #endif
   heard[n].from[peer] = node[peer].last + 1;
+#if SEAL
+#ifndef BROKEN_SEAL_TRUSTS_ANY_WITNESS
+  heard[n].recovered = (node[peer].role == ASKING || node[peer].bar != 0
+    -> heard[n].recovered & ~BIT(peer) : heard[n].recovered | BIT(peer));
+#else
+  heard[n].recovered = heard[n].recovered | BIT(peer);
+#endif
+  sealReturned = sealReturned || (n == 0 && runHasSeal && HAS(keepers, peer));
+#ifndef BROKEN_SEAL_IS_NOT_SPENT
+  keepers = (n == 0 -> keepers & ~BIT(peer) : keepers);
+#endif
+#endif
   /* A tombstone keeps a membership, but no term. */
   node[n].term = (DROPPED(peer, node[peer].last) -> node[n].term : MAX(node[n].term, node[peer].term))
 }
@@ -277,6 +368,43 @@ inline consider(change) {
 #define ANSWER(n, peer) ((peer) == (n) -> node[n].last : heard[n].from[peer] - 1)
 #define HAS_ANSWERED(n, peer) ((peer) == (n) || (heard[n].from[peer] != 0 && ALIVE(peer)))
 
+#if defined(BROKEN_SEAL_OUTLIVES_A_CHANGE)
+#define WITNESSED(n) QUORUM((answered & heard[n].recovered) | BIT(n), sealLast)
+#elif defined(BROKEN_SEAL_NEEDS_NO_QUORUM)
+#define WITNESSED(n) unchanged
+#else
+#define WITNESSED(n) (unchanged && QUORUM((answered & heard[n].recovered) | BIT(n), sealLast))
+#endif
+#define PROVEN_BY_SEAL(n) ((n) == 0 && sealReturned && WITNESSED(n))
+
+/* The operator is right that the disk is current, and wrong that the holder is lost. */
+#define VOUCHED_PAST_THE_HOLDER(n) (SEAL == 2 && (n) == 0 && runHasSeal && restarts == 1 \
+  && (needed & ~answered) == keepers && QUORUM(answered, sealLast))
+
+inline findBest(n) {
+  for (i : 0 .. NODES - 1) {
+    e = (HAS(answered & counted, i) -> ANSWER(n, i) : 0);
+    best = (STANDS(i, e) && RECENCY(e) > RECENCY(best) -> e : best)
+  }
+  skip
+}
+
+inline endAsking(n) {
+  forgetAnswers(n);
+  committedAtRestart[n] = 0;
+  runHasSeal = runHasSeal && n != 0;
+  sealReturned = sealReturned && n != 0;
+  node[n].role = FOLLOWER
+}
+
+/* An old disk beside a node that is taken for lost is no minority, so this comes before a restart. */
+inline askSkippedHolder() {
+#ifndef BROKEN_SKIPPED_HOLDER_IS_NOT_ASKED
+  keepers = 0;
+#endif
+  holderIsOwedAQuestion = false
+}
+
 /* Does nothing unless everyone needed has answered. */
 inline finishAsking(n) {
   settled = 0; needed = 0; counted = 0; answered = 0; best = node[n].last;
@@ -292,17 +420,25 @@ inline finishAsking(n) {
     fi
   }
   consider(settled);
+  unchanged = settled == entry[sealLast].change;
   best = (RECENCY(settled) > RECENCY(best) -> settled : best);
 #ifndef BROKEN_ASKS_OLD_MEMBERS
   for (i : 0 .. NODES - 1) {
     e = (HAS(answered, i) -> entry[ANSWER(n, i)].change : 0);
     if
-    :: RECENCY(e) > RECENCY(settled) -> consider(e)
+    :: RECENCY(e) > RECENCY(settled) -> consider(e); unchanged = false
     :: else
     fi
   }
 #endif
   if
+#if SEAL
+  :: (needed & answered) != needed && (PROVEN_BY_SEAL(n) || VOUCHED_PAST_THE_HOLDER(n)) ->
+     holderIsOwedAQuestion = !sealReturned;
+     findBest(n);
+     assert((entry[best].path & committedAtRestart[n]) == committedAtRestart[n]);
+     endAsking(n)
+#endif
 #if defined(BROKEN_MAJORITY_IS_ENOUGH)
   :: MAJORITY(answered & ~BIT(n), needed) ->
 #elif defined(BROKEN_VOUCH_ENDS_RECOVERY)
@@ -310,48 +446,49 @@ inline finishAsking(n) {
 #else
   :: (needed & (answered | lost)) == needed ->
 #endif
-     for (i : 0 .. NODES - 1) {
-       e = (HAS(answered & counted, i) -> ANSWER(n, i) : 0);
-       best = (STANDS(i, e) && RECENCY(e) > RECENCY(best) -> e : best)
-     }
-     for (i : 0 .. NODES - 1) { heard[n].from[i] = 0 }
+     findBest(n);
 #ifndef BROKEN_NO_BAR
      assert((entry[best].path & committedAtRestart[n]) == committedAtRestart[n]);
      node[n].bar = (best == node[n].last -> 0 : RECENCY(best));
 #endif
-     committedAtRestart[n] = 0;
-     heard[n].recovering = 0;
-     node[n].role = FOLLOWER
+     endAsking(n)
   :: else
   fi
 }
 
-#define MAY_RESTART (!ALONE && me < OLD_DISKS && !HAS(restarted, me))
+#define MAY_RESTART (SEAL && me == 0 -> sealed && restarts < 2 && !holderIsOwedAQuestion \
+  : !ALONE && me < OLD_DISKS && !HAS(restarted, me))
 /* By symmetry, the lost node is either the first leader that never restarts or one other. */
 #define MAY_BE_LOST (lost == 0 && ((ALONE && me == 1) || (VOUCH && (me == OLD_DISKS || me == OLD_DISKS + 1))))
 #define WITH_PEER(p) \
   :: d_step { p < NODES && p != me && MAY_VOTE(me, p) -> vote(me, p) } \
-  :: d_step { p < NODES && p != me && node[p].role == LEADER \
+  :: d_step { p < NODES && p != me && node[p].role == LEADER && RUNS(me) \
        && HAS(VOTERS_OF(p) | LEARNERS_OF(p), me) && node[p].term >= node[me].term -> replicate(me, p) } \
   :: d_step { p < NODES && p != me && node[me].role == ASKING && heard[me].from[p] == 0 \
-       && ALIVE(p) -> hear(me, p) } \
+       && ALIVE(p) && RUNS(p) -> hear(me, p) } \
   :: d_step { p < NODES && p != me && MAY_HAND_OVER(me, p) -> handOver(me, p) } \
-  :: d_step { p < NODES && MAY_REMOVE(me, p) -> append(me, VOTERS_OF(me) & ~BIT(p), LEARNERS_OF(me)) } \
+  :: d_step { p < NODES && MAY_REMOVE(me, p) -> remove(me, p) } \
+  :: d_step { p < NODES && MAY_SWAP(me, p) \
+       -> append(me, VOTERS_OF(me) | LEARNERS_OF(me), 0, LEARNERS_OF(me) | BIT(p)) } \
+  :: d_step { p < NODES && p != me && MAY_SEAL(me, p) -> stopCleanly(me, p) } \
   :: d_step { p <= ENTRIES && MAY_RESTART && HAS(entry[node[me].last].path, p) \
        -> restart(me, p) }
 
 proctype replica(byte me) {
   end: do
   :: d_step { MAY_STAND(me) -> stand(me) }
-  :: d_step { node[me].role == CANDIDATE && MAJORITY(node[me].support, VOTERS_OF(me)) -> lead(me) }
-  :: d_step { MAY_APPEND(me) -> append(me, VOTERS_OF(me), LEARNERS_OF(me)) }
+  :: d_step { node[me].role == CANDIDATE && QUORUM(node[me].support, node[me].last) -> lead(me) }
+  :: d_step { MAY_APPEND(me) -> append(me, VOTERS_OF(me), LEARNERS_OF(me), SWAPPING_OF(me)) }
   :: d_step { MAY_CHANGE(me) && LEARNERS_OF(me) != 0 ->
-       append(me, VOTERS_OF(me) | LEARNERS_OF(me), 0) }
-  :: d_step { node[me].role == LEADER && MAJORITY(node[me].support, VOTERS_OF(me)) -> commit(me) }
+       append(me, VOTERS_OF(me) | LEARNERS_OF(me), 0, 0) }
+  :: d_step { node[me].role == LEADER && QUORUM(node[me].support, node[me].last) -> commit(me) }
   :: d_step { MAY_TAKE_OVER(me) -> takeOver(me) }
   :: d_step { MAY_GO_ALONE(me) -> goAlone(me) }
   :: atomic { MAY_BE_LOST -> d_step { lose(me) }; break }
   :: d_step { MAY_RESTART -> restart(me, 0); applySplit(me) }
+  :: d_step { SEAL && me == 0 && MAY_RESTART -> restartSealed(me) }
+  :: d_step { me == 0 && depositInFlight -> keepers = BIT(sealHolder); depositInFlight = false }
+  :: d_step { me == 0 && holderIsOwedAQuestion -> askSkippedHolder() }
   :: d_step { node[me].role == ASKING -> finishAsking(me); skip }
   WITH_PEER(0) WITH_PEER(1) WITH_PEER(2) WITH_PEER(3) WITH_PEER(4) WITH_PEER(5)
   od;

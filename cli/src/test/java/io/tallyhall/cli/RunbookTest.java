@@ -89,6 +89,21 @@ class RunbookTest {
   }
 
   @Test
+  void aNodeRestartsCleanlyWhileAnotherIsDead() throws Exception {
+    try (TestCluster cluster = start("cluster", 3)) {
+      awaitHealthy(cluster);
+      cluster.kill(2);
+      chargeAndCheck(cluster.http(0));
+
+      cluster.stop(1);
+      cluster.restart(1);
+
+      cluster.awaitReady(1);
+      chargeAndCheck(cluster.http(1));
+    }
+  }
+
+  @Test
   void supportFindsADoubleChargeAndTheHoldBehindADenial() throws Exception {
     try (TestCluster cluster = TestCluster.start(dir, 1)) {
       Http http = cluster.http(0);

@@ -60,6 +60,7 @@ public final class Server {
   private static final int FORWARDING_ROOM = MAX_FORWARDED_PER_THREAD / 4;
 
   private static final int MAX_PEER_CONNECTIONS = 10_000;
+  private static final long MAX_SEAL_MS = 1_500;
   private static final long STOP_POLL_MS = 10;
   private static final long MAX_HAND_OVER_MS = 5_500;
 
@@ -125,6 +126,7 @@ public final class Server {
     do {
       Thread.sleep(STOP_POLL_MS);
     } while (http.callsUnderWay() > 0 && clock.nanos() < deadline);
+    node.stopCleanly().completeOnTimeout(null, MAX_SEAL_MS, TimeUnit.MILLISECONDS).join();
     log.info("Stopped");
   }
 

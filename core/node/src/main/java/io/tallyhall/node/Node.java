@@ -200,6 +200,14 @@ public final class Node {
     cluster.handOver(done);
   }
 
+  /**
+   * The last step of a graceful stop: the node takes no further part in its ranges. It runs {@code
+   * done} within about a second, and can then start again while another replica is dead.
+   */
+  public void stopCleanly(Runnable done) {
+    host.stopCleanly(done);
+  }
+
   /** Does all that is due, and returns the {@link Clock#nanos} by which it must run again. */
   public long turn() {
     resources.working();

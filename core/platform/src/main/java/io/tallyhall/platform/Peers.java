@@ -22,6 +22,11 @@ public interface Peers {
 
   long self();
 
+  /** For logs. */
+  default String nameOf(long node) {
+    return "node " + node;
+  }
+
   void send(long node, Topic topic, byte[] message);
 
   void listen(Topic topic, Listener listener);

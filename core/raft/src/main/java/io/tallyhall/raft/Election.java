@@ -15,6 +15,9 @@ import java.util.random.RandomGenerator;
  * <p>When a leader's connections reset, all its followers stand in the same instant. They seldom
  * split the vote, because the pre-vote sorts them out: each backs one pre-candidate at a time,
  * starting with itself and yielding to a better log or, between equals, a better rank.
+ *
+ * <p>Over slow links that is too brief to help, and votes do split. So a replica that has voted, or
+ * lost a tie, then waits as long as it has been without a leader, which is at least a round trip.
  */
 final class Election {
 
@@ -27,22 +30,33 @@ final class Election {
   /** Kept through later pre-vote rounds, so that voters with slow disks still count. */
   private final Set<Long> votes = new TreeSet<>();
 
-  private final Set<Long> preVotes = new TreeSet<>();
+  /** For the next term. Kept through later rounds, since slow voters answer at different times. */
+  private final VoterAnswers preVotes = new VoterAnswers();
+
+  /** For {@link #status}: unlike {@link #preVotes}, these outlast a term. */
+  private final VoterAnswers answers = new VoterAnswers();
+
+  private final AdaptiveTimeout leaderTimeout = new AdaptiveTimeout(Timeouts.ELECTION);
 
   /** It started with a vote for itself. Standing first keeps leaders where they were placed. */
   private final boolean wasChosen;
 
   private long leader = Raft.NOBODY;
   private long backed = Raft.NOBODY;
-
   private LogId backedLog = LogId.NONE;
-
   private int backingTicksLeft;
   private long lostLeader = Raft.NOBODY;
   private int suspicionTicksLeft;
+  private boolean isPreCandidate;
   private int quietTicks;
 
+  /** With a leader, this is only the jitter on top of {@link #leaderTimeout}. */
   private int timeoutTicks;
+
+  private int leaderlessTicks;
+
+  /** The leader of this term, if this replica has timed out on it. */
+  private long silentLeader = Raft.NOBODY;
 
   Election(
       ReplicaId self,
@@ -63,17 +77,31 @@ final class Election {
     return leader;
   }
 
+  /** For how long this replica could have had a leader and has not, at most the longest timeout. */
+  int leaderlessTicks() {
+    return leaderlessTicks;
+  }
+
+  ElectionStatus status() {
+    return answers.status(
+        log.membership().voters().stream().filter(voter -> voter != self.node()).toList());
+  }
+
   /** A dead leader's last messages may be read after the reset, and would disturb the election. */
   boolean ignores(long node) {
     return node == lostLeader && suspicionTicksLeft > 0;
   }
 
   void heardFrom(long node) {
-
     if (leader != node) {
+      if (node == silentLeader) {
+        leaderTimeout.raiseTo(2 * leaderTimeout.ticks());
+      }
       withdraw();
+      answers.clear();
+      leaderlessTicks = 0;
       leader = node;
-      waitTicks(Timeouts.ELECTION, Timeouts.JITTER);
+      waitTicks(0, Timeouts.ELECTION_JITTER);
     }
     quietTicks = 0;
   }
@@ -83,11 +111,11 @@ final class Election {
     withdraw();
     suspicionTicksLeft = 0;
     leader = Raft.NOBODY;
-    waitTicks(Timeouts.BALLOT, Timeouts.JITTER);
+    waitTicks(Timeouts.VOTE, Timeouts.VOTE_JITTER);
   }
 
   void standAside() {
-    waitTicks(3 * Timeouts.ELECTION, Timeouts.JITTER);
+    waitTicks(4 * Timeouts.ELECTION, Timeouts.VOTE_JITTER);
   }
 
   /** Not called on a leader. */
@@ -96,10 +124,23 @@ final class Election {
       backed = Raft.NOBODY;
     }
     suspicionTicksLeft = Math.max(suspicionTicksLeft - 1, 0);
-    if (leader == Raft.NOBODY && !mayStand()) {
+    preVotes.tick();
+    answers.tick();
+    leaderTimeout.tick(leader != Raft.NOBODY && quietTicks < leaderTimeout.promptWithin());
+    if (leader != Raft.NOBODY) {
+      if (durability.isVoteSynced()
+          && ++quietTicks >= leaderTimeout.ticks() + timeoutTicks
+          && !backsAnother()) {
+        silentLeader = leader;
+        stand();
+      }
+    } else if (mayStand()) {
+      leaderlessTicks = Math.min(leaderlessTicks + 1, Timeouts.LONGEST);
+      if (durability.isVoteSynced() && ++quietTicks >= timeoutTicks && !backsAnother()) {
+        stand();
+      }
+    } else {
       awaitFirstChance();
-    } else if (durability.isVoteSynced() && ++quietTicks >= timeoutTicks && !backsAnother()) {
-      stand();
     }
   }
 
@@ -108,6 +149,8 @@ final class Election {
       lostLeader = node;
       suspicionTicksLeft = Timeouts.HEARTBEAT;
       stand();
+    } else if (leader == Raft.NOBODY && node == durability.vote().votedFor()) {
+      timeoutTicks = Math.min(timeoutTicks, quietTicks + Timeouts.VOTE);
     }
   }
 
@@ -125,25 +168,35 @@ final class Election {
     long term = granted ? request.term() : durability.term();
     durability.sendAfterVote(
         from, new VoteReply(term, request.incarnation(), granted, request.preVote()));
-    if (granted
-        || leader != Raft.NOBODY
-        || !isBetter(self.node(), log.last(), from, request.last())) {
-      return;
-    }
-    if (!request.preVote() && !backsAnother()) {
+    boolean better = isBetter(self.node(), log.last(), from, request.last());
+    if (leader != Raft.NOBODY) {
+      if (request.last().isBefore(log.last()) && !hearsLeader() && mayStand()) {
+        // Both have lost the leader, and only this one can win.
+        silentLeader = leader;
+        stand();
+      }
+    } else if (granted || !better) {
+      if (!request.preVote() && request.term() == durability.term()) {
+        isPreCandidate = false;
+        waitTicks(Math.max(Timeouts.VOTE, leaderlessTicks), Timeouts.VOTE_JITTER);
+      }
+    } else if (!request.preVote() && !backsAnother() && !hasVotedForAnother()) {
       // This election may fail, and then the better replica should not be slow to stand.
-      waitTicks(Timeouts.BACKING, 0);
-    } else if (!preVotes.isEmpty()) {
+      waitTicks(Timeouts.PRE_VOTE, 0);
+    } else if (isPreCandidate) {
       // It may have refused this replica a moment ago, before it too lost the leader.
       durability.sendNow(from, request(true));
     }
   }
 
   void count(long from, VoteReply reply) {
-    if (!reply.granted() || reply.candidateIncarnation() != self.incarnation()) {
+    if (reply.candidateIncarnation() != self.incarnation()) {
       return;
     }
-    if (reply.preVote() && !preVotes.isEmpty() && reply.term() == durability.term() + 1) {
+    answers.put(from, reply.granted());
+    if (!reply.granted()) {
+      preVotes.put(from, false);
+    } else if (reply.preVote() && leader == Raft.NOBODY && reply.term() == durability.term() + 1) {
       countPreVote(from);
     } else if (!reply.preVote() && !votes.isEmpty() && reply.term() == durability.term()) {
       votes.add(from);
@@ -165,7 +218,9 @@ final class Election {
   }
 
   boolean isWon() {
-    return !votes.isEmpty() && durability.isVoteSynced() && isMajority(votes);
+    return !votes.isEmpty()
+        && durability.isVoteSynced()
+        && log.membership().isQuorum(votes::contains);
   }
 
   private boolean mayStand() {
@@ -177,48 +232,47 @@ final class Election {
   private void stand() {
     boolean hadLeader = leader != Raft.NOBODY;
     leader = Raft.NOBODY;
-    preVotes.clear();
-    waitTicks(1, Timeouts.BACKING);
+    waitTicks(1, Timeouts.PRE_VOTE);
     if (!mayStand()) {
       return;
     }
     if (hadLeader) {
       // Only in the first round: a replica that cannot win must not block the others for good.
-      back(self.node(), log.last(), Timeouts.BACKING);
+      back(self.node(), log.last(), Timeouts.PRE_VOTE);
       waitTicks(1, 0);
     }
+    isPreCandidate = true;
     sendToVoters(request(true));
     countPreVote(self.node());
   }
 
   private void countPreVote(long from) {
-    preVotes.add(from);
-    if (isMajority(preVotes)) {
+    preVotes.put(from, true);
+    if (isPreCandidate && log.membership().isQuorum(preVotes::granted)) {
       campaign(durability.term() + 1);
     }
   }
 
   private void campaign(long term) {
     reset();
-    back(self.node(), log.last(), Timeouts.BALLOT);
+    back(self.node(), log.last(), Timeouts.VOTE);
     durability.vote(term, self.node());
     votes.add(self.node());
     sendToVoters(request(false));
   }
 
   private boolean grantPreVote(long from, VoteRequest request) {
-    boolean loyal = leader != Raft.NOBODY && quietTicks < Timeouts.LOYAL;
     boolean switches = isBetter(from, request.last(), backed, backedLog);
-    if (loyal
+    if (hearsLeader()
         || request.term() <= durability.term()
         || !isRecentEnough(request.last())
         || !(backed == Raft.NOBODY || backed == from || switches)) {
       return false;
     }
     if (backed != from) {
-      back(from, request.last(), Timeouts.BACKING);
+      back(from, request.last(), Timeouts.PRE_VOTE);
     }
-    preVotes.clear();
+    isPreCandidate = false;
     return true;
   }
 
@@ -230,8 +284,7 @@ final class Election {
       return false;
     }
     durability.vote(request.term(), from);
-    preVotes.clear();
-    back(from, request.last(), Timeouts.BALLOT);
+    back(from, request.last(), Timeouts.VOTE);
     return true;
   }
 
@@ -249,11 +302,6 @@ final class Election {
     return new SplittableRandom(node ^ self.group()).nextLong();
   }
 
-  private boolean isMajority(Set<Long> nodes) {
-    Membership membership = log.membership();
-    return nodes.stream().filter(membership::isVoter).count() >= membership.majority();
-  }
-
   private VoteRequest request(boolean preVote) {
     long term = durability.term() + (preVote ? 1 : 0);
     return new VoteRequest(term, self.incarnation(), log.last(), preVote);
@@ -261,6 +309,15 @@ final class Election {
 
   private void sendToVoters(Message message) {
     durability.sendToOthers(self.node(), log.membership().voters(), message);
+  }
+
+  private boolean hearsLeader() {
+    return leader != Raft.NOBODY && quietTicks < Timeouts.LEADER_STICKINESS;
+  }
+
+  private boolean hasVotedForAnother() {
+    long votedFor = durability.vote().votedFor();
+    return votedFor != Raft.NOBODY && votedFor != self.node();
   }
 
   private boolean backsAnother() {
@@ -276,6 +333,8 @@ final class Election {
   private void withdraw() {
     votes.clear();
     preVotes.clear();
+    isPreCandidate = false;
+    silentLeader = Raft.NOBODY;
     back(Raft.NOBODY, LogId.NONE, 0);
   }
 
@@ -283,7 +342,7 @@ final class Election {
     if (wasChosen) {
       waitTicks(1, 0);
     } else {
-      waitTicks(Timeouts.BALLOT, Timeouts.JITTER);
+      waitTicks(Timeouts.VOTE, Timeouts.VOTE_JITTER);
     }
   }
 

@@ -47,7 +47,7 @@ final class ForcedReconfiguration {
       outcome = VouchOutcome.NOT_A_PAIR;
     } else if (outcome != VouchOutcome.ASKING) {
       outcome = VouchOutcome.ASKING;
-      ticksLeft = Timeouts.ELECTION;
+      ticksLeft = Timeouts.CHECK_QUORUM;
       question = new Question(random.nextLong(), 0);
       unheardLearners.clear();
       unheardLearners.addAll(log.settledMembership().learners());

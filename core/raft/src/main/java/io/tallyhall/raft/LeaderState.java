@@ -18,6 +18,7 @@ final class LeaderState {
   private final Durability durability;
   private final RaftHost host;
   private final List<Progress> followers = new ArrayList<>();
+  private final AdaptiveTimeout quorumTimeout = new AdaptiveTimeout(Timeouts.CHECK_QUORUM);
 
   /** The first entry of this term. Nothing commits by counting until it does. */
   private final long firstIndex;
@@ -25,15 +26,17 @@ final class LeaderState {
   private long committedAtLastBeat;
   private long committedAtBeatBefore;
   private int ticksLed;
-  private long successor = Raft.NOBODY;
+  private @Nullable Progress successor;
   private int transferTicksLeft;
 
-  LeaderState(long self, RaftLog log, Durability durability, RaftHost host) {
+  /** {@code electionTicks} is how long the election took, and so at least one round trip. */
+  LeaderState(long self, RaftLog log, Durability durability, RaftHost host, int electionTicks) {
     this.self = self;
     this.term = durability.term();
     this.log = log;
     this.durability = durability;
     this.host = host;
+    quorumTimeout.raiseTo(2 * electionTicks);
     trackMembers();
     // A new group's first state already counts as an entry of its first leader's term.
     if (log.last().term() != term) {
@@ -49,7 +52,7 @@ final class LeaderState {
   }
 
   boolean canPropose() {
-    return isServing() && successor == Raft.NOBODY;
+    return isServing() && (successor == null || !successor.hasAnsweredProbe());
   }
 
   long propose(int kind, byte[] command) {
@@ -59,53 +62,59 @@ final class LeaderState {
   }
 
   boolean changeMembership(Change change, long node) {
-    // Serving implies a commit in this term, which supersedes any uncommitted change of an earlier
-    // leader.
-    if (!canPropose() || log.isChangingMembership()) {
-      return false;
-    }
     Membership now = log.membership();
-    Membership next = now.after(change, node, new LogId(term, log.lastIndex() + 1));
     boolean applies =
         switch (change) {
           case ADD_LEARNER -> !now.contains(node);
-          case PROMOTE -> now.learners().contains(node) && isCaughtUp(node);
-          // Recovering voters must ask whoever counts their acknowledgements, but skip removed
-          // nodes.
+          case PROMOTE -> mayPromote(node);
+          // Recovery skips removed nodes, so one must not be the only one to know of a commit.
           case REMOVE -> now.contains(node) && node != self;
         };
-    if (!applies || !hasQuorum(next, Timeouts.LIVE)) {
-      return false;
+    return applies && propose(now.after(change, node, nextId()));
+  }
+
+  boolean swap(long learner, long voter) {
+    Membership now = log.membership();
+    if (!now.isVoter(voter) || now.voters().size() % 2 == 0) {
+      return changeMembership(Change.PROMOTE, learner);
     }
-    durability.append(Entry.of(next));
-    trackMembers();
-    return true;
+    return mayPromote(learner) && propose(now.afterSwap(learner, voter, nextId()));
   }
 
   boolean transferTo(long node) {
-    if (!canPropose() || !log.membership().isVoter(node) || !isCaughtUp(node)) {
+    if (!isServing() || successor != null || !log.membership().isVoter(node) || !isCaughtUp(node)) {
       return false;
     }
-    successor = node;
+    successor = requireNonNull(find(node));
+    successor.probe();
     transferTicksLeft = Timeouts.TRANSFER;
     return true;
   }
 
-  /** The chosen successor, once everything is applied here and logged there. */
+  /** The chosen successor, once it has answered, and all is applied here and logged there. */
   @Nullable Progress readySuccessor() {
-    Progress follower = successor == Raft.NOBODY ? null : find(successor);
     long last = log.lastIndex();
-    return follower != null && follower.countedIndex() == last && log.applied() == last
-        ? follower
+    return successor != null
+            && successor.hasAnsweredProbe()
+            && successor.countedIndex() == last
+            && log.applied() == last
+        ? successor
         : null;
   }
 
   boolean isCaughtUp(long node) {
     Progress follower = find(node);
     long needed = Math.max(committedAtBeatBefore, log.membership().since().index());
-    return follower != null
-        && follower.countsWithin(Timeouts.LIVE)
-        && follower.countedIndex() >= needed;
+    return follower != null && follower.isAvailable() && follower.countedIndex() >= needed;
+  }
+
+  boolean hasAvailableQuorum(Membership membership) {
+    return membership.isQuorum(voter -> voter == self || requireNonNull(find(voter)).isAvailable());
+  }
+
+  boolean hears(long node) {
+    Progress follower = find(node);
+    return follower != null && follower.answeredWithin(quorumTimeout.ticks());
   }
 
   void accepted(long from, Accepted reply) {
@@ -129,7 +138,7 @@ final class LeaderState {
 
   void advanceCommit() {
     Membership membership = log.membership();
-    long best = majorityIndexAbove(log.committed(), membership);
+    long best = quorumIndexAbove(log.committed(), membership);
     // A quorum must hold the membership that makes it one, or only this disk would know of it.
     if (best >= Math.max(firstIndex, membership.since().index())) {
       durability.commit(best);
@@ -144,11 +153,15 @@ final class LeaderState {
       committedAtBeatBefore = committedAtLastBeat;
       committedAtLastBeat = log.committed();
     }
-    if (successor != Raft.NOBODY && --transferTicksLeft == 0) {
-      successor = Raft.NOBODY;
+    if (successor != null && --transferTicksLeft == 0) {
+      successor = null;
     }
-    ticksLed = Math.min(ticksLed + 1, Timeouts.ELECTION);
-    return ticksLed < Timeouts.ELECTION || hasQuorum(log.membership(), Timeouts.ELECTION);
+    ticksLed = Math.min(ticksLed + 1, Timeouts.LONGEST);
+    boolean prompt = hasQuorum(log.membership(), quorumTimeout.promptWithin());
+    quorumTimeout.tick(prompt);
+    return prompt
+        || ticksLed < quorumTimeout.ticks()
+        || hasQuorum(log.membership(), quorumTimeout.ticks());
   }
 
   void requestHeartbeats() {
@@ -167,16 +180,33 @@ final class LeaderState {
     return through;
   }
 
-  private long majorityIndexAbove(long floor, Membership membership) {
+  private LogId nextId() {
+    return new LogId(term, log.lastIndex() + 1);
+  }
+
+  private boolean mayPromote(long node) {
+    return log.membership().learners().contains(node) && isCaughtUp(node);
+  }
+
+  private boolean propose(Membership next) {
+    // Serving implies a commit in this term, which supersedes any earlier leader's change.
+    if (!isServing()
+        || successor != null
+        || log.isChangingMembership()
+        || !hasAvailableQuorum(next)) {
+      return false;
+    }
+    durability.append(Entry.of(next));
+    trackMembers();
+    return true;
+  }
+
+  private long quorumIndexAbove(long floor, Membership membership) {
     long best = floor;
     for (long candidate : membership.voters()) {
       long index = indexOn(candidate);
-      if (index > best) {
-        int copies = 0;
-        for (long voter : membership.voters()) {
-          copies += indexOn(voter) >= index ? 1 : 0;
-        }
-        best = copies >= membership.majority() ? index : best;
+      if (index > best && membership.isQuorum(voter -> indexOn(voter) >= index)) {
+        best = index;
       }
     }
     return best;
@@ -187,11 +217,8 @@ final class LeaderState {
   }
 
   private boolean hasQuorum(Membership membership, int withinTicks) {
-    int heard = 1;
-    for (Progress follower : followers) {
-      heard += membership.isVoter(follower.node()) && follower.countsWithin(withinTicks) ? 1 : 0;
-    }
-    return heard >= membership.majority();
+    return membership.isQuorum(
+        voter -> voter == self || requireNonNull(find(voter)).countsWithin(withinTicks));
   }
 
   private void trackMembers() {

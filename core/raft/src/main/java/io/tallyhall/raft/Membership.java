@@ -4,10 +4,16 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
-/** A group's nodes, each list ascending, as set by the entry {@code since}. */
-public record Membership(LogId since, List<Long> voters, List<Long> learners) {
+/**
+ * A group's nodes, each list ascending, as set by the entry {@code since}.
+ *
+ * @param swapping none, or the voter that is leaving and the one that replaces it. That is joint
+ *     consensus: a quorum is a majority with either one of the two left out.
+ */
+public record Membership(LogId since, List<Long> voters, List<Long> learners, List<Long> swapping) {
   /** What an empty replica knows. */
   public static final Membership NONE = new Membership(LogId.NONE, List.of(), List.of());
 
@@ -21,6 +27,11 @@ public record Membership(LogId since, List<Long> voters, List<Long> learners) {
   public Membership {
     voters = voters.stream().sorted().toList();
     learners = learners.stream().sorted().toList();
+    swapping = swapping.stream().sorted().toList();
+  }
+
+  public Membership(LogId since, List<Long> voters, List<Long> learners) {
+    this(since, voters, learners, List.of());
   }
 
   /** The membership of a new group. */
@@ -41,11 +52,35 @@ public record Membership(LogId since, List<Long> voters, List<Long> learners) {
     return Stream.concat(voters.stream(), learners.stream()).toList();
   }
 
-  int majority() {
-    return voters.size() / 2 + 1;
+  /** The members that a child of a split starts with. A learner stays with the parent alone. */
+  public Membership ofChild() {
+    return new Membership(LogId.FIRST, voters, List.of(), swapping);
+  }
+
+  boolean isQuorum(LongPredicate nodes) {
+    int all = 0;
+    int staying = 0;
+    for (int i = 0; i < voters.size(); i++) {
+      if (nodes.test(voters.get(i))) {
+        all++;
+        staying += swapping.contains(voters.get(i)) ? 0 : 1;
+      }
+    }
+    return 2 * all > voters.size() || (!swapping.isEmpty() && 2 * staying >= voters.size());
+  }
+
+  /** Promotes {@code learner} to take the place of {@code voter}, among an odd number of voters. */
+  Membership afterSwap(long learner, long voter, LogId entry) {
+    Membership promoted = after(Change.PROMOTE, learner, entry);
+    return new Membership(entry, promoted.voters, promoted.learners, List.of(learner, voter));
   }
 
   Membership after(Change change, long node, LogId entry) {
+    boolean changesVoters = change == Change.PROMOTE || isVoter(node);
+    if (changesVoters && !swapping.isEmpty() && !swapping.contains(node)) {
+      // The new quorums might not overlap the joint ones, so this step only ends the swap.
+      return new Membership(entry, voters, learners);
+    }
     List<Long> newVoters = new ArrayList<>(voters);
     List<Long> newLearners = new ArrayList<>(learners);
     newVoters.removeIf(voter -> voter == node);
@@ -55,17 +90,23 @@ public record Membership(LogId since, List<Long> voters, List<Long> learners) {
       case PROMOTE -> newVoters.add(node);
       case REMOVE -> {}
     }
-    return new Membership(entry, newVoters, newLearners);
+    return new Membership(entry, newVoters, newLearners, changesVoters ? List.of() : swapping);
   }
 
+  /** Identities are positive, so a negative one marks a voter that is being swapped. */
   public void write(ByteWriter out) {
     since.write(out);
-    out.list(voters, (node, to) -> to.fixed64(node));
+    out.list(voters, (node, to) -> to.fixed64(swapping.contains(node) ? -node : node));
     out.list(learners, (node, to) -> to.fixed64(node));
   }
 
   public static Membership read(ByteReader in) {
+    LogId since = LogId.read(in);
+    List<Long> marked = in.list(ByteReader::fixed64);
     return new Membership(
-        LogId.read(in), in.list(ByteReader::fixed64), in.list(ByteReader::fixed64));
+        since,
+        marked.stream().map(Math::abs).toList(),
+        in.list(ByteReader::fixed64),
+        marked.stream().filter(node -> node < 0).map(Math::abs).toList());
   }
 }

@@ -69,6 +69,12 @@ public sealed interface Message {
     }
   }
 
+  /** The sender is stopping cleanly, and has made its last promise. */
+  record SealRequest(long incarnation) implements Message {}
+
+  /** Gives a {@link Seal}'s value to that run: the one that is stopping, or the first one after. */
+  record SealGrant(long incarnation, long value) implements Message {}
+
   default void write(ByteWriter out) {
     MessageCodec.write(this, out);
   }

@@ -9,6 +9,8 @@ import io.tallyhall.raft.Message.Handover;
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Rejected;
 import io.tallyhall.raft.Message.Report;
+import io.tallyhall.raft.Message.SealGrant;
+import io.tallyhall.raft.Message.SealRequest;
 import io.tallyhall.raft.Message.VoteReply;
 import io.tallyhall.raft.Message.VoteRequest;
 
@@ -22,6 +24,8 @@ final class MessageCodec {
   private static final int HANDOVER = 5;
   private static final int QUESTION = 6;
   private static final int REPORT = 7;
+  private static final int SEAL_REQUEST = 8;
+  private static final int SEAL_GRANT = 9;
 
   private MessageCodec() {}
 
@@ -50,6 +54,8 @@ final class MessageCodec {
       }
       case Handover m ->
           m.last().write(out.u8(HANDOVER).varint(m.term()).fixed64(m.successorIncarnation()));
+      case SealRequest m -> out.u8(SEAL_REQUEST).fixed64(m.incarnation());
+      case SealGrant m -> out.u8(SEAL_GRANT).fixed64(m.incarnation()).fixed64(m.value());
       case Question m -> writeQuestion(m, out.u8(QUESTION));
       case Report m -> {
         writeQuestion(m.question(), out.u8(REPORT).varint(m.term()));
@@ -80,6 +86,8 @@ final class MessageCodec {
               LogId.read(in),
               Membership.read(in),
               Membership.read(in));
+      case SEAL_REQUEST -> new SealRequest(in.fixed64());
+      case SEAL_GRANT -> new SealGrant(in.fixed64(), in.fixed64());
       default -> throw new MalformedException("no Raft message has the tag " + tag);
     };
   }

@@ -31,6 +31,10 @@ final class Progress {
   /** Replies from earlier rounds may come from a run of the follower that has since ended. */
   private long firstTrustedRound;
 
+  private long stoppingRun = UNKNOWN;
+  private long probeRound;
+  private long acceptedRound;
+
   /** The follower may need entries that are gone, so it gets only heartbeats. */
   private boolean needsSnapshot;
 
@@ -61,7 +65,20 @@ final class Progress {
   }
 
   boolean countsWithin(int ticks) {
-    return counts && silentTicks < ticks;
+    return counts && answeredWithin(ticks);
+  }
+
+  /** Whether it may be given new duties. */
+  boolean isAvailable() {
+    return countsWithin(Timeouts.LIVE) && incarnation != stoppingRun;
+  }
+
+  void stops(long run) {
+    stoppingRun = run;
+  }
+
+  boolean answeredWithin(int ticks) {
+    return silentTicks < ticks;
   }
 
   void accepted(Accepted reply) {
@@ -69,6 +86,7 @@ final class Progress {
       return;
     }
     counts |= reply.counts();
+    acceptedRound = Math.max(acceptedRound, reply.round());
     matched = Math.max(matched, Math.min(reply.index(), log.lastIndex()));
     sent = Math.max(sent, matched);
     if (needsSnapshot && matched >= log.base().index()) {
@@ -107,12 +125,22 @@ final class Progress {
     }
   }
 
+  /** Asks for an answer that the follower can only have given after this call. */
+  void probe() {
+    probeRound = ++round;
+    heartbeatDue = true;
+  }
+
+  boolean hasAnsweredProbe() {
+    return acceptedRound >= probeRound;
+  }
+
   void lost() {
     silentTicks = Math.max(silentTicks, Timeouts.LIVE);
   }
 
   void tick() {
-    silentTicks = Math.min(silentTicks + 1, Timeouts.ELECTION);
+    silentTicks = Math.min(silentTicks + 1, Timeouts.LONGEST);
     catchUpTicksLeft = Math.max(catchUpTicksLeft - 1, 0);
   }
 
@@ -122,7 +150,7 @@ final class Progress {
 
   /** The highest index, at most {@code index}, that this follower no longer needs in the log. */
   long droppableThrough(long index, long keepBytes) {
-    boolean answers = silentTicks < Timeouts.ELECTION;
+    boolean answers = answeredWithin(Timeouts.CHECK_QUORUM);
     if (sendingSnapshot || (answers && catchUpTicksLeft > 0)) {
       return Math.min(index, Math.max(matched, snapshotIndex));
     }

@@ -22,6 +22,12 @@ public interface Raft {
   /** The time between calls to {@link #tick}. */
   int TICK_MILLIS = 50;
 
+  /**
+   * A host that was kept from running makes up at most this many ticks in a turn. That is less than
+   * any timeout, so after a pause the replica first hears from its peers again.
+   */
+  int MAX_TICKS_PER_TURN = 6;
+
   /** Calls nothing on {@code host} before returning. */
   static Raft start(long group, long self, RaftStart start, RaftHost host, RandomGenerator random) {
     return new RaftReplica(group, self, start, host, random);
@@ -72,9 +78,16 @@ public interface Raft {
   boolean changeMembership(Membership.Change change, long node);
 
   /**
-   * Stops proposals and, once all are committed and applied, hands leadership to {@code node}.
-   * Gives up after half a second. False, with nothing done, unless it is a voter that {@link
-   * #isCaughtUp}.
+   * As {@link Membership.Change#PROMOTE}, for a learner that is to replace {@code voter}. Until one
+   * of the two is removed, the other voters can go on without both. Any other change of voters
+   * meanwhile takes two calls, of which the first only ends that state.
+   */
+  boolean swap(long learner, long voter);
+
+  /**
+   * Checks that {@code node} still answers, then stops proposals and, once all are committed and
+   * applied, hands it leadership. Gives up after half a second. False, with nothing done, unless it
+   * is a voter that {@link #isCaughtUp}.
    */
   boolean transferTo(long node);
 
@@ -87,6 +100,12 @@ public interface Raft {
    * On a leader: {@code node} answers, counts towards quorums, and is at most a heartbeat behind.
    */
   boolean isCaughtUp(long node);
+
+  /** On a leader: a quorum answers, leaving out those that are about to stop. */
+  boolean hasAvailableQuorum();
+
+  /** On a leader: {@code node} has answered within the time that a quorum is given. */
+  boolean hears(long node);
 
   /**
    * Drops entries through {@code index}, at most {@link #applied}, from memory. A leader keeps
@@ -114,6 +133,27 @@ public interface Raft {
   RaftStart childStart(Entry split, long firstLeader);
 
   /**
+   * Begins a clean stop, and tells the leader to plan nothing that needs this replica. False for
+   * one that would gain nothing by a seal.
+   */
+  boolean requestSeal();
+
+  /**
+   * Ends this replica's part for good, and gives the seal for the host to store. Null, with nothing
+   * done, until a voter has granted one and any change of members is committed.
+   */
+  @Nullable Seal stopCleanly();
+
+  /** Right after {@link #start}, if the disk has a seal and is not damaged. */
+  void restartedFrom(Seal seal);
+
+  /** False only if that entry was committed after this node's process started. */
+  boolean mayHaveAppliedBefore(long index);
+
+  /** Only if no other replica of the group, in any run, can have promised anything on this node. */
+  void skipRecovery();
+
+  /**
    * An operator states that these nodes are lost for good, so recovery stops waiting for them. It
    * still hears from the rest. So this is safe even on an old disk, while the lost and the old
    * disks together are a minority.
@@ -129,6 +169,9 @@ public interface Raft {
 
   /** Of the last {@link #goOnAlone}. */
   VouchOutcome aloneOutcome();
+
+  /** Meaningful while there is no {@link #leader}. */
+  ElectionStatus electionStatus();
 
   /** Null unless the replica is recovering. */
   @Nullable RecoveryWait recoveryWait();

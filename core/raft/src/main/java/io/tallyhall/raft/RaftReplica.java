@@ -6,6 +6,8 @@ import io.tallyhall.raft.Message.Handover;
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Rejected;
 import io.tallyhall.raft.Message.Report;
+import io.tallyhall.raft.Message.SealGrant;
+import io.tallyhall.raft.Message.SealRequest;
 import io.tallyhall.raft.Message.VoteReply;
 import io.tallyhall.raft.Message.VoteRequest;
 import io.tallyhall.raft.RaftStart.Mode;
@@ -28,9 +30,11 @@ final class RaftReplica implements Raft {
   private final RestartRecovery recovery;
   private final Election election;
   private final ForcedReconfiguration forcedReconfiguration;
+  private final HeldSeals heldSeals;
+  private final CleanStop stop;
+  private final Reports reports;
   private @Nullable LeaderState leadership;
   private @Nullable FollowerState following;
-  private @Nullable Membership reportedRemoval;
 
   /** Entries of this term or later were made since this replica started. */
   private long firstTermLed = Long.MAX_VALUE;
@@ -49,6 +53,9 @@ final class RaftReplica implements Raft {
     recovery = new RestartRecovery(self, log, durability, start.mode());
     election = new Election(self, log, durability, recovery, random);
     forcedReconfiguration = new ForcedReconfiguration(self, log, durability, random);
+    stop = new CleanStop(self, log, durability);
+    reports = new Reports(self, log, durability, recovery);
+    heldSeals = new HeldSeals(log, durability, random);
     switch (start.mode()) {
       case LEADING -> lead();
       case FOLLOWING -> election.heardFrom(vote.votedFor());
@@ -58,6 +65,9 @@ final class RaftReplica implements Raft {
 
   @Override
   public void receive(long from, Message message) {
+    if (stop.isStopped()) {
+      return;
+    }
     forcedReconfiguration.hear(from, message);
     switch (message) {
       case Append append -> receiveAppend(from, append);
@@ -82,7 +92,20 @@ final class RaftReplica implements Raft {
         observe(handover.term());
         election.takeOver(handover);
       }
-      case Question question -> report(from, question);
+      case Question question -> {
+        heldSeals.askedBy(from, question);
+        reports.answer(from, question);
+      }
+      case SealRequest request -> {
+        heldSeals.grant(from, request);
+        if (leadership != null) {
+          leadership.withFollower(from, follower -> follower.stops(request.incarnation()));
+        }
+      }
+      case SealGrant grant -> {
+        recovery.hear(from, grant);
+        stop.granted(from, grant, leader());
+      }
       case Report report -> receiveReport(from, report);
     }
     settle();
@@ -90,7 +113,14 @@ final class RaftReplica implements Raft {
 
   @Override
   public void tick(long number) {
+    if (stop.isStopped()) {
+      return;
+    }
+    stop.ask();
     boolean heartbeat = number % Timeouts.HEARTBEAT == 0;
+    if (number % Timeouts.ELECTION == 0) {
+      recovery.askSkipped();
+    }
     if (leadership != null) {
       if (!leadership.tick(heartbeat)) {
         stepDown();
@@ -154,11 +184,7 @@ final class RaftReplica implements Raft {
   public @Nullable Entry nextCommitted() {
     Entry entry = log.nextCommitted();
     if (leadership != null && entry != null && entry.kind() == Entry.MEMBERSHIP) {
-      for (long node : log.membershipAt(entry.index() - 1).nodes()) {
-        if (!log.membership().contains(node)) {
-          report(node, Question.IDLE);
-        }
-      }
+      reports.tellThoseRemovedBy(entry);
     }
     return entry;
   }
@@ -201,6 +227,11 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public boolean swap(long learner, long voter) {
+    return leadership != null && leadership.swap(learner, voter);
+  }
+
+  @Override
   public boolean transferTo(long node) {
     return leadership != null && leadership.transferTo(node);
   }
@@ -216,6 +247,16 @@ final class RaftReplica implements Raft {
   @Override
   public boolean isCaughtUp(long node) {
     return leadership != null && leadership.isCaughtUp(node);
+  }
+
+  @Override
+  public boolean hasAvailableQuorum() {
+    return leadership != null && leadership.hasAvailableQuorum(log.membership());
+  }
+
+  @Override
+  public boolean hears(long node) {
+    return leadership != null && leadership.hears(node);
   }
 
   @Override
@@ -262,6 +303,49 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public boolean mayHaveAppliedBefore(long index) {
+    return recovery.mayHaveAppliedBefore(index);
+  }
+
+  @Override
+  public void skipRecovery() {
+    recovery.skip();
+  }
+
+  @Override
+  public boolean requestSeal() {
+    Membership members = log.membership();
+    boolean gains =
+        recovery.waitingFor() == null
+            && members.isVoter(self.node())
+            && members.voters().size() > 1;
+    if (gains) {
+      stop.request();
+    }
+    return gains;
+  }
+
+  @Override
+  public @Nullable Seal stopCleanly() {
+    Seal seal = stop.tryToStop();
+    if (seal != null) {
+      stepDown();
+      following = null;
+    }
+    return seal;
+  }
+
+  @Override
+  public void restartedFrom(Seal seal) {
+    recovery.restartedFrom(seal);
+  }
+
+  @Override
+  public ElectionStatus electionStatus() {
+    return election.status();
+  }
+
+  @Override
   public VouchOutcome giveUpOn(Collection<Long> gone) {
     VouchOutcome outcome = recovery.giveUpOn(gone);
     questionsDue = true;
@@ -286,8 +370,7 @@ final class RaftReplica implements Raft {
 
   @Override
   public @Nullable Membership removedBy() {
-    // It may have been added again since the report.
-    return reportedRemoval != null && excludes(reportedRemoval) ? reportedRemoval : null;
+    return reports.removedBy();
   }
 
   @Override
@@ -362,46 +445,26 @@ final class RaftReplica implements Raft {
       following = new FollowerState(self, log, durability, from);
     }
     following.receive(append, !recovery.isAsking());
+    recovery.calledBy(from);
   }
 
   private void receiveVoteRequest(long from, VoteRequest request) {
     if (!request.preVote()) {
       observe(request.term());
     }
-    recovery.askedForVoteBy(from);
+    recovery.calledBy(from);
     election.answer(from, request);
   }
 
   private void receiveReport(long from, Report report) {
-    if (log.settledMembership().since().isBefore(report.settled().since())
-        && excludes(report.settled())) {
-      reportedRemoval = report.settled();
-      // The host applies what it can before it drops the replica: a split may be among it.
-      learnCommitted(reportedRemoval.since());
-    }
-    if (!recovery.isDone() && report.question().incarnation() == self.incarnation()) {
-      observe(report.term());
+    // The host applies what it can before it drops the replica: a split may be among it.
+    reports.noteRemoval(report, leader() != NOBODY).ifPresent(this::learnCommitted);
+    if (report.question().incarnation() == self.incarnation()) {
+      if (!recovery.isDone()) {
+        observe(report.term());
+      }
       questionsDue |= recovery.hear(from, report);
     }
-  }
-
-  /** Only what is synced is reported, or the asker might wait for a log that a crash has erased. */
-  private void report(long node, Question question) {
-    long run = recovery.isDone() ? 0 : self.incarnation();
-    durability.sendAfterAllWrites(
-        node,
-        new Report(
-            term(),
-            question,
-            run,
-            recovery.isDamaged(),
-            log.last(),
-            log.settledMembership(),
-            log.membership()));
-  }
-
-  private boolean excludes(Membership settled) {
-    return !settled.contains(self.node()) && !settled.since().isBefore(log.membership().since());
   }
 
   /** Takes on a later term. Returns whether {@code seen} is now the current one. */
@@ -415,7 +478,7 @@ final class RaftReplica implements Raft {
 
   /** Takes the steps that need no further input. */
   private void settle() {
-    if (leadership != null) {
+    if (leadership != null || stop.isStopped()) {
       return;
     }
     recovery.advance();
@@ -428,9 +491,10 @@ final class RaftReplica implements Raft {
   }
 
   private void lead() {
+    int electionTicks = election.leaderlessTicks();
     election.heardFrom(self.node());
     firstTermLed = Math.min(firstTermLed, term());
-    leadership = new LeaderState(self.node(), log, durability, host);
+    leadership = new LeaderState(self.node(), log, durability, host, electionTicks);
   }
 
   /** The vote is synced while the handover travels, and is given when the successor asks. */

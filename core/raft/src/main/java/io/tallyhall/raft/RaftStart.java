@@ -82,10 +82,19 @@ public record RaftStart(
         : this;
   }
 
+  /** A child of a split, as read back from the log. */
+  public static RaftStart ofChild(Membership parents, long firstLeader) {
+    return first(Mode.RECOVERING, parents, firstLeader);
+  }
+
   static RaftStart first(Mode mode, Membership members, long firstLeader) {
     LogId first = LogId.FIRST;
-    var membership = new Membership(first, members.voters(), members.learners());
     return new RaftStart(
-        mode, new Vote(first.term(), firstLeader), first, membership, List.of(), first.index());
+        mode,
+        new Vote(first.term(), firstLeader),
+        first,
+        members.ofChild(),
+        List.of(),
+        first.index());
   }
 }

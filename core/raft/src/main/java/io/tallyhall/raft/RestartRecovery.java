@@ -2,6 +2,7 @@ package io.tallyhall.raft;
 
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Report;
+import io.tallyhall.raft.Message.SealGrant;
 import io.tallyhall.raft.RaftStart.Mode;
 import io.tallyhall.raft.RecoveryWait.Reason;
 import java.util.Collection;
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * all of them, and until then neither votes nor counts. Then it counts as having voted in the
  * highest term heard, and is <b>behind</b>: it votes only for logs as recent as the best one heard,
  * until its own is.
+ *
+ * <p>After a clean stop it needs only a quorum's answers, and its {@link Seal} from the holder.
  */
 final class RestartRecovery {
 
@@ -39,7 +42,12 @@ final class RestartRecovery {
   /** Lost for good, on an operator's word, unless they answer after all. */
   private final Set<Long> givenUp = new TreeSet<>();
 
+  /** Members that recovery ended without. One may hold a seal, which only a question spends. */
+  private final Set<Long> skipped = new TreeSet<>();
+
   private final boolean damaged;
+  private @Nullable Seal seal;
+  private boolean sealReturned;
   private long round;
   private Phase phase;
   private Membership newestSettled = Membership.NONE;
@@ -79,12 +87,12 @@ final class RestartRecovery {
   }
 
   /**
-   * An empty replica knows of nobody to ask. A group that needs its vote has no leader to fill it,
-   * so the candidate is where it starts.
+   * An empty replica knows of nobody to ask, so it starts with a candidate or leader that calls. It
+   * does not wait for its snapshot, since a member may be gone by then.
    */
-  void askedForVoteBy(long candidate) {
+  void calledBy(long node) {
     if (!isDone() && log.isEmpty()) {
-      askEveryone(List.of(candidate));
+      askEveryone(List.of(node));
     }
   }
 
@@ -97,6 +105,10 @@ final class RestartRecovery {
 
   /** Returns true if everyone must be asked again. The caller has taken on the report's term. */
   boolean hear(long from, Report report) {
+    skipped.remove(from);
+    if (isDone()) {
+      return false;
+    }
     learnSettled(report.settled());
     if (report.recoveringRun() != 0 && recoveringRuns.add(report.recoveringRun())) {
       // What the sender may have forgotten may have reached the others after they answered.
@@ -110,6 +122,23 @@ final class RestartRecovery {
     return false;
   }
 
+  void restartedFrom(Seal stored) {
+    seal = stored;
+  }
+
+  void hear(long from, SealGrant grant) {
+    sealReturned |=
+        seal != null
+            && from == seal.holder()
+            && grant.value() == seal.value()
+            && grant.incarnation() == self.incarnation();
+  }
+
+  void askSkipped() {
+    skipped.removeIf(node -> !log.membership().contains(node));
+    skipped.forEach(node -> durability.sendNow(node, new Question(self.incarnation(), round)));
+  }
+
   /** Moves on as far as what has been heard and logged allows. */
   void advance() {
     if (isDone() || (log.isEmpty() && !mayVoteWhileEmpty())) {
@@ -119,13 +148,16 @@ final class RestartRecovery {
     if (unheard().isEmpty()
         && (givenUp.isEmpty() || !damaged || hasSoundMajorityWithout(givenUp))) {
       conclude();
+    } else if (isAsking() && isProvenBySeal()) {
+      skipped.addAll(unheard());
+      conclude();
+      finish();
     }
     if (phase == Phase.BEHIND && !log.last().isBefore(bestLog)) {
       finish();
     }
   }
 
-  /** Only for a replica that is about to become the sole voter. */
   void skip() {
     possiblyAppliedThrough = 0;
     finish();
@@ -140,7 +172,7 @@ final class RestartRecovery {
     if (Collections.disjoint(awaited, gone)) {
       return awaited.isEmpty() ? VouchOutcome.NOT_WAITING : VouchOutcome.PEER_ANSWERS;
     }
-    if (memberships().noneMatch(membership -> hasMajorityWithout(gone, membership))) {
+    if (memberships().noneMatch(membership -> hasQuorumWithout(gone, membership))) {
       return VouchOutcome.NO_MAJORITY;
     }
     givenUp.addAll(gone);
@@ -176,6 +208,21 @@ final class RestartRecovery {
     }
   }
 
+  /**
+   * A later run can have recovered without the holder only after a change of members. Some replica
+   * in any quorum knows of that change, unless it is recovering itself.
+   */
+  private boolean isProvenBySeal() {
+    LogId sealed = seal != null && sealReturned ? seal.membership() : null;
+    return memberships().allMatch(membership -> membership.since().equals(sealed))
+        && newestSettled.isQuorum(node -> node == self.node() || hasRecovered(node));
+  }
+
+  private boolean hasRecovered(long node) {
+    Report report = reports.get(node);
+    return report != null && report.recoveringRun() == 0;
+  }
+
   private void startOver() {
     round++;
     reports.clear();
@@ -202,15 +249,13 @@ final class RestartRecovery {
         .anyMatch(node -> reports.containsKey(node) && logOf(node).equals(LogId.NONE));
   }
 
-  private boolean hasMajorityWithout(Collection<Long> gone, Membership membership) {
-    return membership.voters().stream()
-            .filter(node -> !gone.contains(node) && !givenUp.contains(node))
-            .count()
-        >= membership.majority();
+  private boolean hasQuorumWithout(Collection<Long> gone, Membership membership) {
+    return membership.isQuorum(node -> !gone.contains(node) && !givenUp.contains(node));
   }
 
   private void finish() {
     phase = Phase.DONE;
+    skipped.addAll(givenUp);
     recoveringRuns.clear();
     reports.clear();
     givenUp.clear();

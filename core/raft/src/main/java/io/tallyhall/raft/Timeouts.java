@@ -8,20 +8,31 @@ final class Timeouts {
   static final int LIVE = 2 * HEARTBEAT + 1;
 
   /** A follower that heard its leader this recently refuses pre-votes. */
-  static final int LOYAL = 12;
+  static final int LEADER_STICKINESS = 9;
 
-  /** Silence after which a follower stands, plus up to {@link #JITTER}, and a leader gives up. */
-  static final int ELECTION = 16;
+  /** Silence after which a follower stands, plus up to {@link #ELECTION_JITTER}. */
+  static final int ELECTION = 12;
 
-  static final int JITTER = 6;
+  static final int ELECTION_JITTER = 2;
 
-  /** How long an election or a handover gets before the next attempt, plus {@link #JITTER}. */
-  static final int BALLOT = 5;
+  /** A leader that has not heard from a quorum for this long steps down. */
+  static final int CHECK_QUORUM = 16;
+
+  /** How long an election gets before the next attempt, plus up to {@link #VOTE_JITTER}. */
+  static final int VOTE = 5;
+
+  static final int VOTE_JITTER = 6;
 
   /** How long a replica backs one pre-candidate, and the longest gap between pre-vote rounds. */
-  static final int BACKING = 2;
+  static final int PRE_VOTE = 2;
 
-  /** How long a leader drains for a handover. */
+  /** The most that a timeout grows to beside slow peers. */
+  static final int LONGEST = 160;
+
+  /** A grown timeout returns to its base once peers have been prompt for this long. */
+  static final int PROMPT = 100;
+
+  /** How long a leader waits for a successor's answer and drains for the handover. */
   static final int TRANSFER = 10;
 
   /** How long the log is kept for a follower that has just been sent a snapshot. */

@@ -105,7 +105,7 @@ class ElectionTest {
     group.node(1).propose("in flight");
 
     assertThat(group.raft(1).transferTo(2)).isTrue();
-    assertThat(group.raft(1).canPropose()).isFalse();
+    assertThat(group.raft(1).canPropose()).as("until the successor has answered").isTrue();
     group.await(() -> !group.node(1).isServing());
 
     assertThat(group.node(1).applied).containsExactly("in flight");
@@ -124,6 +124,32 @@ class ElectionTest {
 
     assertThat(group.await(group.raft(1)::canPropose)).isLessThanOrEqualTo(500);
     assertThat(group.raft(1).servingTerm()).isEqualTo(1);
+  }
+
+  @Test
+  void anIdleLeaderGoesOnServingIfItsSuccessorHasJustVanished() {
+    var group = new TestGroup(3);
+    group.run(500);
+    group.node(2).crash();
+
+    group.node(1).act(raft -> assertThat(raft.transferTo(2)).isTrue());
+
+    for (int millis = 0; millis < 2_000; millis++) {
+      assertThat(group.raft(1).canPropose()).isTrue();
+      group.run(1);
+    }
+  }
+
+  @Test
+  void aCandidateKnowsWhoIsSilentAndWhoRefuses() {
+    var group = new TestGroup(5);
+    group.node(4).crash();
+    group.blocked = envelope -> envelope.to() == 3 && envelope.from() == 1;
+
+    group.run(2_000);
+
+    assertThat(group.raft(3).electionStatus())
+        .isEqualTo(new ElectionStatus(List.of(1L, 4L), List.of(2L, 5L), List.of()));
   }
 
   private static TestGroup withCrashedLeader(int voters, int seed) {

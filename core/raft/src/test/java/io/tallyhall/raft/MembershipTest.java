@@ -12,6 +12,24 @@ class MembershipTest {
   private final TestGroup group = new TestGroup(3);
 
   @Test
+  void duringASwapOneStayingVoterNeedsBothEndsAndIsRemovedInTwoSteps() {
+    var swapping = new TestGroup(3);
+    swapping.change(1, Membership.Change.ADD_LEARNER, 4);
+    swapping.await(() -> swapping.raft(1).swap(4, 1));
+    swapping.commit(1, "joint");
+    swapping.isolate(1, 4);
+    swapping.node(1).propose("only on both ends");
+    swapping.run(200);
+    assertThat(swapping.node(1).applied).containsExactly("joint");
+    swapping.heal();
+
+    swapping.change(1, Membership.Change.REMOVE, 2);
+    assertThat(swapping.raft(1).membership().voters()).containsExactly(1L, 2L, 3L, 4L);
+    swapping.change(1, Membership.Change.REMOVE, 2);
+    assertThat(swapping.raft(1).membership().voters()).containsExactly(1L, 3L, 4L);
+  }
+
+  @Test
   void aLeadersReplicaMovesAfterAHandover() {
     group.commit(1, "before");
     group.change(1, ADD_LEARNER, 4);

@@ -73,7 +73,7 @@ final class RandomFaults {
     } else if (now.learners().isEmpty()) {
       leader.act(raft -> raft.changeMembership(Change.ADD_LEARNER, 1 + random.nextInt(voters + 2)));
     } else if (now.voters().size() <= voters) {
-      leader.act(raft -> raft.changeMembership(Change.PROMOTE, pick(now.learners())));
+      leader.act(raft -> raft.swap(pick(now.learners()), member));
     }
     if (!now.equals(leader.raft().membership()) && group.chance(30)) {
       fault(leader);
@@ -81,7 +81,7 @@ final class RandomFaults {
   }
 
   private void fault(TestNode node) {
-    switch (random.nextInt(14)) {
+    switch (random.nextInt(15)) {
       case 0 -> group.isolate(node.id);
       case 1 -> group.isolate(node.id, anyNode().id);
       case 2 -> group.blocked = envelope -> envelope.to() == node.id;
@@ -92,6 +92,7 @@ final class RandomFaults {
       case 9, 10 -> restoreOldDisk(node);
       case 11 -> node.syncMillis = 1 << random.nextInt(9);
       case 12 -> node.act(_ -> node.checkpoint(random.nextInt(2) * 1_000L));
+      case 13 -> stopCleanly(node);
       default -> {
         if (group.chance(20)) {
           group.nodes.forEach(this::crash);
@@ -109,6 +110,22 @@ final class RandomFaults {
         group.after(random.nextInt(5), () -> peer.act(raft -> raft.peerLost(node.id)));
       }
     }
+  }
+
+  /** A copy is kept, so that seals are also presented after they were spent. */
+  private void stopCleanly(TestNode node) {
+    node.act(Raft::requestSeal);
+    group.run(random.nextInt(1 << random.nextInt(8)));
+    node.act(
+        raft -> {
+          Seal seal = raft.stopCleanly();
+          if (seal != null) {
+            node.disk.write(seal);
+            node.disk.sync(node.disk.size());
+          }
+        });
+    crash(node);
+    backups.computeIfAbsent(node.id, _ -> new ArrayList<>()).add(node.disk.copy());
   }
 
   private void restoreOldDisk(TestNode node) {

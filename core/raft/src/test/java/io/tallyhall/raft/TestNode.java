@@ -75,6 +75,10 @@ final class TestNode implements RaftHost {
     applied.clear();
     if (contents.start() != null) {
       open(contents.start());
+      Seal seal = contents.seal();
+      if (seal != null) {
+        act(replica -> replica.restartedFrom(seal));
+      }
     }
   }
 

@@ -11,6 +11,8 @@ import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.VouchOutcome;
 import io.tallyhall.replication.host.Checkpointer;
+import io.tallyhall.replication.host.CleanShutdown;
+import io.tallyhall.replication.host.LeaderlessLog;
 import io.tallyhall.replication.host.ReplicaMaintenance;
 import io.tallyhall.replication.host.VouchHandler;
 import io.tallyhall.replication.local.HostContext;
@@ -35,6 +37,7 @@ import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +57,8 @@ public final class ReplicaHost {
   /** After damage, the leaders of groups that the disk has forgotten have this long to call. */
   private static final long HEAR_LEADERS_MILLIS = 2_000;
 
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(Raft.TICK_MILLIS);
+
   private final HostContext host;
   private final SharedLog log;
   private final ReplicaViews views;
@@ -66,12 +71,15 @@ public final class ReplicaHost {
   private final StateMemory memory;
   private final VouchHandler vouches;
   private long ticks;
+  private long clockTicks;
+  private boolean stopping;
   private long ticksToHearLeaders;
 
   private ReplicaHost(
       HostContext host, SharedLog log, StartupReplay replay, SnapshotFiles snapshotFiles) {
     this.host = host;
     this.log = log;
+    clockTicks = Math.floorDiv(host.nanos(), TICK_NANOS);
     SnapshotRequests requests = new SnapshotRequests();
     views = new ReplicaViews(replay.damage());
     replicas = new ReplicaRegistry(host, views, requests, replay);
@@ -122,6 +130,8 @@ public final class ReplicaHost {
     host.environment().timers().every(Raft.TICK_MILLIS, this::tick);
     host.environment().timers().every(ReplicaMaintenance.INTERVAL_MILLIS, maintenance::run);
     host.environment().timers().every(ReplicaMaintenance.INTERVAL_MILLIS, sender::releaseLogs);
+    var leaderless = new LeaderlessLog(host, replicas);
+    host.environment().timers().every(LeaderlessLog.INTERVAL_MILLIS, leaderless::run);
   }
 
   /** Drops messages while a restart could not replay what the node would acknowledge. */
@@ -137,14 +147,22 @@ public final class ReplicaHost {
   }
 
   private void tick() {
-    ticks++;
+    // The timer skips what it has missed, which would stretch every timeout on a starved node.
+    long now = Math.floorDiv(host.nanos(), TICK_NANOS);
+    for (int due = Math.clamp(now - clockTicks, 1, Raft.MAX_TICKS_PER_TURN); due > 0; due--) {
+      ticks++;
+      replicas.all().forEach(replica -> replica.drive().tick(ticks));
+    }
+    clockTicks = now;
     if (ticksToHearLeaders > 0 && !checkpointer.logHasGap()) {
       ticksToHearLeaders--;
     }
-    replicas.all().forEach(replica -> replica.drive().tick(ticks));
     sender.tick();
     receiver.sweep();
-    checkpointer.tick();
+    if (!stopping) {
+      // A checkpoint would drop the seals with the log.
+      checkpointer.tick();
+    }
   }
 
   private void receiveSnapshot(long from, byte[] bytes) {
@@ -240,7 +258,7 @@ public final class ReplicaHost {
    * children get the parent's voters, and this node leads them all at first. False if one of those
    * has no memory for them.
    *
-   * <p>This and the next three calls return false and do nothing unless this node serves the group
+   * <p>This and the next four calls return false and do nothing unless this node serves the group
    * and no other split or membership change is under way. True means proposed: watch the views.
    */
   public boolean split(long group, List<Position> points) {
@@ -255,6 +273,11 @@ public final class ReplicaHost {
   /** Also false unless the learner {@link #hasCaughtUp}. */
   public boolean promote(long group, long node) {
     return ifServing(group, replica -> replica.proposeChange(Membership.Change.PROMOTE, node));
+  }
+
+  /** The same for a learner that replaces {@code voter}; see {@link Raft#swap}. */
+  public boolean swap(long group, long learner, long voter) {
+    return ifServing(group, replica -> replica.proposeSwap(learner, voter));
   }
 
   /** Removes a voter or learner other than this node, which must hand over leadership first. */
@@ -308,6 +331,12 @@ public final class ReplicaHost {
                 replica ->
                     replica.raft().membership().isVoter(host.self()) || isRebuilding(replica))
             .allMatch(maintenance::hasSettled);
+  }
+
+  /** Ends every replica's part for good. After {@code done}, a restart needs only a quorum. */
+  public void stopCleanly(Runnable done) {
+    stopping = true;
+    new CleanShutdown(host, replicas, done).run();
   }
 
   /** Closes the log, once the workers have stopped. */

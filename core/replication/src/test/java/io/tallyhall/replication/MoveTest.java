@@ -82,6 +82,26 @@ class MoveTest {
   }
 
   @Test
+  void aRangeAndItsNewChildGoOnWithoutBothEndsOfAMoveAlsoAfterARestart() {
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, d.id));
+    cluster.lead(RANGE, host -> host.swap(RANGE, d.id, a.id));
+    cluster.split(RANGE, 100);
+    cluster.add(90, 110);
+    c.kill();
+    c.start();
+    cluster.await("recovery", c.host()::isCaughtUp);
+
+    a.cutPower();
+    d.cutPower();
+
+    cluster.add(0, 5);
+    cluster.add(200, 205);
+    cluster.lead(RANGE, host -> host.remove(RANGE, a.id));
+    cluster.await("the removal", () -> c.view(RANGE).voters().equals(List.of(2L, 3L, 4L)));
+    cluster.assertComplete(c);
+  }
+
+  @Test
   void aRemovedReplicaCanComeBack() {
     cluster.add(0, 50);
     move(c, d);

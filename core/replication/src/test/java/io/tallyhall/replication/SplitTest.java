@@ -156,6 +156,39 @@ class SplitTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aVoterThatMissedTheSplitStandsInForOneThatDies(boolean parentNeedsASnapshot) {
+    cluster.isolate(c);
+    long child = cluster.split(RANGE, 100);
+    cluster.add(100, 110);
+    if (parentNeedsASnapshot) {
+      pushTheParentsLogPast(1_000);
+    }
+    b.cutPower();
+    if (!parentNeedsASnapshot) {
+      cluster.loses = packet -> packet.touches(c) && !packet.isRaftOf(child);
+      cluster.await("an empty child", () -> c.host().view(child) != null);
+    }
+    cluster.heal();
+
+    cluster.add(110, 120);
+    cluster.assertComplete(c);
+  }
+
+  @Test
+  void aChildFromBeforeARestartStillWaitsForEveryVoter() {
+    c.kill();
+    long child = cluster.split(RANGE, 100);
+    pushTheParentsLogPast(1_000);
+    cluster.loses = packet -> packet.touches(b) && packet.isRaftOf(child);
+    c.start();
+    cluster.run(10_000);
+
+    assertThat(c.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.NOTHING);
+    assertThat(c.view(child).unheard()).containsExactly(b.id);
+  }
+
   @Test
   void aSplitFillsAnEmptyChildAndKeepsItsTerm() {
     cluster.add(100, 110);

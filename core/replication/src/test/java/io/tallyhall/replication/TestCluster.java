@@ -1,5 +1,6 @@
 package io.tallyhall.replication;
 
+import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Bounds;
@@ -48,7 +49,8 @@ final class TestCluster {
   Predicate<Packet> loses = _ -> false;
 
   private final Map<List<Long>, Long> leaders = new HashMap<>();
-  private List<Packet> inFlight = new ArrayList<>();
+  private final Map<Long, List<Packet>> arrivals = new HashMap<>();
+  private long now;
 
   TestCluster() {
     this(1, ReplicationSettings.TINY);
@@ -78,7 +80,9 @@ final class TestCluster {
   }
 
   void send(Packet packet) {
-    inFlight.add(packet);
+    TestNode to = node(packet.to());
+    long due = now + 1 + node(packet.from()).delayMillis + to.delayMillis;
+    arrivals.computeIfAbsent(to.nextTurn(due), _ -> new ArrayList<>()).add(packet);
   }
 
   void noteLeader(long group, long term, long node) {
@@ -97,16 +101,14 @@ final class TestCluster {
 
   void run(int millis) {
     for (int i = 0; i < millis; i++) {
-      List<Packet> arriving = inFlight;
-      inFlight = new ArrayList<>();
-      for (Packet packet : arriving) {
+      for (Packet packet : requireNonNullElse(arrivals.remove(++now), List.<Packet>of())) {
         if (!loses.test(packet) && node(packet.to()).isUp()) {
           node(packet.to()).deliver(packet);
         }
       }
       for (TestNode node : nodes) {
         node.machine.clock().advanceMillis(1);
-        if (node.isUp()) {
+        if (node.isUp() && node.nextTurn(now) == now) {
           node.turn();
         }
       }

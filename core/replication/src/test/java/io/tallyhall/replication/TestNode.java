@@ -26,10 +26,19 @@ import org.jspecify.annotations.Nullable;
 
 /** One host on a fake machine. */
 final class TestNode implements Peers, ReplicaListener {
+  private static final int RUNS_FOR_MILLIS = 10;
+
   final long id;
   final FakeMachine machine;
   final List<Long> dropped = new ArrayList<>();
   final Set<Workers.Lane> stalledLanes = EnumSet.noneOf(Workers.Lane.class);
+
+  /** Added to each packet that it sends or gets. */
+  int delayMillis;
+
+  /** It runs for {@link #RUNS_FOR_MILLIS} in each such period. */
+  int runsEveryMillis = 1;
+
   private final TestCluster cluster;
   private final Map<Topic, Listener> listeners = new EnumMap<>(Topic.class);
   private @Nullable ReplicaHost host;
@@ -68,6 +77,20 @@ final class TestNode implements Peers, ReplicaListener {
     host = null;
     stalledLanes.clear();
     machine.kill();
+  }
+
+  void stopCleanly() {
+    boolean[] stopped = {false};
+    host().stopCleanly(() -> stopped[0] = true);
+    cluster.await("the clean stop", () -> stopped[0]);
+    cutPower();
+  }
+
+  /** The first millisecond from that one on in which it runs. */
+  long nextTurn(long millis) {
+    return millis % runsEveryMillis < RUNS_FOR_MILLIS
+        ? millis
+        : Math.ceilDiv(millis, runsEveryMillis) * runsEveryMillis;
   }
 
   void cutPower() {

@@ -30,6 +30,12 @@ final class PeerLink {
   private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int CHECK_SECONDS = 1;
   private static final int MAX_CHECKS_WITHOUT_RECEIPT = 4;
+
+  /**
+   * A slow link gets this many times its time to connect on top, for TLS and the receipt's trip.
+   */
+  private static final int ROUND_TRIPS_TO_RECEIPT = 3;
+
   private static final int MAX_IDLE_CHECKS = 60;
 
   private final EventLoop loop;
@@ -83,6 +89,8 @@ final class PeerLink {
     private boolean awaitsReceipt;
     private int checksWithoutReceipt;
     private int idleChecks;
+    private long maxChecksWithoutReceipt;
+    private final long dialledNanos = System.nanoTime();
 
     void dial() {
       Sockets.dial(
@@ -99,6 +107,9 @@ final class PeerLink {
     @Override
     public void channelActive(ChannelHandlerContext context) {
       channel = context.channel();
+      long margin = ROUND_TRIPS_TO_RECEIPT * (System.nanoTime() - dialledNanos);
+      maxChecksWithoutReceipt =
+          MAX_CHECKS_WITHOUT_RECEIPT + TimeUnit.NANOSECONDS.toSeconds(margin) / CHECK_SECONDS;
       channel.config().setWriteBufferHighWaterMark(1 << 20);
       context.write(context.alloc().ioBuffer(Long.BYTES).writeLong(PeerNetwork.GREETING));
       writeOutbox();
@@ -160,7 +171,7 @@ final class PeerLink {
 
     private void check() {
       if (++idleChecks > MAX_IDLE_CHECKS
-          || (awaitsReceipt && ++checksWithoutReceipt > MAX_CHECKS_WITHOUT_RECEIPT)) {
+          || (awaitsReceipt && ++checksWithoutReceipt > maxChecksWithoutReceipt)) {
         end(false);
       }
     }

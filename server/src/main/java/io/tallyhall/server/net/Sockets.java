@@ -35,7 +35,9 @@ import org.jspecify.annotations.Nullable;
 public final class Sockets {
   public static final Class<NioSocketChannel> CHANNEL_TYPE = NioSocketChannel.class;
 
-  private static final int CONNECT_TIMEOUT_MS = 1_000;
+  /** Allows a round trip of 3 s. The kernel repeats its first packet meanwhile. */
+  private static final int CONNECT_TIMEOUT_MS = 4_000;
+
   private static final int LINGER_SECONDS = 2;
 
   /** TLS handshakes take milliseconds, which would block an I/O thread. */

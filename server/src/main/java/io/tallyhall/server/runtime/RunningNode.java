@@ -85,6 +85,12 @@ public final class RunningNode {
     return done;
   }
 
+  public CompletableFuture<Void> stopCleanly() {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    thread.execute(() -> node.stopCleanly(() -> done.complete(null)));
+    return done;
+  }
+
   public boolean isStopping() {
     return stopping;
   }

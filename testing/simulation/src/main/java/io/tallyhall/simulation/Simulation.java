@@ -4,6 +4,7 @@ import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 
 import io.tallyhall.simulation.faults.Fault;
+import io.tallyhall.simulation.faults.LastingFault;
 import io.tallyhall.simulation.faults.Nemesis;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.history.Violation;
@@ -18,10 +19,12 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One seed's run: rounds of load under faults, each followed by healing and a demand for progress.
+ * Some runs also demand progress during a fault that stays.
  */
 final class Simulation {
   private static final long START_MS = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
@@ -34,6 +37,7 @@ final class Simulation {
   private static final int MAX_WAITS = 4;
   private static final long LAST_HOLDS_MS = 2_000;
   private static final int OUTAGE_KEYS = 40;
+  private static final int PROBES_PER_WORKSPACE = 6;
 
   private final World world;
   private final SeededRandom random;
@@ -87,6 +91,10 @@ final class Simulation {
       runRound(round);
     }
     demand("restoring every replica", cluster::isWhole);
+    long lastingMs = world.epochMillis();
+    nemesis
+        .beginLastingFault(nanos -> workload.start(OUTAGE_KEYS, nanos))
+        .ifPresent(fault -> demandProgressDuring(fault, lastingMs));
     long outageMs = world.epochMillis();
     if (nemesis.runOutage(nanos -> workload.start(OUTAGE_KEYS, nanos))) {
       healAndAudit(outageMs);
@@ -126,6 +134,34 @@ final class Simulation {
     healAndAudit(startMs);
   }
 
+  private void demandProgressDuring(LastingFault.Demand fault, long startMs) {
+    world.reached("progress demanded during " + fault.name());
+    workload.stop();
+    // A leader that has lost its quorum takes a moment to notice.
+    world.runFor(2 * SECOND);
+    demandUnaided("electing during " + fault.name(), () -> cluster.unserved(fault.groups()));
+    if (fault.allDecide()) {
+      demandUnaided("deciding during " + fault.name(), workload.voidNewKeys(PROBES_PER_WORKSPACE));
+    }
+    fault.end().run();
+    healAndAudit(startMs);
+    demand("restoring every replica after a lasting fault", cluster::isWhole);
+  }
+
+  /** Over a slow link snapshots queue up, so the time allowed is for each step towards 0. */
+  private void demandUnaided(String step, LongSupplier left) {
+    for (long now = left.getAsLong(); now > 0; now = left.getAsLong()) {
+      long before = now;
+      if (!world.runUntil(() -> left.getAsLong() < before, MAX_WAITS * RECOVERY_STEP)) {
+        throw stuckAt(step);
+      }
+    }
+  }
+
+  private Violation stuckAt(String step) {
+    return new Violation("progress", "stuck at " + step + workload.describe() + cluster.describe());
+  }
+
   private void healAndAudit(long startMs) {
     workload.stop();
     world.trace(() -> "HEALING");
@@ -152,8 +188,7 @@ final class Simulation {
   private void demand(String step, BooleanSupplier done) {
     for (int waits = 1; !world.runUntil(done, RECOVERY_STEP); waits++) {
       if (waits == MAX_WAITS) {
-        throw new Violation(
-            "progress", "stuck at " + step + workload.describe() + cluster.describe());
+        throw stuckAt(step);
       }
       nemesis.callOperator();
     }

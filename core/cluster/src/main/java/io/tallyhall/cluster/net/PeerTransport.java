@@ -78,6 +78,11 @@ public final class PeerTransport implements Peers {
     return book.selfId();
   }
 
+  @Override
+  public String nameOf(long node) {
+    return book.nameOf(node);
+  }
+
   public void enter(long admittedTo) {
     cluster = admittedTo;
   }

@@ -142,7 +142,7 @@ public final class MoveExecutor {
       // A learner that was vouched for could be promoted first, but then no voter could be spared.
       removeDeadVoter(move, view);
     } else if (callersHaveConnected(move, lease) && hasStalled(move, lease)) {
-      host.promote(group, move.to());
+      host.swap(group, move.to(), move.from());
     }
     return Move.State.UNDER_WAY;
   }

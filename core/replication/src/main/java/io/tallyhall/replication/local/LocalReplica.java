@@ -11,12 +11,14 @@ import io.tallyhall.raft.Message;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.RaftHost;
 import io.tallyhall.raft.RaftStart;
+import io.tallyhall.raft.Seal;
 import io.tallyhall.raft.Vote;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.persistence.ReplicaLogRecord;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Appended;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Committed;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Started;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.StoreSaved;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Voted;
@@ -27,6 +29,7 @@ import io.tallyhall.replication.state.Split;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Joins one group's Raft replica to its state machine, the shared log and the network. */
@@ -41,6 +44,9 @@ public final class LocalReplica implements Replica, RaftHost {
     void splitApplied(LocalReplica parent, Entry split, List<AppliedState.Child> children);
 
     void snapshotNeeded(long group, long node);
+
+    /** A snapshot skipped splits, all made since the node started, that took these positions. */
+    void newSplitsSkipped(Bounds taken);
   }
 
   private record Proposal(long index, Object token) {}
@@ -64,6 +70,7 @@ public final class LocalReplica implements Replica, RaftHost {
   private boolean awaitsSync;
   private boolean installUnsynced;
   private boolean retired;
+  private boolean sealed;
 
   LocalReplica(
       long group, RaftStart start, @Nullable AppliedState state, HostContext host, Owner owner) {
@@ -97,6 +104,11 @@ public final class LocalReplica implements Replica, RaftHost {
   /** The positions whose records this replica needs: none if it is empty or the directory's. */
   public @Nullable Bounds positions() {
     return state == null || group == Groups.DIRECTORY ? null : state.bounds();
+  }
+
+  boolean owns(Position position) {
+    Bounds bounds = positions();
+    return bounds != null && bounds.contains(position);
   }
 
   public RecordMarks recordMarks() {
@@ -136,7 +148,10 @@ public final class LocalReplica implements Replica, RaftHost {
 
   public boolean proposeSplit(List<Position> points) {
     Bounds bounds = positions();
-    if (bounds == null || !mayReshape() || !Split.fits(bounds, points)) {
+    if (bounds == null
+        || !mayReshape()
+        || !raft.hasAvailableQuorum()
+        || !Split.fits(bounds, points)) {
       return false;
     }
     Split split = Split.at(bounds, points, host.self(), host.environment().random());
@@ -145,11 +160,38 @@ public final class LocalReplica implements Replica, RaftHost {
   }
 
   public boolean proposeChange(Membership.Change change, long node) {
-    if (!mayReshape() || !drive().changeMembership(change, node)) {
+    return proposeChange(raft -> raft.changeMembership(change, node));
+  }
+
+  public boolean proposeSwap(long learner, long voter) {
+    return proposeChange(raft -> raft.swap(learner, voter));
+  }
+
+  private boolean proposeChange(Predicate<Raft> change) {
+    if (!mayReshape() || !change.test(drive())) {
       return false;
     }
     lastReshapingIndex = raft.lastIndex();
     return true;
+  }
+
+  /** Takes the next step of a clean stop. True once there is nothing left to wait for. */
+  public boolean stopCleanly() {
+    if (sealed || !drive().requestSeal()) {
+      return true;
+    }
+    // The children of a split that is applied only after the restart would have no seals.
+    Seal seal = holdsSplit(raft.lastIndex()) ? null : raft.stopCleanly();
+    if (seal != null) {
+      sealed = true;
+      host.replicaLog().write(new Sealed(group, seal));
+    }
+    return sealed;
+  }
+
+  /** Whether any split that this replica has yet to apply was committed after the node started. */
+  boolean hasAppliedAllOlderSplits() {
+    return !raft.mayHaveAppliedBefore(raft.applied().index() + 1);
   }
 
   /** One split or change at a time, so each is proposed for the bounds and members it will meet. */
@@ -239,11 +281,15 @@ public final class LocalReplica implements Replica, RaftHost {
   public boolean install(long snapshot, SnapshotHeader header, AppliedState restored) {
     // A split that is only in this log may be its children's last copy: apply it, do not skip it.
     header.config().splits().forEach(drive()::learnCommitted);
-    while (holdsCommittedSplit()) {
+    while (holdsSplit(raft.committed())) {
       applySome();
     }
+    Bounds before = hasAppliedAllOlderSplits() ? positions() : null;
     if (!drive().install(header.last(), header.membership())) {
       return false;
+    }
+    if (before != null && !before.equals(restored.bounds())) {
+      owner.newSplitsSkipped(new Bounds(restored.bounds().last().next(), before.last()));
     }
     follow();
     state = restored;
@@ -255,10 +301,10 @@ public final class LocalReplica implements Replica, RaftHost {
     return true;
   }
 
-  private boolean holdsCommittedSplit() {
-    return hasUnapplied()
+  private boolean holdsSplit(long throughIndex) {
+    return raft.applied().index() < throughIndex
         && raft.entriesAfter(raft.applied().index()).stream()
-            .anyMatch(e -> e.kind() == AppliedState.SPLIT && e.index() <= raft.committed());
+            .anyMatch(e -> e.kind() == AppliedState.SPLIT && e.index() <= throughIndex);
   }
 
   SavedReplica save() {

@@ -27,7 +27,7 @@ public final class RaftInbox implements Peers.Listener {
     }
     LocalReplica replica = replicas.get(envelope.group());
     if (replica != null) {
-      replica.drive().receive(from, message);
+      deliver(replica, from, envelope);
     } else {
       receiveForNoReplica(envelope, new EarlyMessages.Held(from, message, bytes.length));
     }
@@ -46,14 +46,19 @@ public final class RaftInbox implements Peers.Listener {
       return;
     }
     if (held.message() instanceof Message.Append || held.message() instanceof Message.Question) {
-      replicas.startEmpty(group).drive().receive(held.from(), held.message());
+      deliver(replicas.startEmpty(group), held.from(), envelope);
     }
   }
 
   private boolean isCovered(@Nullable Position position) {
-    return position != null
-        && replicas.all().stream()
-            .map(LocalReplica::positions)
-            .anyMatch(bounds -> bounds != null && bounds.contains(position));
+    return position != null && replicas.all().stream().anyMatch(replica -> replica.owns(position));
+  }
+
+  private void deliver(LocalReplica replica, long from, RaftEnvelope envelope) {
+    Position first = envelope.first();
+    if (replica.state() == null && first != null && replicas.isNew(replica.group(), first)) {
+      replica.drive().skipRecovery();
+    }
+    replica.drive().receive(from, envelope.message());
   }
 }

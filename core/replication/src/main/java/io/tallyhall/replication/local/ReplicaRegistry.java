@@ -1,11 +1,13 @@
 package io.tallyhall.replication.local;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.RaftStart;
+import io.tallyhall.raft.Seal;
 import io.tallyhall.raft.Vote;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.replication.persistence.Checkpoint;
@@ -20,11 +22,13 @@ import io.tallyhall.replication.persistence.StartupReplay;
 import io.tallyhall.replication.state.AppliedState;
 import io.tallyhall.replication.state.GroupConfig;
 import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,11 +44,15 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaRegistry implements LocalReplica.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRegistry.class);
 
+  /** The children of older ones recover as after a restart. */
+  private static final int MAX_SKIPPED_SPLITS = 1_024;
+
   private final HostContext host;
   private final ReplicaViews views;
   private final Map<Long, LocalReplica> byGroup = new LinkedHashMap<>();
   private final Map<Long, Membership> tombstones;
   private final LinkedHashSet<LocalReplica> awake = new LinkedHashSet<>();
+  private final Queue<Bounds> takenByNewSplits = new ArrayDeque<>();
   private final EarlyMessages earlyMessages;
   private final ByteWriter scratch = new ByteWriter();
   private final SnapshotRequests snapshotRequests;
@@ -62,7 +70,11 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     this.tombstones = replay.tombstones();
     this.damage = replay.damage();
     for (RecoveredReplica replica : replay.replicas()) {
-      start(replica.group(), replica.start(), replica.state());
+      LocalReplica started = start(replica.group(), replica.start(), replica.state());
+      Seal seal = replica.seal();
+      if (seal != null && !damage.affects(replica.group())) {
+        started.raft().restartedFrom(seal);
+      }
     }
   }
 
@@ -175,23 +187,46 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     List<Long> groups = made.stream().map(AppliedState.Child::group).toList();
     host.replicaLog().write(new SplitApplied(parent.group(), split.index(), groups));
     for (AppliedState.Child child : made) {
-      RaftStart start = withoutLearners(parent.raft().childStart(split, child.firstLeader()));
-      boolean metBefore =
-          byGroup.containsKey(child.group()) || tombstones.containsKey(child.group());
-      start(child.group(), metBefore ? start.filling(voteIn(child.group())) : start, child.state());
+      startChild(child, parent.raft().childStart(split, child.firstLeader()));
     }
+  }
+
+  private void startChild(AppliedState.Child child, RaftStart start) {
+    long group = child.group();
+    boolean wasDropped = tombstones.containsKey(group);
+    if (!byGroup.containsKey(group) && !wasDropped) {
+      start(group, start, child.state());
+      return;
+    }
+    LocalReplica filled = start(group, start.filling(voteIn(group)), child.state());
+    if (start.mode() == RaftStart.Mode.FOLLOWING && !wasDropped) {
+      // A new child's only promise is the empty replica's vote, which it has taken over.
+      host.replicaLog().whenDurable(() -> filled.drive().skipRecovery());
+    }
+  }
+
+  /**
+   * Whether the group that begins at {@code first} came from a split since this node started, and
+   * its replica here was never dropped. That replica cannot have forgotten anything.
+   */
+  boolean isNew(long group, Position first) {
+    return !tombstones.containsKey(group)
+        && (takenByNewSplits.stream().anyMatch(bounds -> bounds.contains(first))
+            || byGroup.values().stream()
+                .anyMatch(parent -> parent.owns(first) && parent.hasAppliedAllOlderSplits()));
+  }
+
+  @Override
+  public void newSplitsSkipped(Bounds taken) {
+    if (takenByNewSplits.size() == MAX_SKIPPED_SPLITS) {
+      takenByNewSplits.remove();
+    }
+    takenByNewSplits.add(taken);
   }
 
   /** A split never replaces what a snapshot has built, nor revives what has been removed. */
   private boolean mayMake(long child) {
     return !isInitialized(child) && removedBy(child).equals(Membership.NONE);
-  }
-
-  /** A move that is under way is the parent's alone. */
-  private static RaftStart withoutLearners(RaftStart start) {
-    Membership voters = Membership.first(start.membership().voters());
-    return new RaftStart(
-        start.mode(), start.vote(), start.base(), voters, start.entries(), start.committed());
   }
 
   private LocalReplica start(long group, RaftStart start, @Nullable AppliedState state) {

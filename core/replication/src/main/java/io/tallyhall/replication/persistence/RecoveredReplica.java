@@ -4,6 +4,7 @@ import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.LogId;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.RaftStart;
+import io.tallyhall.raft.Seal;
 import io.tallyhall.raft.Vote;
 import io.tallyhall.replication.state.AppliedState;
 import java.util.ArrayDeque;
@@ -22,6 +23,7 @@ public final class RecoveredReplica {
   private LogId applied;
   private Membership appliedMembership;
   private long committed;
+  private @Nullable Seal seal;
 
   RecoveredReplica(long group, RaftStart start, @Nullable AppliedState state) {
     this.group = group;
@@ -63,7 +65,16 @@ public final class RecoveredReplica {
     return RaftStart.restarted(vote, applied, appliedMembership, List.copyOf(unapplied), committed);
   }
 
-  public void vote(Vote newer) {
+  /** Of the last clean stop since the checkpoint. It may have been spent. */
+  public @Nullable Seal seal() {
+    return seal;
+  }
+
+  void sealed(Seal newer) {
+    seal = newer;
+  }
+
+  void vote(Vote newer) {
     vote = newer;
   }
 

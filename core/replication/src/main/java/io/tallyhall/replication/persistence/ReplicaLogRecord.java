@@ -5,6 +5,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
+import io.tallyhall.raft.Seal;
 import io.tallyhall.raft.Vote;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.storage.records.StoreVersion;
@@ -39,6 +40,9 @@ public sealed interface ReplicaLogRecord {
   /** The replica has recovered from its peers since the disk was last found damaged. */
   record Repaired(long group) implements ReplicaLogRecord {}
 
+  /** The replica stopped cleanly. */
+  record Sealed(long group, Seal seal) implements ReplicaLogRecord {}
+
   /** What follows relies on the record store having come this far. It is of no one group. */
   record StoreSaved(StoreVersion version) implements ReplicaLogRecord {
     @Override
@@ -58,6 +62,7 @@ public sealed interface ReplicaLogRecord {
       case Dropped r -> r.removedBy().write(out.u8(5).fixed64(group()));
       case Repaired _ -> out.u8(6).fixed64(group());
       case StoreSaved r -> r.version().write(out.u8(7));
+      case Sealed r -> r.seal().write(out.u8(8).fixed64(group()));
     }
   }
 
@@ -76,6 +81,7 @@ public sealed interface ReplicaLogRecord {
       case 5 -> new Dropped(id, Membership.read(in));
       case 6 -> new Repaired(id);
       case 7 -> new StoreSaved(new StoreVersion(id, in.varint()));
+      case 8 -> new Sealed(id, Seal.read(in));
       default -> throw new MalformedException("no log record has the tag " + tag);
     };
   }

@@ -6,7 +6,6 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.raft.Membership;
-import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.RaftStart;
 import io.tallyhall.raft.Vote;
 import io.tallyhall.replication.PastRuns;
@@ -14,6 +13,7 @@ import io.tallyhall.replication.persistence.ReplicaLogRecord.Appended;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Committed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Dropped;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Repaired;
+import io.tallyhall.replication.persistence.ReplicaLogRecord.Sealed;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.SplitApplied;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Started;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.StoreSaved;
@@ -230,6 +230,7 @@ public final class StartupReplay {
       case Voted r -> replica(group).vote(r.vote());
       case Committed r -> replica(group).commit(r.index());
       case SplitApplied r -> split(replica(group), r);
+      case Sealed r -> replica(group).sealed(r.seal());
       case Started r -> start(r);
       case Repaired _ -> {
         // The record may be older than the damage that this replay has found.
@@ -247,8 +248,7 @@ public final class StartupReplay {
   private void split(RecoveredReplica parent, SplitApplied split) {
     for (AppliedState.Child child : parent.applyThrough(split.index())) {
       if (split.children().contains(child.group())) {
-        List<Long> voters = parent.appliedMembership().voters();
-        RaftStart start = RaftStart.founding(Raft.NOBODY, voters, child.firstLeader());
+        RaftStart start = RaftStart.ofChild(parent.appliedMembership(), child.firstLeader());
         put(child.group(), start.filling(replica(child.group()).vote()), child.state());
       }
     }

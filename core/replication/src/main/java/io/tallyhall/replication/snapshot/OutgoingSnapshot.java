@@ -38,6 +38,9 @@ final class OutgoingSnapshot {
   private static final long RESEND_MILLIS = 250;
   private static final long SILENCE_MILLIS = 3_000;
 
+  /** For a receiver that still answers Raft's messages, and so is only slow. */
+  private static final long SLOW_SILENCE_MILLIS = 8_000;
+
   private record ImageChunk(Kind kind, byte[] payload) {}
 
   private final HostContext host;
@@ -123,7 +126,8 @@ final class OutgoingSnapshot {
   }
 
   boolean isUnanswered() {
-    return !unacknowledged.isEmpty() && host.hasPassed(SILENCE_MILLIS, heardNanos);
+    long allowed = replica.raft().hears(node) ? SLOW_SILENCE_MILLIS : SILENCE_MILLIS;
+    return !unacknowledged.isEmpty() && host.hasPassed(allowed, heardNanos);
   }
 
   SnapshotRequests.Request request() {

@@ -19,6 +19,10 @@ public enum Fault {
   CONNECTION_RESET,
   PARTITION,
   ONE_WAY_PARTITION,
+  /** A node's frames to and from its peers take up to 3 s there and back. */
+  STEADY_DELAY,
+  /** A node runs for only 30 ms at a time, as seldom as every 2 s. */
+  STARVED_NODE,
   PAUSE,
   KILL,
   POWER_CUT,

@@ -16,7 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +31,10 @@ public final class Nemesis {
 
   private static final int MAX_AIMED_PER_ROUND = 8;
   private static final double OUTAGE_CHANCE = 0.25;
+  private static final double LASTING_CHANCE = 0.4;
+  private static final List<Fault> MAY_LAST =
+      List.of(
+          Fault.STEADY_DELAY, Fault.STARVED_NODE, Fault.GRACEFUL_RESTART, Fault.MOVE, Fault.SPLIT);
 
   private final World world;
   private final SimulatedCluster cluster;
@@ -40,6 +44,7 @@ public final class Nemesis {
   private final SimulatedOperator operator;
   private final Runbook runbook;
   private final DiskLoss diskLoss;
+  private final Slowness slowness;
   private final Machine wrongClock;
   private final Set<Runnable> undos = new LinkedHashSet<>();
   private final List<OldDiskAtSplit> ambushes = new ArrayList<>();
@@ -59,6 +64,7 @@ public final class Nemesis {
     this.operator = new SimulatedOperator(world, cluster, workspaces);
     this.runbook = new Runbook(world, operator);
     this.diskLoss = new DiskLoss(world, cluster);
+    this.slowness = new Slowness(world, cluster);
     this.wrongClock = random.pick(cluster.machines());
     cluster.onFaultPoint(this::strikeAt);
   }
@@ -129,6 +135,15 @@ public final class Nemesis {
       outage.duringRepair();
     }
     return rots || cuts;
+  }
+
+  /** Sometimes begins a {@link LastingFault}. End it, and then {@link #heal}. */
+  public Optional<LastingFault.Demand> beginLastingFault(LongConsumer startLoad) {
+    List<Fault> choices = MAY_LAST.stream().filter(allFaults::contains).toList();
+    return choices.isEmpty() || !random.chance(LASTING_CHANCE)
+        ? Optional.empty()
+        : new LastingFault(world, cluster, operator, slowness, startLoad)
+            .begin(random.pick(choices));
   }
 
   private void start(List<Fault> chosen, int strikes, long durationNanos) {
@@ -204,6 +219,8 @@ public final class Nemesis {
       case PARTITION -> partition(target, true, true);
       case ONE_WAY_PARTITION ->
           random.chance(0.5) ? partition(target, true, false) : partition(target, false, true);
+      case STEADY_DELAY -> slowness.delay(target);
+      case STARVED_NODE -> slowness.starve(target);
       case PAUSE -> target.pause();
       case KILL -> until(target::kill, target::start);
       case POWER_CUT -> until(target::cutPower, target::start);
@@ -282,15 +299,7 @@ public final class Nemesis {
   }
 
   private void stopGracefully(Machine target) {
-    SimulatedProcess stopping = target.process();
-    Runnable exit =
-        () -> {
-          if (Objects.equals(stopping, target.process())) {
-            target.kill();
-            world.after(random.scaleBetween(MILLI, SECOND), target::start);
-          }
-        };
-    target.input(node -> node.handOver(() -> world.after(0, exit)));
+    target.stopCleanly(() -> world.after(random.scaleBetween(MILLI, SECOND), target::start));
   }
 
   private void cutAllPower() {

@@ -15,6 +15,7 @@ import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongSupplier;
 
 /** A seeded mix of every call, with resends, hedges and settlements racing each other. */
 public final class RandomWorkload {
@@ -108,6 +109,22 @@ public final class RandomWorkload {
     keys.subList(settledKeys, keys.size()).forEach(Key::settle);
     workspaces.forEach(Workspace::settleGrants);
     settledKeys = keys.size();
+  }
+
+  /**
+   * Closes new keys in every workspace, which takes a log entry but no census.
+   *
+   * @return how many are still undecided
+   */
+  public LongSupplier voidNewKeys(int each) {
+    long[] undecided = {(long) each * workspaces.size()};
+    for (Workspace workspace : workspaces) {
+      for (int i = 0; i < each; i++) {
+        Request.Decide charge = admission(workspace, Op.CHARGE, workspace.someAmounts(), 0);
+        callers.askUntilDecided(charge.asFinishOnly(), _ -> undecided[0]--);
+      }
+    }
+    return () -> undecided[0];
   }
 
   public void askForEveryKey() {

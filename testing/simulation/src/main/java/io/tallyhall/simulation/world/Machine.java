@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -107,6 +108,19 @@ public final class Machine {
   public void kill() {
     end(true);
     disk.kill();
+  }
+
+  /** As on SIGTERM. {@code then} runs once this has ended the process. */
+  public void stopCleanly(Runnable then) {
+    SimulatedProcess stopping = process;
+    Runnable exit =
+        () -> {
+          if (Objects.equals(stopping, process)) {
+            kill();
+            then.run();
+          }
+        };
+    input(node -> node.handOver(() -> node.stopCleanly(() -> world.after(0, exit))));
   }
 
   public void cutPower() {

@@ -130,6 +130,16 @@ public final class SimulatedCluster {
     return copies.values().stream().allMatch(count -> count >= wanted);
   }
 
+  /** How many of these groups lack a leader that has committed an entry in its term. */
+  public long unserved(Set<Long> groups) {
+    Set<Long> lacking = new TreeSet<>(groups);
+    machines.stream()
+        .flatMap(machine -> machine.replicas().stream())
+        .filter(ReplicaView::serving)
+        .forEach(replica -> lacking.remove(replica.group()));
+    return lacking.size();
+  }
+
   /** The listener is called from inside a node's turn, so it may only schedule. */
   public void onFaultPoint(BiConsumer<FaultPoint, Machine> listener) {
     onFaultPoint = listener;

@@ -15,6 +15,10 @@ public final class SimulatedNetwork {
 
   private record Connection(Link link, Network.Lane lane) {}
 
+  private record Delay(long outNanos, long inNanos) {
+    static final Delay NONE = new Delay(0, 0);
+  }
+
   private record Hold(Machine from, long until, List<Runnable> arrivals) {}
 
   private final World world;
@@ -22,6 +26,7 @@ public final class SimulatedNetwork {
   private final long latency;
   private final Map<Link, Integer> cuts = new HashMap<>();
   private final Map<Connection, Long> clearAt = new HashMap<>();
+  private final Map<String, Delay> delays = new HashMap<>();
   private final List<Hold> holds = new ArrayList<>();
   private double loss;
   private double duplication;
@@ -50,6 +55,13 @@ public final class SimulatedNetwork {
     Link link = new Link(from.name(), to.name());
     cuts.merge(link, 1, Integer::sum);
     return () -> cuts.computeIfPresent(link, (_, count) -> count == 1 ? null : count - 1);
+  }
+
+  /** Delays what a machine sends to or gets from its peers, until the action returned is run. */
+  public Runnable delay(Machine machine, long outNanos, long inNanos) {
+    var delay = new Delay(outNanos, inNanos);
+    delays.put(machine.name(), delay);
+    return () -> delays.remove(machine.name(), delay);
   }
 
   /** Holds back what one machine sends to another for a while, in order. */
@@ -96,7 +108,10 @@ public final class SimulatedNetwork {
         return;
       }
     }
-    long arrival = world.elapsed() + trip() + frame.length * MICRO / 1_000;
+    long steady =
+        delays.getOrDefault(link.from(), Delay.NONE).outNanos()
+            + delays.getOrDefault(link.to(), Delay.NONE).inNanos();
+    long arrival = world.elapsed() + steady + trip() + frame.length * MICRO / 1_000;
     long delay = clearAt.merge(new Connection(link, lane), arrival, Math::max) - world.elapsed();
     if (random.chance(duplication)) {
       byte[] copy = frame.clone();

@@ -1,0 +1,68 @@
+package io.tallyhall.raft;
+
+import io.tallyhall.raft.Message.Question;
+import io.tallyhall.raft.Message.Report;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Tells other replicas what this one knows, and learns from their reports that it was removed. */
+final class Reports {
+  private final ReplicaId self;
+  private final RaftLog log;
+  private final Durability durability;
+  private final RestartRecovery recovery;
+  private @Nullable Membership removal;
+
+  Reports(ReplicaId self, RaftLog log, Durability durability, RestartRecovery recovery) {
+    this.self = self;
+    this.log = log;
+    this.durability = durability;
+    this.recovery = recovery;
+  }
+
+  /** Only what is synced is reported, or the asker might wait for a log that a crash has erased. */
+  void answer(long node, Question question) {
+    long run = recovery.isDone() ? 0 : self.incarnation();
+    durability.sendAfterAllWrites(
+        node,
+        new Report(
+            durability.term(),
+            question,
+            run,
+            recovery.isDamaged(),
+            log.last(),
+            log.settledMembership(),
+            log.membership()));
+  }
+
+  void tellThoseRemovedBy(Entry change) {
+    for (long node : log.membershipAt(change.index() - 1).nodes()) {
+      if (!log.membership().contains(node)) {
+        answer(node, Question.IDLE);
+      }
+    }
+  }
+
+  /** Returns the committed entry that removed this replica, if the report shows one. */
+  Optional<LogId> noteRemoval(Report report, boolean hasLeader) {
+    // A new learner may have asked a member that does not yet know that it was added.
+    boolean isBeingAdded = log.isEmpty() && hasLeader && !report.question().equals(Question.IDLE);
+    Membership settled = report.settled();
+    if (isBeingAdded
+        || !log.settledMembership().since().isBefore(settled.since())
+        || !excludes(settled)) {
+      return Optional.empty();
+    }
+    removal = settled;
+    return Optional.of(settled.since());
+  }
+
+  @Nullable Membership removedBy() {
+    // It may have been added again since the report.
+    return removal != null && excludes(removal) ? removal : null;
+  }
+
+  private boolean excludes(Membership settled) {
+    return !settled.contains(self.node()) && !settled.since().isBefore(log.membership().since());
+  }
+}

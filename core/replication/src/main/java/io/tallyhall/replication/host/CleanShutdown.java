@@ -1,0 +1,39 @@
+package io.tallyhall.replication.host;
+
+import io.tallyhall.replication.local.HostContext;
+import io.tallyhall.replication.local.LocalReplica;
+import io.tallyhall.replication.local.ReplicaRegistry;
+
+/**
+ * Stops every replica and stores its seal, so that the next start need not hear from every peer.
+ */
+public final class CleanShutdown {
+  private static final long POLL_MILLIS = 5;
+
+  /** A replica that no peer has answered by then restarts as after a crash. */
+  private static final long TIMEOUT_MILLIS = 1_000;
+
+  private final HostContext host;
+  private final ReplicaRegistry replicas;
+  private final Runnable done;
+  private final long sinceNanos;
+
+  public CleanShutdown(HostContext host, ReplicaRegistry replicas, Runnable done) {
+    this.host = host;
+    this.replicas = replicas;
+    this.done = done;
+    this.sinceNanos = host.nanos();
+  }
+
+  public void run() {
+    boolean allSealed = true;
+    for (LocalReplica replica : replicas.all()) {
+      allSealed &= replica.stopCleanly();
+    }
+    if (allSealed || host.hasPassed(TIMEOUT_MILLIS, sinceNanos)) {
+      host.replicaLog().whenDurable(done);
+    } else {
+      host.environment().timers().after(POLL_MILLIS, this::run);
+    }
+  }
+}

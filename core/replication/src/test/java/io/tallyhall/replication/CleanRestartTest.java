@@ -1,0 +1,156 @@
+package io.tallyhall.replication;
+
+import static io.tallyhall.replication.TestCluster.RANGE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.raft.VouchOutcome;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Node a leads at first, and so holds b's seal. */
+class CleanRestartTest {
+  private final TestCluster cluster = new TestCluster();
+  private final TestNode a = cluster.node(1);
+  private final TestNode b = cluster.node(2);
+  private final TestNode c = cluster.node(3);
+  private final TestNode d = cluster.node(4);
+
+  @Test
+  void bothSurvivorsRestartInTurnWithAllTheirRanges() {
+    c.cutPower();
+    cluster.split(RANGE, 100);
+    for (TestNode node : List.of(b, a, b)) {
+      cluster.add(cluster.acknowledged.size(), cluster.acknowledged.size() + 60);
+      node.stopCleanly();
+      cluster.run(5_000);
+      node.start();
+      cluster.await("recovery", node.host()::isCaughtUp);
+    }
+
+    cluster.assertComplete(a);
+    cluster.assertComplete(b);
+  }
+
+  @Test
+  void aSplitAndAChangeOfMembersThatRaceTheStopHoldNothingUp() {
+    c.cutPower();
+    cluster.run(1_000);
+    for (int race = 0; race < 2; race++) {
+      long key = 100 - race;
+      cluster.lead(
+          RANGE,
+          host ->
+              key == 100
+                  ? host.split(RANGE, List.of(Tally.position(key)))
+                  : host.addLearner(RANGE, d.id));
+      b.stopCleanly();
+      assertThat(a.host().split(RANGE, List.of(Tally.position(50)))).isFalse();
+      b.start();
+      cluster.await("recovery", b.host()::isCaughtUp);
+    }
+    cluster.add(99, 101);
+  }
+
+  @Test
+  void aCrashAfterwardsWaitsAgain() {
+    c.cutPower();
+    b.stopCleanly();
+    b.start();
+    cluster.add(0, 1);
+    b.cutPower();
+    b.start();
+
+    assertWaitsFor(c);
+  }
+
+  @Test
+  void aCopyOfTheSealedDiskIsNotTrustedAfterAnotherRun() throws IOException {
+    Map<String, byte[]> sealed = stopAndCopy();
+    b.start();
+    cluster.add(0, 5);
+    c.cutPower();
+    restore(sealed);
+
+    assertWaitsFor(c);
+  }
+
+  @Test
+  void aCopyWithAnEarlierSealIsNotTrusted() throws IOException {
+    Map<String, byte[]> sealed = stopAndCopy();
+    b.start();
+    c.cutPower();
+    cluster.add(0, 5);
+    b.stopCleanly();
+    restore(sealed);
+
+    assertWaitsFor(c);
+  }
+
+  @Test
+  void aHolderThatRestartedHasNoSeal() {
+    b.stopCleanly();
+    a.kill();
+    a.start();
+    cluster.run(100);
+    c.cutPower();
+    b.start();
+
+    assertWaitsFor(c);
+  }
+
+  @Test
+  void aRunThatWasVouchedForSpendsTheSealOnceItsHolderIsBack() throws IOException {
+    Map<String, byte[]> sealed = stopAndCopy();
+    cluster.isolate(a);
+    b.start();
+    cluster.run(2_000);
+    assertThat(b.host().vouch(RANGE, List.of(a.id))).isEqualTo(VouchOutcome.ACCEPTED);
+    cluster.add(0, 5);
+    cluster.heal();
+    cluster.run(2_000);
+    c.cutPower();
+    restore(sealed);
+
+    assertWaitsFor(c);
+  }
+
+  @Test
+  void aHolderThatWasRemovedWithoutKnowingProvesNothing() throws IOException {
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, d.id));
+    cluster.lead(RANGE, host -> host.promote(RANGE, d.id));
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, 5));
+    cluster.lead(RANGE, host -> host.promote(RANGE, 5));
+    cluster.run(100);
+    Map<String, byte[]> sealed = stopAndCopy();
+    cluster.isolate(a);
+    cluster.run(2_000);
+    cluster.lead(RANGE, host -> host.remove(RANGE, a.id));
+    b.start();
+    cluster.add(0, 5);
+    cluster.await("recovery", b.host()::isCaughtUp);
+    c.cutPower();
+    cluster.loses = packet -> packet.touches(a) && !packet.touches(b);
+    restore(sealed);
+
+    assertWaitsFor(c);
+  }
+
+  private Map<String, byte[]> stopAndCopy() throws IOException {
+    b.stopCleanly();
+    return b.backUp();
+  }
+
+  private void restore(Map<String, byte[]> copy) throws IOException {
+    b.cutPower();
+    b.restore(copy);
+    b.start();
+  }
+
+  private void assertWaitsFor(TestNode dead) {
+    cluster.run(5_000);
+    assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.PEERS);
+    assertThat(b.view(RANGE).unheard()).containsExactly(dead.id);
+  }
+}

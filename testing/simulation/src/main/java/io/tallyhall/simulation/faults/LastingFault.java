@@ -1,0 +1,188 @@
+package io.tallyhall.simulation.faults;
+
+import static io.tallyhall.simulation.world.World.MILLI;
+import static io.tallyhall.simulation.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+
+/**
+ * Faults that stay while the cluster has to go on, with no operator. Each begins on a sound
+ * cluster, and runs the world itself until all of it is in place.
+ */
+public final class LastingFault {
+  /**
+   * @param groups those that must have a leader
+   * @param allDecide whether every range has a majority running
+   */
+  public record Demand(String name, Set<Long> groups, boolean allDecide, Runnable end) {}
+
+  private final World world;
+  private final SimulatedCluster cluster;
+  private final SimulatedOperator operator;
+  private final Slowness slowness;
+  private final LongConsumer startLoad;
+  private final SeededRandom random;
+  private final List<Machine> running;
+
+  LastingFault(
+      World world,
+      SimulatedCluster cluster,
+      SimulatedOperator operator,
+      Slowness slowness,
+      LongConsumer startLoad) {
+    this.world = world;
+    this.cluster = cluster;
+    this.operator = operator;
+    this.slowness = slowness;
+    this.startLoad = startLoad;
+    this.random = world.newRandom();
+    this.running = new ArrayList<>(cluster.machinesInService());
+  }
+
+  /** Empty if the cluster is not sound, or does not suit the fault. */
+  Optional<Demand> begin(Fault fault) {
+    if (running.size() < cluster.replicas() || !isSound()) {
+      return Optional.empty();
+    }
+    return switch (fault) {
+      case STEADY_DELAY, STARVED_NODE -> Optional.of(slowBesideDead(fault));
+      case GRACEFUL_RESTART -> Optional.of(cleanRestartsBesideDead());
+      case MOVE -> bothEndsOfAMoveLost();
+      case SPLIT -> splitMissedBesideDead();
+      default -> throw new IllegalArgumentException(fault + " does not last");
+    };
+  }
+
+  private Demand slowBesideDead(Fault fault) {
+    Machine slow = takeOne();
+    Runnable end = fault == Fault.STEADY_DELAY ? slowness.delay(slow) : slowness.starve(slow);
+    load(random.between(0, 2 * SECOND));
+    if (random.chance(0.8)) {
+      cutAMinority();
+    }
+    return new Demand(fault.name(), groups(), true, end);
+  }
+
+  private Demand cleanRestartsBesideDead() {
+    // A node that starts needs most of its peers' clocks to agree.
+    cluster.machines().forEach(machine -> machine.setClockJump(0));
+    cutAMinority();
+    for (int left = random.pickInt(1, 2); left > 0; left--) {
+      load(random.between(0, 3 * SECOND));
+      Machine machine = random.pick(running);
+      // A replica that is still recovering gets no seal.
+      if (!world.runUntil(machine::isReady, 10 * SECOND) || !hasRecovered(machine)) {
+        break;
+      }
+      machine.stopCleanly(() -> {});
+      world.runUntil(() -> machine.process() == null, 10 * SECOND);
+      load(random.between(0, 3 * SECOND));
+      machine.start();
+      world.runUntil(machine::isReady, 10 * SECOND);
+    }
+    return new Demand("clean restarts", groups(), true, () -> {});
+  }
+
+  /** As when a move's source and destination share a zone, and that zone goes down. */
+  private Optional<Demand> bothEndsOfAMoveLost() {
+    ReplicaView range = random.pick(views().filter(ReplicaView::serving).toList());
+    List<Machine> voters = running.stream().filter(m -> range.voters().contains(idOf(m))).toList();
+    List<Machine> spares = running.stream().filter(m -> !voters.contains(m)).toList();
+    if (spares.isEmpty()) {
+      return Optional.empty();
+    }
+    Machine from = random.pick(voters);
+    Machine to = random.pick(spares);
+    operator.ask(
+        from, new AdminRequest.Move(range.group(), from.name(), to.name(), 0, false), _ -> {});
+    Set<Long> during = new TreeSet<>(range.voters());
+    during.add(idOf(to));
+    for (int millis = 0; millis < 2_000; millis++) {
+      world.runFor(MILLI);
+      if (views()
+          .anyMatch(v -> v.group() == range.group() && during.equals(new TreeSet<>(v.voters())))) {
+        from.cutPower();
+        to.cutPower();
+        return Optional.of(
+            new Demand("both ends of a move", Set.of(range.group()), false, () -> {}));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** With a spare machine, the one that was cut off might have been removed meanwhile. */
+  private Optional<Demand> splitMissedBesideDead() {
+    if (running.size() > cluster.replicas()) {
+      return Optional.empty();
+    }
+    Runnable reconnect = cluster.isolate(takeOne());
+    world.runFor(SECOND);
+    operator.split();
+    load(random.between(SECOND, 5 * SECOND));
+    reconnect.run();
+    world.runFor(random.between(0, 200 * MILLI));
+    cutAMinority();
+    return Optional.of(new Demand("a missed split", groups(), true, () -> {}));
+  }
+
+  private void cutAMinority() {
+    for (int left = cluster.replicas() / 2; left > 0; left--) {
+      Machine dead = takeOne();
+      world.trace(() -> dead.name() + " stays without power");
+      dead.cutPower();
+    }
+  }
+
+  private Machine takeOne() {
+    Machine machine = random.pick(running);
+    running.remove(machine);
+    return machine;
+  }
+
+  private void load(long nanos) {
+    startLoad.accept(nanos);
+    world.runFor(nanos);
+  }
+
+  /** Every group has all its voters, running and recovered, and no move under way. */
+  private boolean isSound() {
+    List<Long> ids = running.stream().map(LastingFault::idOf).toList();
+    return views()
+        .allMatch(
+            view ->
+                view.waitsFor() == ReplicaView.Wait.NOTHING
+                    && view.voters().size() == cluster.replicas()
+                    && view.learners().isEmpty()
+                    && ids.containsAll(view.voters()));
+  }
+
+  private static boolean hasRecovered(Machine machine) {
+    return machine.replicas().stream()
+        .allMatch(view -> view.waitsFor() == ReplicaView.Wait.NOTHING);
+  }
+
+  private Set<Long> groups() {
+    return new TreeSet<>(views().map(ReplicaView::group).toList());
+  }
+
+  private Stream<ReplicaView> views() {
+    return cluster.machines().stream().flatMap(machine -> machine.replicas().stream());
+  }
+
+  private static long idOf(Machine machine) {
+    return requireNonNull(machine.process()).id();
+  }
+}
