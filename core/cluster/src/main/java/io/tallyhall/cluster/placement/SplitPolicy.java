@@ -41,6 +41,14 @@ public final class SplitPolicy {
   /** Meanwhile only a range this many times over the limit is split, and coarsely. */
   private static final double CLEAR_EXCESS = 3;
 
+  /** Without it, noise would sooner or later split a steady range that is just under the limit. */
+  private static final double SETTLED_MARGIN = 1.15;
+
+  /**
+   * The margin applies once neither the mean nor the ranges led here have changed for this long.
+   */
+  private static final long SETTLED_AFTER_MILLIS = 5_000;
+
   private static final double OVERLOAD = 1.1;
   private static final long TRIGGER_DELAY_MILLIS = 750;
   private static final long SIZE_CHECK_MILLIS = 2_000;
@@ -68,6 +76,8 @@ public final class SplitPolicy {
   private final Map<Long, Long> hotSinceMillis = new HashMap<>();
   private long nextSizeCheckMillis;
   private double calmMean;
+  private int ledRanges;
+  private long changedMillis;
   private long risingUntilMillis = Long.MIN_VALUE;
 
   public SplitPolicy(
@@ -104,6 +114,10 @@ public final class SplitPolicy {
     if (mean > RISE * calmMean) {
       risingUntilMillis = now + RISE_MILLIS;
     }
+    if (now < risingUntilMillis || own.leaders() != ledRanges) {
+      ledRanges = own.leaders();
+      changedMillis = now;
+    }
     calmMean = mean > RISE * calmMean ? mean : Math.min(calmMean, mean);
     hotSinceMillis.keySet().removeIf(group -> !replicas.leads(group));
     for (RangeDescriptor range : replicas.led()) {
@@ -130,14 +144,16 @@ public final class SplitPolicy {
     double share = rising ? Math.max(mean, own.led() - rate) : mean;
     double limit = Math.max(settings.minSplitRate(), SHARE_OF_MEAN * share);
     limit = own.leaders() < USUAL_MOST_LED ? limit : Math.max(limit, SATURATING_RATE);
+    double margin = now - changedMillis > SETTLED_AFTER_MILLIS ? SETTLED_MARGIN : 1;
     // Callers that resend inflate a rate for a second or two, and a split cannot be undone.
     boolean over =
-        rate > CLEAR_EXCESS * limit || (!rising && rate > limit && !meter.isSurging(range.group()));
+        rate > CLEAR_EXCESS * limit
+            || (!rising && rate > margin * limit && !meter.isSurging(range.group()));
     if (!over || peerLoads.overview().members() == 1) {
       hotSinceMillis.remove(range.group());
     } else if (now - hotSinceMillis.computeIfAbsent(range.group(), _ -> now)
         >= TRIGGER_DELAY_MILLIS) {
-      boolean inTheWay = own.led() > OVERLOAD * mean || rate > 2 * limit;
+      boolean inTheWay = own.led() > margin * OVERLOAD * mean || rate > margin * 2 * limit;
       split(range, byLoad(range.bounds(), led, rising ? 2 * limit : limit, inTheWay), "load");
     }
   }
