@@ -1,25 +1,23 @@
 /*
  * Escrow as core/ledger and core/range do it, for one budget of one workspace. The workspace has
  * PLACES positions and starts in one range; a holder is named by its first position, and holder 0 is
- * home. Charges, holds, transfers, splits and one cut run while censuses are taken for a usage read
- * and for one request that may be denied.
+ * home. Charges, holds, transfers and splits run while censuses are taken for a usage read. Gathering,
+ * denials and cuts are in claims.pml.
  *
- * Checked: budget is conserved (P5); a read lies between what was used when it arrived and what is
- * used now (P7); no proof denies what P8 would allow; and a cut stops no higher than it must.
+ * Checked: budget is conserved (P5), and a read lies between what was used when it arrived and what is
+ * used now (P7).
  *
- * Each step is one committed log entry. Letters need no state: a receiver may at any time be told any
+ * Each step is one committed log entry. Messages need no state: a receiver may at any time be told any
  * total that its peer has ever reached, which covers loss, repeats, reordering and leader changes.
  */
 
 #define HOME 0
-#define MIN(a, b) ((a) < (b) -> (a) : (b))
 
 typedef Holder {
   byte end;       /* one past its last position, or 0 while it does not exist */
   byte free;
   byte used;
-  byte admitted;  /* these two totals stay behind in a split, though the holds move */
-  byte freed;
+  short held;     /* this total stays behind in a split, though the holds move */
   byte funded;    /* home's total given to it, and how much of that it has received */
   byte received;
   byte returned;  /* its total given to home, and how much of that home has received */
@@ -27,32 +25,26 @@ typedef Holder {
 };
 Holder holder[PLACES];
 byte holds[PLACES];  /* open holds of one unit, by position */
-byte cap = LIMIT;
-byte owed;
 
-typedef Answer { byte end; byte used; byte admitted; byte freed; byte returned };
+typedef Answer { byte end; byte used; };
 Answer answer[PLACES];
-bool counting, recalling;
+bool counting;
 byte censuses;
 
-/* The one caller, with what had truly been used and freed when it arrived. */
-mtype = { AWAY, ARRIVED, COVERED };
+/* The one caller, with what had truly been used when it arrived. */
+mtype = { AWAY, ARRIVED };
 mtype caller = AWAY;
 bool countCoversCaller;
-byte usedAtArrival, freedAtArrival, freedInFirstCensus;
+byte usedAtArrival;
 
-bool wasCut;
-byte freedAtCut;
-
-hidden byte i, at, sumUsed, sumAdmitted, sumFreed, allUsed, allAdmitted, allFreed, allFree, allHeld;
-hidden short inTransit;
+hidden byte i, at, sumUsed, allUsed, allFree, allHeld;
+hidden short inTransit, countedHeld;
 
 inline measure() {
-  allUsed = 0; allAdmitted = 0; allFreed = 0; allFree = 0; allHeld = 0; inTransit = 0;
+  allUsed = 0; countedHeld = 0; allFree = 0; allHeld = 0; inTransit = 0;
   for (i : 0 .. PLACES - 1) {
     allUsed = allUsed + holder[i].used;
-    allAdmitted = allAdmitted + holder[i].admitted;
-    allFreed = allFreed + holder[i].freed;
+    countedHeld = countedHeld + holder[i].held;
     allFree = allFree + holder[i].free;
     allHeld = allHeld + holds[i];
     inTransit = inTransit + holder[i].funded - holder[i].received;
@@ -63,16 +55,9 @@ inline measure() {
 inline conserved() {
   measure();
   assert(inTransit >= 0);
-  assert(allFree + allHeld + allUsed + inTransit == cap);
-  assert(allHeld == allAdmitted - allFreed - allUsed);
-  assert(allUsed + allHeld <= cap)
-}
-
-inline payCut() {
-  at = MIN(holder[HOME].free, owed);
-  holder[HOME].free = holder[HOME].free - at;
-  cap = cap - at;
-  owed = owed - at
+  assert(allFree + allHeld + allUsed + inTransit == LIMIT);
+  assert(allHeld == countedHeld);
+  assert(allUsed + allHeld <= LIMIT)
 }
 
 inline receive(h, total) {
@@ -82,8 +67,7 @@ inline receive(h, total) {
 
 inline credit(h, total) {
   holder[HOME].free = holder[HOME].free + total - holder[h].credited;
-  holder[h].credited = total;
-  payCut()
+  holder[h].credited = total
 }
 
 inline returnAll(h) {
@@ -102,30 +86,17 @@ inline split(h, child, share) {
 }
 
 inline answerCensus(h) {
-  if
-  :: recalling && h != HOME ->
-#ifndef BROKEN_CUT_IGNORES_TRANSIT
-     receive(h, holder[h].funded);
-#endif
-     returnAll(h)
-  :: else
-  fi;
   answer[h].end = holder[h].end;
-  answer[h].used = holder[h].used;
-  answer[h].admitted = holder[h].admitted;
-  answer[h].freed = holder[h].freed;
-  answer[h].returned = (recalling -> holder[h].returned : 0)
+  answer[h].used = holder[h].used
 }
 
 /* Sums the answers that tile from home on; `at` reaches PLACES only if they cover everything. */
 inline tile() {
-  at = 0; sumUsed = 0; sumAdmitted = 0; sumFreed = 0;
+  at = 0; sumUsed = 0;
   for (i : 0 .. PLACES - 1) {
     if
     :: i == at && answer[i].end != 0 ->
        sumUsed = sumUsed + answer[i].used;
-       sumAdmitted = sumAdmitted + answer[i].admitted;
-       sumFreed = sumFreed + answer[i].freed;
        at = answer[i].end
     :: else
     fi
@@ -135,51 +106,17 @@ inline tile() {
 #endif
 }
 
-inline endCut() {
-  for (i : 1 .. PLACES - 1) {
-    if
-    :: answer[i].returned > holder[i].credited -> credit(i, answer[i].returned)
-    :: else
-    fi
-  }
-  payCut();
-  owed = 0;
-  assert(cap <= CUT_TO || cap <= allAdmitted - freedAtCut)
-}
-
-inline serveCaller() {
-  assert(usedAtArrival <= sumUsed && sumUsed <= allUsed);
-#ifndef BROKEN_PROOF_USES_EARLIER_CENSUS
-  freedInFirstCensus = (caller == COVERED -> freedInFirstCensus : sumFreed);
-#endif
-  caller = COVERED;
-  /* The room that the proof leaves is no less than what P8 leaves. */
-  assert(cap - sumAdmitted + freedInFirstCensus >= cap - (allAdmitted - freedAtArrival))
-}
-
 /* Does nothing unless the answers tile. */
 inline endCensus() {
   tile();
   if
   :: at == PLACES ->
      measure();
-     if
-     :: recalling -> endCut()
-     :: else
-     fi;
-     if
-     :: countCoversCaller -> serveCaller()
-#ifdef BROKEN_PROOF_USES_EARLIER_CENSUS
-     :: else -> freedInFirstCensus = sumFreed
-#else
-     :: else
-#endif
-     fi;
+     assert(!countCoversCaller || (usedAtArrival <= sumUsed && sumUsed <= allUsed));
      for (i : 0 .. PLACES - 1) {
-       answer[i].end = 0; answer[i].used = 0; answer[i].admitted = 0;
-       answer[i].freed = 0; answer[i].returned = 0
+       answer[i].end = 0; answer[i].used = 0
      }
-     counting = false; recalling = false; countCoversCaller = false
+     counting = false; countCoversCaller = false
   :: else
   fi
 }
@@ -196,15 +133,14 @@ inline endCensus() {
 
 byte admissions;
 
-inline admit() { admissions++; holder[me].free--; holder[me].admitted++ }
+inline admit() { admissions++; holder[me].free--; holder[me].held++ }
 
 #define AT_POSITION(p) \
   STEP(p < PLACES && OWNS(p) && MAY_ADMIT, admit(); holds[p]++) \
-  STEP(p < PLACES && OWNS(p) && holds[p] > 0, holds[p]--; holder[me].used++) \
-  STEP(p < PLACES && OWNS(p) && holds[p] > 0, holds[p]--; holder[me].freed++; holder[me].free++) \
-  STEP(p < PLACES && OWNS(p) && p != me, payCut(); split(me, p, 0)) \
-  STEP(p < PLACES && OWNS(p) && p != me && holder[me].free > (me == HOME -> owed : 0), \
-    payCut(); split(me, p, 1))
+  STEP(p < PLACES && OWNS(p) && holds[p] > 0, holds[p]--; holder[me].held--; holder[me].used++) \
+  STEP(p < PLACES && OWNS(p) && holds[p] > 0, holds[p]--; holder[me].held--; holder[me].free++) \
+  STEP(p < PLACES && OWNS(p) && p != me, split(me, p, 0)) \
+  STEP(p < PLACES && OWNS(p) && p != me && holder[me].free > 0, split(me, p, 1))
 
 #define WITH_TOTAL(t) \
   STEP(EXISTS && me != HOME && holder[me].received < t && t <= TOLD, receive(me, t)) \
@@ -215,8 +151,8 @@ proctype range(byte me) {
   /* A charge is a hold that is committed at once. */
   AT_POSITION(0) AT_POSITION(1) AT_POSITION(2) AT_POSITION(3)
   WITH_TOTAL(1) WITH_TOTAL(2) WITH_TOTAL(3) WITH_TOTAL(4)
-  STEP(EXISTS && me != HOME && holder[HOME].free > owed && holder[me].funded < TRANSFERS,
-    payCut(); holder[HOME].free--; holder[me].funded++)
+  STEP(EXISTS && me != HOME && holder[HOME].free > 0 && holder[me].funded < TRANSFERS,
+    holder[HOME].free--; holder[me].funded++)
   STEP(me != HOME && holder[me].free > 0, returnAll(me))
   STEP(EXISTS && counting && answer[me].end == 0, answerCensus(me))
   od
@@ -225,16 +161,14 @@ proctype range(byte me) {
 proctype home() {
   end: do
   :: d_step { caller == AWAY ->
-       measure(); caller = ARRIVED; usedAtArrival = allUsed; freedAtArrival = allFreed;
+       measure(); caller = ARRIVED; usedAtArrival = allUsed;
 #ifdef BROKEN_CENSUS_BEGAN_TOO_EARLY
        countCoversCaller = counting
 #endif
      }
   :: d_step { !counting && censuses < CENSUSES ->
-       censuses++; counting = true; recalling = owed > 0; countCoversCaller = caller != AWAY }
+       censuses++; counting = true; countCoversCaller = caller != AWAY }
   STEP(counting, endCensus())
-  STEP(!wasCut && CUT_TO < LIMIT,
-    wasCut = true; measure(); freedAtCut = allFreed; owed = cap - CUT_TO; payCut())
   od
 }
 

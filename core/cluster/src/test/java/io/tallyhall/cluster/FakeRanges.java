@@ -104,6 +104,11 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
     }
 
     @Override
+    public boolean isDrainingForSplit() {
+      return false;
+    }
+
+    @Override
     public void stall(long millis) {
       stalls.add(bounds);
     }

@@ -9,6 +9,9 @@ import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.plan.Cost;
 import io.tallyhall.ledger.plan.LimitSet;
 import io.tallyhall.ledger.plan.Period;
@@ -26,7 +29,7 @@ public sealed interface Command {
   /** A command about an open hold. If that has run out, it expires instead. */
   sealed interface OnHold extends OnKey {}
 
-  /** A command that needs budget, which a holder may have to fetch or prove absent. */
+  /** A command that needs budget, which a holder may have to claim or prove absent. */
   sealed interface Spending extends OnKey {
     Spending with(Proof proof);
   }
@@ -72,7 +75,7 @@ public sealed interface Command {
 
     @Override
     public Commit with(Proof newProof) {
-      return new Commit(position, asked, true, newProof, version1);
+      return new Commit(position, asked, keptOpen, newProof, version1);
     }
   }
 
@@ -125,6 +128,18 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * Applies the command, and makes a claim of it if it comes out {@code SHORT}.
+   *
+   * @param grounds for home, which judges its own claim at once
+   */
+  record MayClaim(OnKey command, DenialGrounds grounds) implements OnKey {
+    @Override
+    public Position position() {
+      return command.position();
+    }
+  }
+
   /** A command about a workspace; {@code home} is its first position. */
   sealed interface OnAccount extends Command {
     String workspace();
@@ -160,6 +175,31 @@ public sealed interface Command {
 
   /** Home notes that every holder obeys that version, and has returned what its cuts wanted. */
   record Settle(Position home, String workspace, long planVersion) implements OnAccount {}
+
+  /**
+   * Home begins a budget's next round. Any other holder takes home's round and its total {@code
+   * given}.
+   */
+  record Round(Position home, String workspace, Budget budget, long round, BigInteger given)
+      implements OnAccount {}
+
+  /**
+   * Home judges a holder's claims from number {@code first} on, and forgets verdicts before {@code
+   * copied}.
+   */
+  record Judge(
+      Position home,
+      String workspace,
+      Position holder,
+      long copied,
+      long first,
+      List<Claim> claims,
+      DenialGrounds grounds)
+      implements OnAccount {}
+
+  /** A holder applies the verdicts on its oldest claims, which begin at number {@code first}. */
+  record Copy(Position home, String workspace, long first, List<Verdict> verdicts)
+      implements OnAccount {}
 
   /** The debit of a transfer: up to {@code units}, as far as they are free. */
   record Give(Position home, String workspace, Position peer, Units units) implements OnAccount {}

@@ -5,10 +5,14 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.TransferTotals;
 import io.tallyhall.ledger.budget.Units;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.plan.Cost;
 import io.tallyhall.ledger.plan.LimitSet;
 import io.tallyhall.ledger.plan.Period;
@@ -38,7 +42,11 @@ public final class CommandCodec {
     DELETE,
     OWNED_RESERVE,
     RECORD,
-    RESTORE
+    RESTORE,
+    MAY_CLAIM,
+    ROUND,
+    JUDGE,
+    COPY
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -75,6 +83,21 @@ public final class CommandCodec {
       case Command.Close(Position position) -> start(Tag.CLOSE, position, out);
       case Command.Restore restore ->
           restore.write(start(Tag.RESTORE, restore.bounds().first(), out));
+      case Command.MayClaim mayClaim -> {
+        mayClaim.grounds().write(out.u8(Tag.MAY_CLAIM.ordinal()));
+        write(mayClaim.command(), out);
+      }
+      case Command.Round round -> {
+        round.budget().write(start(Tag.ROUND, round, out));
+        TransferTotals.writeTotal(round.given(), out.varint(round.round()));
+      }
+      case Command.Judge judge -> {
+        judge.holder().write(start(Tag.JUDGE, judge, out));
+        out.varint(judge.copied()).varint(judge.first()).list(judge.claims(), Claim::write);
+        judge.grounds().write(out);
+      }
+      case Command.Copy copy ->
+          start(Tag.COPY, copy, out).varint(copy.first()).list(copy.verdicts(), Verdict::write);
       case Command.Change change -> writeChange(change, out);
       case Command.Open open ->
           open.period().write(start(Tag.OPEN, open, out).varint(open.limit()));
@@ -94,8 +117,34 @@ public final class CommandCodec {
 
   public static Command read(ByteReader in) {
     Tag tag = in.oneOf(TAGS);
+    return tag == Tag.MAY_CLAIM ? readMayClaim(in) : read(tag, in);
+  }
+
+  private static Command readMayClaim(ByteReader in) {
+    DenialGrounds grounds = DenialGrounds.read(in);
+    if (read(in.oneOf(TAGS), in) instanceof Command.OnKey onKey) {
+      return new Command.MayClaim(onKey, grounds);
+    }
+    throw new MalformedException("only a command about a key may become a claim");
+  }
+
+  private static Command read(Tag tag, ByteReader in) {
     Position at = Position.read(in);
     return switch (tag) {
+      case MAY_CLAIM -> throw new MalformedException("a claim lies within a claim");
+      case ROUND ->
+          new Command.Round(
+              at, in.string(), Budget.read(in), in.varint(), TransferTotals.readTotal(in));
+      case JUDGE ->
+          new Command.Judge(
+              at,
+              in.string(),
+              Position.read(in),
+              in.varint(),
+              in.varint(),
+              in.list(Claim::read),
+              DenialGrounds.read(in));
+      case COPY -> new Command.Copy(at, in.string(), in.varint(), in.list(Verdict::read));
       case CHARGE ->
           new Command.Admit(
               at, in.upTo(Integer.MAX_VALUE), Cost.read(in), 0, NO_KEY, "", Proof.read(in));

@@ -3,10 +3,7 @@ package io.tallyhall.ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Proof;
-import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.plan.Cost;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,15 +59,6 @@ final class Excess {
 
   static Excess of(Account account, int[] limits, Command.RecordWork work, long timeMs) {
     return new Excess(account, limits, timeMs, null, work.cost(), work.proof());
-  }
-
-  /** What must be free in this holder. */
-  List<Units> needs() {
-    List<Units> needs = new ArrayList<>(limits.length);
-    for (int i = 0; i < limits.length; i++) {
-      needs.add(new Units(account.budgetAt(limits[i], timeMs), taken[i]));
-    }
-    return needs;
   }
 
   boolean isFree() {

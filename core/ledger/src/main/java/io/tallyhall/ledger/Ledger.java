@@ -7,6 +7,7 @@ import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.plan.Cost;
 import io.tallyhall.ledger.plan.Period;
@@ -26,19 +27,27 @@ public final class Ledger {
   private final RecordSink records;
   private final Accounts accounts;
   private final Holds holds;
+  private final Claims claims;
   private Bounds bounds;
   private long timeMs;
   private RestoreState restoreState = RestoreState.NONE;
 
   public Ledger(Bounds bounds, RecordSink records) {
-    this(bounds, records, new Accounts(), new Holds(), 0);
+    this(bounds, records, new Accounts(), new Holds(), new Claims(), 0);
   }
 
-  private Ledger(Bounds bounds, RecordSink records, Accounts accounts, Holds holds, long timeMs) {
+  private Ledger(
+      Bounds bounds,
+      RecordSink records,
+      Accounts accounts,
+      Holds holds,
+      Claims claims,
+      long timeMs) {
     this.bounds = bounds;
     this.records = records;
     this.accounts = accounts;
     this.holds = holds;
+    this.claims = claims;
     this.timeMs = timeMs;
   }
 
@@ -53,11 +62,15 @@ public final class Ledger {
 
   /** No later record is stored under an earlier time. Incremental backups rely on that. */
   public long nextRecordsFromMs() {
-    return timeMs;
+    return Math.min(timeMs, claims.oldestTimeMs());
   }
 
   public Accounts accounts() {
     return accounts;
+  }
+
+  public Claims claims() {
+    return claims;
   }
 
   public Holds holds() {
@@ -125,48 +138,27 @@ public final class Ledger {
     };
   }
 
-  /**
-   * What must be free here for the command to be decided at {@code nowMs}, given its proof. Null if
-   * a period that it needs has not been opened here.
-   */
-  public @Nullable List<Units> needs(Command.Spending command, long nowMs) {
-    List<Units> needs = new ArrayList<>(2);
-    switch (command) {
-      case Command.RecordWork work -> {
-        Account account = accounts.get(work.position(), work.rank());
-        int[] limits = account.plan().limitsOn(work.cost());
-        return account.hasPeriods(limits, nowMs)
-            ? Excess.of(account, limits, work, nowMs).needs()
-            : null;
-      }
-      case Command.Admit admit -> {
-        Account account = accounts.get(admit.position(), admit.rank());
-        int[] limits = account.plan().limitsOn(admit.cost());
-        if (!account.hasPeriods(limits, nowMs)) {
-          return null;
-        }
-        if (Headroom.denyingLimit(account, limits, admit.cost(), nowMs, admit.proof())
-            == Headroom.NONE) {
-          for (int limit : limits) {
-            needs.add(
-                new Units(
-                    account.budgetAt(limit, nowMs),
-                    Headroom.amountOn(account, limit, admit.cost())));
-          }
-        }
-      }
-      case Command.Commit commit -> {
-        Hold hold = holds.get(commit.position());
-        if (hold != null) {
-          Account account = accounts.get(hold.position(), hold.rank());
-          if (!account.hasPeriods(hold.limits(), hold.decidedAtMs())) {
-            return null;
-          }
-          return Excess.of(account, hold, commit).needs();
-        }
-      }
+  /** Whether this holder could decide the command at {@code nowMs} with that proof and no claim. */
+  public static boolean decidesAlone(
+      Account account, Command.OnNewKey command, Proof proof, long nowMs) {
+    int[] limits = account.plan().limitsOn(command.cost());
+    if (!account.hasPeriods(limits, nowMs)) {
+      return false;
     }
-    return needs;
+    return command instanceof Command.RecordWork work
+        ? Excess.of(account, limits, work.with(proof), nowMs).isFree()
+        : Headroom.isFree(account, limits, command.cost(), nowMs)
+            || Headroom.denyingLimit(account, limits, command.cost(), nowMs, proof)
+                != Headroom.NONE;
+  }
+
+  /** The hold's account if ending the hold would free gathered budget, and so needs a claim. */
+  public @Nullable Account accountIfEndIsClaimed(Hold hold, @Nullable Cost charged) {
+    if (hold.position().workspace() != bounds.first().workspace()) {
+      return null;
+    }
+    Account account = accounts.get(hold.position(), hold.rank());
+    return ClaimCommands.freesGathered(account, hold, charged) ? account : null;
   }
 
   /** Whether this holder alone has enough for the cost at {@code nowMs}. */
@@ -185,6 +177,7 @@ public final class Ledger {
               records,
               accounts.cut(bounds, child, timeMs),
               holds.cutAt(child.first()),
+              claims.cutAt(child.first()),
               timeMs));
       made.getLast().restoreState = restoreState;
       bounds = new Bounds(bounds.first(), child.first().previous());
@@ -193,11 +186,19 @@ public final class Ledger {
   }
 
   public LedgerImage freeze() {
-    return new LedgerImage(timeMs, restoreState, accounts.freeze(), holds.freeze());
+    return new LedgerImage(
+        timeMs, restoreState, accounts.freeze(), holds.freeze(), claims.freeze());
   }
 
   private Outcome applyOnKey(Command.OnKey command) {
+    if (claims.isPending(command.position())) {
+      return Outcome.Plain.CLAIMED;
+    }
     return switch (command) {
+      case Command.MayClaim mayClaim -> {
+        Outcome alone = applyOnKey(mayClaim.command());
+        yield alone == Outcome.Plain.SHORT ? claimCommands().claim(mayClaim) : alone;
+      }
       case Command.Admit admit -> admit(admit);
       case Command.Close(Position position) -> close(position);
       case Command.RecordWork work -> recordWork(work);
@@ -282,7 +283,7 @@ public final class Ledger {
   private Outcome commit(Hold hold, Command.Commit commit) {
     Account account = withPeriodsOf(hold);
     Excess excess = Excess.of(account, hold, commit);
-    if (!excess.isFree()) {
+    if (!excess.isFree() || ClaimCommands.freesGathered(account, hold, commit.asked())) {
       return Outcome.Plain.SHORT;
     }
     excess.charge();
@@ -310,7 +311,11 @@ public final class Ledger {
   }
 
   private Outcome giveBack(Hold hold, HoldState state) {
-    end(withPeriodsOf(hold), hold, null);
+    Account account = withPeriodsOf(hold);
+    if (ClaimCommands.freesGathered(account, hold, null)) {
+      return Outcome.Plain.SHORT;
+    }
+    end(account, hold, null);
     return record(
         hold.position(),
         new KeyRecord.Unused(hold.decidedAtMs(), hold.expiresAtMs(), hold.cost(), state));
@@ -354,7 +359,7 @@ public final class Ledger {
   private Outcome applyOnAccount(Command.OnAccount command) {
     Position home = command.home();
     boolean here =
-        command instanceof Command.Change
+        (command instanceof Command.Change || command instanceof Command.Judge)
             ? bounds.contains(home)
             : bounds.overlaps(Bounds.ofWorkspace(home));
     if (!here) {
@@ -370,13 +375,28 @@ public final class Ledger {
       case Command.Adopt adopt -> accounts.edit(account).adopt(adopt.plan());
       case Command.Settle settle -> accounts.edit(account).settle(settle.planVersion());
       case Command.Give(_, _, Position peer, Units units) -> {
-        return transfer(account, units.budget(), own -> own.give(peer, units.amount()));
+        return transfer(
+            account, units.budget(), own -> own.give(peer, own.isGathered() ? 0 : units.amount()));
       }
+      case Command.Round(_, _, Budget budget, long round, BigInteger given) -> {
+        return transfer(
+            account,
+            budget,
+            account.isHome()
+                ? own -> own.enterRound(round)
+                : own -> own.follow(home, round, given));
+      }
+      case Command.Judge judge -> claimCommands().judge(accounts.edit(account), judge);
+      case Command.Copy copy -> claimCommands().copy(accounts.edit(account), copy);
       case Command.Receive(_, _, Position peer, Budget budget, BigInteger total) -> {
         return transfer(account, budget, own -> own.receive(peer, total));
       }
     }
     return Outcome.Plain.DONE;
+  }
+
+  private ClaimCommands claimCommands() {
+    return new ClaimCommands(accounts, holds, claims, records, timeMs);
   }
 
   private Outcome transfer(Account account, Budget budget, Consumer<Allotment> action) {

@@ -18,19 +18,24 @@ public final class LedgerImage {
   /** The order is part of the disk format. */
   private enum Item {
     ACCOUNT,
-    HOLD
+    HOLD,
+    PENDING_CLAIMS,
+    VERDICTS
   }
 
   private final long timeMs;
   private final RestoreState restoreState;
   private final Accounts accounts;
   private final Holds holds;
+  private final Claims claims;
 
-  LedgerImage(long timeMs, RestoreState restoreState, Accounts accounts, Holds holds) {
+  LedgerImage(
+      long timeMs, RestoreState restoreState, Accounts accounts, Holds holds, Claims claims) {
     this.timeMs = timeMs;
     this.restoreState = restoreState;
     this.accounts = accounts;
     this.holds = holds;
+    this.claims = claims;
   }
 
   /** Equal ledgers give equal bytes. */
@@ -49,6 +54,9 @@ public final class LedgerImage {
           return true;
         });
     holds.forEachEncoded(hold -> hold.copyRestTo(startItem(Item.HOLD, out, pieces)));
+    claims.write(
+        () -> startItem(Item.PENDING_CLAIMS, out, pieces),
+        () -> startItem(Item.VERDICTS, out, pieces));
     if (out.size() > 0) {
       pieces.accept(out.toArray());
     }
@@ -77,6 +85,8 @@ public final class LedgerImage {
                     format == Version1.FORMAT
                         ? version1.readAccount(items, records, ledger.timeMs())
                         : Account.read(items, ledger.timeMs()));
+        case PENDING_CLAIMS -> ledger.claims().readPending(in);
+        case VERDICTS -> ledger.claims().readVerdicts(in);
         case HOLD ->
             ledger
                 .holds()

@@ -1,9 +1,11 @@
 package io.tallyhall.ledger;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.ledger.claims.Verdict;
 
 /** The result of applying a command. Only the leader that proposed it reads it. */
-public sealed interface Outcome permits KeyState, Outcome.Plain, Outcome.Changed {
+public sealed interface Outcome
+    permits KeyState, PendingClaim, Outcome.Judged, Outcome.Plain, Outcome.Changed {
   /** Outcomes without details. All but {@code DONE} changed nothing. */
   enum Plain implements Outcome {
     DONE,
@@ -15,9 +17,17 @@ public sealed interface Outcome permits KeyState, Outcome.Plain, Outcome.Changed
     NO_LIMIT,
     /** The entry's time lies in a period that has not been opened here. */
     NO_PERIOD,
-    /** This holder has too little, and no proof that the others have too. */
+    /** The key has a claim that waits for its verdict. */
+    CLAIMED,
+    /**
+     * This holder has too little and no proof that the others have too, or would free gathered
+     * budget.
+     */
     SHORT
   }
+
+  /** Home has judged a claim of its own, and applied the verdict. */
+  record Judged(PendingClaim claim, Verdict verdict) implements Outcome {}
 
   /** {@code answer} may be given once every holder obeys {@code planVersion}. */
   record Changed(Answer answer, long planVersion) implements Outcome {}

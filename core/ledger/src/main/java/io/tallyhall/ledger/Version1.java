@@ -125,7 +125,6 @@ public final class Version1 {
 
   private Command prepare(Ledger ledger, Command.Commit commit) {
     Hold hold = ledger.holds().get(commit.position());
-    // Only a retry has a proof, so it is marked as kept open already.
     return hold == null || commit.proof().equals(Proof.NONE)
         ? commit
         : commit.with(local(ledger.accounts().get(hold.position(), hold.rank()), commit.proof()));

@@ -3,7 +3,7 @@
  * io.tallyhall.ledger.Command}s from the log; it reads no clock and never looks a key up, so every
  * replica reaches the same state. For each limit and period, over all the ranges of a workspace:
  *
- * <pre>in transit + sum of (free + held + used) = limit</pre>
+ * <pre>in transit + paid for uncopied verdicts + sum of (free + held + used) = limit</pre>
  *
  * <p>All of it belongs to the decision thread, except a frozen {@link
  * io.tallyhall.ledger.LedgerImage}.

@@ -175,8 +175,8 @@ public final class Node {
   }
 
   /** Whether requests here wait for a census, which takes several log writes in a row. */
-  public boolean awaitsCensus() {
-    return ranges.awaitsCensus();
+  public boolean awaitsVerdicts() {
+    return ranges.awaitsVerdicts();
   }
 
   public NodeStats stats() {

@@ -38,7 +38,7 @@ final class RangeLeader implements LedRange {
     intake = new Intake(pipeline, this::start);
     escrow = new Escrow(pipeline);
     keyCalls = new KeyCalls(pipeline, escrow);
-    sweeper = new HoldSweeper(pipeline, keyCalls::isCommitting);
+    sweeper = new HoldSweeper(pipeline, escrow, keyCalls::isCommitting);
     homeCalls = new HomeCalls(pipeline, escrow);
     started = new Rate(pipeline.node().nanos());
     load = new RangeLoadMeter(pipeline.node().nanos());
@@ -81,6 +81,9 @@ final class RangeLeader implements LedRange {
           homeCalls.change(call, (Request.OnWorkspace) call.request());
       case Request.ListLimits list -> homeCalls.listLimits(call, list);
       case Request.FindGrants find -> homeCalls.findGrants(call, find);
+      case Request.ListHolds _ when escrow.hasInheritedClaims() ->
+          pipeline.refuseAsBusy(
+              call, "busy: a new leader is learning the outcome of earlier requests");
       case Request.ListHolds list -> pipeline.read(call, () -> RangeListings.holds(ledger, list));
       case Request.ListWorkspaces list ->
           pipeline.read(call, () -> RangeListings.workspaces(ledger, list));
@@ -113,6 +116,19 @@ final class RangeLeader implements LedRange {
 
   private boolean isLoading() {
     return pipeline.ledger().restoreState().isLoading();
+  }
+
+  boolean hasInheritedClaims() {
+    return escrow.hasInheritedClaims();
+  }
+
+  boolean mayLogSplit() {
+    return escrow.mayLogSplit();
+  }
+
+  @Override
+  public boolean isDrainingForSplit() {
+    return escrow.isDrainingForSplit();
   }
 
   void afterSplit() {

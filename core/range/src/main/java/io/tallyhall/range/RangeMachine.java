@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class RangeMachine implements StateMachine {
   /**
    * One holder's part of one budget. Over a workspace's holders, {@code free + held + used + sent -
-   * received} adds up to {@code minted}. {@code held} may be negative: see {@link BudgetCounters}.
+   * received + claimsPaid} adds up to {@code minted}. {@code held} may be negative: see {@link
+   * BudgetCounters}.
    */
   public record Balance(
       String workspace,
@@ -37,7 +38,9 @@ public final class RangeMachine implements StateMachine {
       long held,
       long used,
       long sent,
-      long received) {}
+      long received,
+      long claimsPaid,
+      long round) {}
 
   private final Ledger ledger;
   private final RangeService service;
@@ -63,6 +66,11 @@ public final class RangeMachine implements StateMachine {
   @Override
   public void preview(byte[] command) {
     service.noteStamp(EntryBatch.stampOf(command));
+  }
+
+  @Override
+  public boolean mayLogSplit() {
+    return leader != null && leader.mayLogSplit();
   }
 
   @Override
@@ -97,6 +105,10 @@ public final class RangeMachine implements StateMachine {
 
   public Footprint accountsFootprint() {
     return ledger.accounts().footprint();
+  }
+
+  public boolean hasPendingClaims() {
+    return ledger.claims().anyPending();
   }
 
   public int openHolds() {
@@ -149,6 +161,8 @@ public final class RangeMachine implements StateMachine {
         counters.held(),
         counters.used(),
         links.stream().mapToLong(link -> link.given().longValue()).sum(),
-        links.stream().mapToLong(link -> link.received().longValue()).sum());
+        links.stream().mapToLong(link -> link.received().longValue()).sum(),
+        allotment.claimsPaid(),
+        allotment.round());
   }
 }

@@ -62,7 +62,7 @@ public final class RangeService {
   private boolean quickTickSet;
   private @Nullable MemoryGuard memory;
   private int expiringAtOnce;
-  private int parkedTicksLeft;
+  private int claimTicksLeft;
 
   public RangeService(
       Environment environment,
@@ -153,6 +153,12 @@ public final class RangeService {
     return leader == null ? null : leader.pipeline();
   }
 
+  /** Whether the range's state may lack a verdict that an earlier leader told a caller. */
+  public boolean hasInheritedClaims(Position position) {
+    RangeLeader leader = leaderOf(position);
+    return leader != null && leader.hasInheritedClaims();
+  }
+
   /** The latest time that any replica here has reached; 0 if none has been used. */
   public long latestStampMs() {
     return latestStampMs.get();
@@ -162,9 +168,9 @@ public final class RangeService {
     return byRange.get(group);
   }
 
-  /** Whether a request has been parked since the last tick, or the one before. */
-  public boolean awaitsCensus() {
-    return parkedTicksLeft > 0;
+  /** Whether a claim has been made or received since the last tick, or the one before. */
+  public boolean awaitsVerdicts() {
+    return claimTicksLeft > 0;
   }
 
   /** Whether a range has lately had more requests than it could decide. */
@@ -229,7 +235,7 @@ public final class RangeService {
 
   private void tick() {
     context.forgetClocks();
-    parkedTicksLeft = Math.max(0, parkedTicksLeft - 1);
+    claimTicksLeft = Math.max(0, claimTicksLeft - 1);
     boolean active = false;
     for (RangeLeader leader : List.copyOf(byFirstPosition.values())) {
       active |= leader.tick();
@@ -289,8 +295,8 @@ public final class RangeService {
     }
 
     @Override
-    public void noteParked() {
-      parkedTicksLeft = 2;
+    public void noteClaim() {
+      claimTicksLeft = 2;
     }
 
     @Override

@@ -62,6 +62,7 @@ class EscrowTest {
   void anExhaustedHolderDeniesAloneUntilAGrantIsAcknowledged() {
     Rig rig = Rig.withLimit(100, 4);
     rig.charge(rig.keyIn(1), 100);
+    rig.usage();
     rig.charge(rig.keyIn(2), 1);
     rig.delivers = _ -> false;
     assertThat(rig.charge(rig.keyIn(2), 1).status()).isEqualTo(Status.DENIED);
@@ -92,14 +93,15 @@ class EscrowTest {
     Rig rig = Rig.withLimit(1_000, 2);
     List<Rig.SentMessage> delayed = new ArrayList<>();
     rig.delivers = mail -> mail.to().keyHigh() == 0 || !delayed.add(mail);
-    assertThat(rig.charge(rig.keyIn(1), 700).status()).isEqualTo(Status.BUSY);
-    assertThat(delayed).isNotEmpty();
+    assertThat(rig.charge(rig.keyIn(1), 240).status()).isEqualTo(Status.ALLOWED);
+    rig.pass(20);
+    assertThat(rig.balance(0).sent() - rig.balance(1).received()).isPositive();
 
     rig.delivers = _ -> true;
-    assertThat(rig.put("tokens", 10).status()).isEqualTo(Status.OK);
+    assertThat(rig.put("tokens", 250).status()).isEqualTo(Status.OK);
     delayed.forEach(rig::deliver);
     assertThat(rig.charge(rig.keyIn(1), 11).status()).isEqualTo(Status.DENIED);
-    assertThat(rig.usage().limit()).isEqualTo(10);
+    assertThat(rig.usage().limit()).isEqualTo(250);
     rig.assertSound();
   }
 
@@ -224,10 +226,12 @@ class EscrowTest {
   }
 
   @Test
-  void holdersAreFundedAheadAgainRightAfterOneHugeCharge() {
+  void holdersAreFundedAheadAgainSoonAfterOneHugeCharge() {
     Rig rig = Rig.withLimit(1_000_000_000, 4);
     rig.charge(rig.keyIn(1), 999_000_000);
+    rig.pass(10_000);
     rig.charge(rig.keyIn(2), 100);
+    rig.pass(300);
     rig.delivers = _ -> false;
 
     assertThat(rig.charge(rig.keyIn(2), 100).status()).isEqualTo(Status.ALLOWED);

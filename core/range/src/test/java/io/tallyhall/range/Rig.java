@@ -162,6 +162,15 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
     return ((Answer.Usage) ask(new Request.ReadUsage(SHOP, null))).limits().getLast();
   }
 
+  /** That range's part of the newest budget of tokens. */
+  RangeMachine.Balance balance(int range) {
+    return ((RangeMachine) ranges.get(range).machine)
+        .balances().stream()
+            .filter(balance -> balance.ledger().startsWith("tokens"))
+            .toList()
+            .getLast();
+  }
+
   /** A fresh key that falls in the range with that index. */
   String keyIn(int range) {
     while (!ranges.get(range).bounds.contains(Position.of(SHOP, "k" + ++keys))) {}
@@ -261,7 +270,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
       for (RangeMachine.Balance b : ((RangeMachine) range.machine).balances()) {
         imbalance.merge(
             b.ledger() + b.periodStartMs(),
-            b.free() + b.held() + b.used() + b.sent() - b.received() - b.minted(),
+            b.free() + b.held() + b.used() + b.claimsPaid() + b.sent() - b.received() - b.minted(),
             Long::sum);
       }
     }

@@ -21,6 +21,9 @@ public interface LedRange {
   /** A workspace boundary that about halves the accounts, if they take more heap than that. */
   Optional<Position> accountsMidpoint(long aboveBytes);
 
+  /** Whether it has put a split off for claims that should be finished within milliseconds. */
+  boolean isDrainingForSplit();
+
   /** For tests: answers {@code moving} to every request for this long, as a slow handoff would. */
   void stall(long millis);
 }

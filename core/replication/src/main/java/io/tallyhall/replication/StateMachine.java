@@ -50,6 +50,11 @@ public interface StateMachine {
    */
   List<StateMachine> split(List<Bounds> children);
 
+  /** Asked on the leader just before it logs a split. False puts the split off. */
+  default boolean mayLogSplit() {
+    return true;
+  }
+
   /** Called just before {@link #split} if version 1 logged the split. */
   default void prepareVersion1Split(List<Bounds> children) {}
 

@@ -31,7 +31,7 @@ public final class RunningNode {
   public void start(Consumer<Map<String, String>> settingsListener) {
     thread.execute(() -> node.watchSettings(settingsListener::accept));
     // A census pays every delay many times over, so fuller frames are not worth waiting for then.
-    thread.start(node::turn, () -> node.awaitsCensus() ? 0 : node.peers());
+    thread.start(node::turn, () -> node.awaitsVerdicts() ? 0 : node.peers());
   }
 
   /** The listener runs on the decision thread. */

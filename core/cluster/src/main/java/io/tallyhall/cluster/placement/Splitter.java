@@ -35,6 +35,7 @@ public final class Splitter {
       new RpcMethod<>("split", SplitRequest.class, SplitReply.class);
 
   private static final long TIMEOUT_MILLIS = 5_000;
+  private static final long DRAIN_POLL_MILLIS = 1;
 
   private record Proposed(SplitRequest order, long untilMillis) {}
 
@@ -47,6 +48,7 @@ public final class Splitter {
   private final Map<Position, Proposed> proposed = new TreeMap<>();
 
   private final Set<Long> stalled = new HashSet<>();
+  private final Set<Long> draining = new HashSet<>();
 
   public Splitter(
       Timers timers,
@@ -76,6 +78,7 @@ public final class Splitter {
   boolean isSplitting(long group) {
     proposed.values().removeIf(split -> split.untilMillis() < timers.nowMillis());
     return stalled.contains(group)
+        || draining.contains(group)
         || proposed.values().stream().anyMatch(split -> split.order().group() == group);
   }
 
@@ -110,6 +113,18 @@ public final class Splitter {
     }
   }
 
+  private void retryIfDraining(SplitRequest order) {
+    LedRange led = ranges.led(order.group());
+    if (led != null && led.isDrainingForSplit() && draining.add(order.group())) {
+      timers.after(
+          DRAIN_POLL_MILLIS,
+          () -> {
+            draining.remove(order.group());
+            propose(order);
+          });
+    }
+  }
+
   private boolean lacksMemory(SplitRequest order) {
     ReplicaView view = host.view(order.group());
     Bounds bounds = view == null || !view.serving() ? null : view.bounds();
@@ -121,7 +136,11 @@ public final class Splitter {
     ReplicaView view = host.view(order.group());
     Bounds bounds = view == null ? null : view.bounds();
     List<Position> points = bounds == null ? List.of() : SplitPoints.inside(bounds, order.points());
-    if (bounds == null || points.isEmpty() || !host.split(order.group(), points)) {
+    if (bounds == null || points.isEmpty()) {
+      return false;
+    }
+    if (!host.split(order.group(), points)) {
+      retryIfDraining(order);
       return false;
     }
     Proposed split =

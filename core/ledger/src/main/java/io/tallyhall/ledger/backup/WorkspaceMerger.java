@@ -151,7 +151,7 @@ final class WorkspaceMerger {
             ? plan.limit(limit).size()
             : pool.size();
     var counters =
-        new BudgetCounters(cap - taken, totals.used, taken, 0, totals.holds, totals.overage);
+        new BudgetCounters(cap - taken, totals.used, totals.held, totals.holds, totals.overage);
     List<String> keys = List.copyOf(pool.grants().keySet());
     for (int from = 0; from == 0 || from < keys.size(); from += GRANTS_PER_ITEM) {
       Map<String, Long> grants = new TreeMap<>();

@@ -260,9 +260,11 @@ public final class Account {
     shared = true;
     Account child = new Account(name, slot, first, true);
     child.adopt(plan);
-    for (Limit limit : plan.live()) {
-      for (Allotment allotment : periods(limit.id()).unpacked()) {
-        if (allotment.period().endMs() > nowMs) {
+    for (Limit limit : plan.limits()) {
+      for (Allotment allotment : periods(limit.id()).all()) {
+        // The child may inherit holds of an ended period or a deleted limit, and must not end them
+        // alone.
+        if (allotment.isGathered() || (limit.live() && allotment.period().endMs() > nowMs)) {
           child.periods(limit.id()).keep(allotment.divide(fraction));
         }
       }

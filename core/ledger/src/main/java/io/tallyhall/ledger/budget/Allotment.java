@@ -17,24 +17,28 @@ public final class Allotment {
   private Pool pool;
   private long free;
   private long used;
-  private long admitted;
-  private long freed;
+  private long held;
   private long openHolds;
   private long overage;
+
+  /** Rises at home, and the other holders follow. Odd while the budget is gathered at home. */
+  private long round;
+
+  /** At home, all that verdicts have paid. At their holders, minus that once they are copied. */
+  private long claimsPaid;
 
   Allotment(Period period, Pool pool, BudgetCounters counters) {
     this.period = period;
     this.pool = pool;
     free = counters.free();
     used = counters.used();
-    admitted = counters.admitted();
-    freed = counters.freed();
+    held = counters.held();
     openHolds = counters.openHolds();
     overage = counters.overage();
   }
 
   static Allotment unspent(Period period, Pool pool, long free) {
-    return new Allotment(period, pool, new BudgetCounters(free, 0, 0, 0, 0, 0));
+    return new Allotment(period, pool, new BudgetCounters(free, 0, 0, 0, 0));
   }
 
   public Period period() {
@@ -49,8 +53,20 @@ public final class Allotment {
     return free;
   }
 
+  public long round() {
+    return round;
+  }
+
+  public boolean isGathered() {
+    return round % 2 == 1;
+  }
+
+  public long claimsPaid() {
+    return claimsPaid;
+  }
+
   public BudgetCounters counters() {
-    return new BudgetCounters(free, used, admitted, freed, openHolds, overage);
+    return new BudgetCounters(free, used, held, openHolds, overage);
   }
 
   public TransferTotals link(Position peer) {
@@ -64,7 +80,6 @@ public final class Allotment {
 
   public void charge(long amount) {
     take(amount);
-    admitted += amount;
     used += amount;
   }
 
@@ -74,17 +89,39 @@ public final class Allotment {
 
   public void hold(long amount) {
     take(amount);
-    admitted += amount;
+    held += amount;
     openHolds++;
   }
 
-  /** Ends a hold of {@code held}, of which up to {@code charged} becomes usage. */
-  public void settle(long held, long charged) {
-    long covered = Math.min(held, charged);
+  /** Ends a hold of {@code amount}, of which up to {@code charged} becomes usage. */
+  public void settle(long amount, long charged) {
+    long covered = Math.min(amount, charged);
     used += covered;
-    freed += held - covered;
-    free += held - covered;
+    held -= amount;
+    free += amount - covered;
     openHolds--;
+  }
+
+  /** Takes that much for a claim from what is free; a negative amount is added to it. */
+  public void payClaim(long amount) {
+    take(Math.max(amount, 0));
+    free -= Math.min(amount, 0);
+    claimsPaid += amount;
+  }
+
+  public void enterRound(long newRound) {
+    round = Math.max(round, newRound);
+  }
+
+  /**
+   * Away from home: takes home's total and round, and returns all that is free if it is gathered.
+   */
+  public void follow(Position home, long homeRound, BigInteger homeGiven) {
+    receive(home, homeGiven);
+    enterRound(homeRound);
+    if (isGathered()) {
+      give(home, free);
+    }
   }
 
   /** Debits as much of {@code amount} as is free; the peer is told only once this is committed. */
@@ -156,14 +193,18 @@ public final class Allotment {
   /** Moves a fraction of what is free into the allotment of a holder that a split is making. */
   Allotment divide(double fraction) {
     payCut();
-    long share = Math.min(free, (long) (free * fraction));
+    long share = isGathered() ? 0 : Math.min(free, (long) (free * fraction));
     take(share);
-    return unspent(period, Pool.NONE, share);
+    Allotment child = unspent(period, Pool.NONE, share);
+    child.round = round;
+    return child;
   }
 
   Allotment copyAs(Period newPeriod) {
     Allotment copy = new Allotment(newPeriod, pool, counters());
     copy.links.putAll(links);
+    copy.round = round;
+    copy.claimsPaid = claimsPaid;
     return copy;
   }
 
@@ -177,10 +218,14 @@ public final class Allotment {
           link.getKey().write(to);
           link.getValue().write(to);
         });
+    out.varint(round).varint(claimsPaid);
   }
 
   static Allotment read(ByteReader in) {
-    return read(in, BudgetCounters::read);
+    Allotment allotment = read(in, BudgetCounters::read);
+    allotment.round = in.varint();
+    allotment.claimsPaid = in.varint();
+    return allotment;
   }
 
   static Allotment readVersion1(ByteReader in) {

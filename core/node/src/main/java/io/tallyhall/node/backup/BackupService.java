@@ -104,16 +104,37 @@ public final class BackupService {
         replicas);
   }
 
-  /** A leader has applied all that was acknowledged; the entry proves that it still leads. */
+  /**
+   * A leader has applied all that was acknowledged, except verdicts whose copies are on their way.
+   * The entry proves that it still leads.
+   */
   private void barrier(Position position, Consumer<BackupReply> reply) {
     ProposalPipeline leader = ranges.pipelineAt(position);
     if (leader == null) {
       reply.accept(notLeader());
+    } else if (ranges.hasInheritedClaims(position)) {
+      reply.accept(busy("the range waits for its workspace's home range"));
+    } else if (leader.ledger().claims().anyPending()) {
+      // The first entry follows every such copy, and counts as applied by the time of the second.
+      log(
+          leader,
+          null,
+          _ -> applied(leader),
+          first -> {
+            if (first instanceof BackupReply.Barrier) {
+              log(leader, null, _ -> applied(leader), reply);
+            } else {
+              reply.accept(first);
+            }
+          });
     } else {
-      var barrier =
-          new BackupReply.Barrier(leader.range(), host.progress(leader.range()).applied());
+      BackupReply barrier = applied(leader);
       log(leader, null, _ -> barrier, reply);
     }
+  }
+
+  private BackupReply applied(ProposalPipeline leader) {
+    return new BackupReply.Barrier(leader.range(), host.progress(leader.range()).applied());
   }
 
   private void open(BackupRequest.Open request, Consumer<BackupReply> reply) {

@@ -7,6 +7,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.plan.Cost;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.range.escrow.Census;
@@ -15,6 +16,8 @@ import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeCall;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Answers whether amounts would fit now, from a census. */
 final class CheckReader extends CensusWaiter {
@@ -29,6 +32,14 @@ final class CheckReader extends CensusWaiter {
   boolean fitsInPool(Account account) {
     Cost cost = account.plan().costOf(amounts);
     return cost != null && Ledger.hasFree(account, cost, pipeline.ledger().timeMs());
+  }
+
+  /** An exact pool or the usage proof denies without a census. Null if neither does. */
+  @Nullable Answer denialOn(DenialGrounds grounds, Account account) {
+    long timeMs = pipeline.ledger().timeMs();
+    return account.plan().uncappedMeter(amounts) == null
+        ? denial(account, timeMs, budget -> grounds.room(account, budget, timeMs))
+        : null;
   }
 
   @Override
@@ -47,13 +58,19 @@ final class CheckReader extends CensusWaiter {
     if (uncapped != null) {
       return Replies.noLimit(uncapped);
     }
+    Answer denial =
+        denial(account, timeMs, budget -> requireNonNull(census.total(budget)).remaining());
+    return denial != null ? denial : new Answer.Allowed(timeMs, null, false);
+  }
+
+  private @Nullable Answer denial(Account account, long timeMs, ToLongFunction<Budget> room) {
     for (Budget budget : budgets(account, timeMs)) {
       Limit limit = account.plan().limit(budget.limit());
-      if (requireNonNull(census.total(budget)).remaining() < amounts.get(limit.spec().meter())) {
+      if (room.applyAsLong(budget) < amounts.get(limit.spec().meter())) {
         return new Answer.Denied(
             timeMs, limit.name(), account.peek(budget).period().endMs(), false);
       }
     }
-    return new Answer.Allowed(timeMs, null, false);
+    return null;
   }
 }

@@ -1,7 +1,14 @@
 package io.tallyhall.range.calls;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Hold;
+import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.range.escrow.Claimant;
+import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.HashSet;
 import java.util.Set;
@@ -19,13 +26,15 @@ public final class HoldSweeper {
   private static final long LONGEST_REST_MS = 200;
 
   private final ProposalPipeline pipeline;
+  private final Escrow escrow;
   private final Predicate<Position> isCommitting;
   private final Set<Position> expiring = new HashSet<>();
   private long nextSweepMs;
   private boolean behind;
 
   /** A hold whose commit is under way is left to it, since the commit may have come in time. */
-  public HoldSweeper(ProposalPipeline pipeline, Predicate<Position> isCommitting) {
+  public HoldSweeper(ProposalPipeline pipeline, Escrow escrow, Predicate<Position> isCommitting) {
+    this.escrow = escrow;
     this.pipeline = pipeline;
     this.isCommitting = isCommitting;
   }
@@ -47,8 +56,16 @@ public final class HoldSweeper {
 
   /** False once the log has as many as it may. */
   private boolean expire(Position position) {
-    if (!isCommitting.test(position) && expiring.add(position)) {
-      pipeline.submit(new Command.Review(position), _ -> expired(position));
+    if (!isCommitting.test(position)
+        && !pipeline.ledger().claims().isPending(position)
+        && expiring.add(position)) {
+      Hold hold = requireNonNull(pipeline.ledger().holds().get(position));
+      Account gathered = pipeline.ledger().accountIfEndIsClaimed(hold, null);
+      if (gathered == null) {
+        pipeline.submit(new Command.Review(position), new Expiry(position));
+      } else {
+        escrow.holder(gathered).claim(new Command.Review(position), new Expiry(position));
+      }
     }
     behind = expiring.size() >= pipeline.node().expiringAtOnce();
     return !behind;
@@ -59,6 +76,30 @@ public final class HoldSweeper {
     if (behind && expiring.size() <= pipeline.node().expiringAtOnce() / 2) {
       behind = false;
       pipeline.node().soon(this::sweep);
+    }
+  }
+
+  /** However it ends, a later sweep finds the hold again if it is still there. */
+  private final class Expiry implements Claimant {
+    private final Position position;
+
+    Expiry(Position position) {
+      this.position = position;
+    }
+
+    @Override
+    public void applied(Outcome outcome) {
+      expired(position);
+    }
+
+    @Override
+    public void refuse(String reason) {
+      expired(position);
+    }
+
+    @Override
+    public void giveUpInDoubt() {
+      expired(position);
     }
   }
 }

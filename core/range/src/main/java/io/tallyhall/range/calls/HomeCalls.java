@@ -6,6 +6,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.escrow.Escrow;
@@ -34,6 +35,8 @@ public final class HomeCalls {
     if (known != null && !reader.openPeriods(known)) {
       return;
     }
+    DenialGrounds grounds =
+        known != null && known.isShared() ? escrow.home(known).grounds() : DenialGrounds.NONE;
     pipeline.read(
         call,
         () -> {
@@ -44,7 +47,8 @@ public final class HomeCalls {
               && account.plan().uncappedMeter(request.amounts()) == null) {
             return new Answer.Allowed(pipeline.ledger().timeMs(), null, false);
           }
-          return answerFromCensus(account, reader);
+          Answer denial = reader.denialOn(grounds, account);
+          return denial != null ? denial : answerFromCensus(account, reader);
         });
   }
 

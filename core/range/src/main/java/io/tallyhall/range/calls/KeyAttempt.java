@@ -19,7 +19,7 @@ import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.plan.Cost;
 import io.tallyhall.ledger.plan.LimitSet;
 import io.tallyhall.ledger.plan.Period;
-import io.tallyhall.range.escrow.ParkedRequest;
+import io.tallyhall.range.escrow.Claimant;
 import io.tallyhall.range.leader.CallStep;
 import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.ProposalPipeline;
@@ -29,14 +29,14 @@ import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt on one key: look it up, then replay its record or log a command. */
-final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
+final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
   private static final byte[] NO_KEY = new byte[0];
 
   private final KeyCalls keys;
   private final Request.Decide request;
 
   private @Nullable Command command;
-  private @Nullable ParkedRequest parked;
+
   private boolean tooOld;
 
   KeyAttempt(KeyCalls keys, RangeCall call, Request.Decide request) {
@@ -46,11 +46,15 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   }
 
   void lookUp() {
+    if (pipeline.ledger().claims().isPending(call.position())) {
+      keys.escrow.holder(requireNonNull(account())).awaitCopy(call.position(), this);
+      return;
+    }
     Hold hold = pipeline.ledger().holds().get(call.position());
     if (hold == null) {
       pipeline.node().records().find(call.position(), call.filesRuledOut(), this);
     } else {
-      propose(commandFor(hold));
+      proposeOn(hold);
     }
   }
 
@@ -113,8 +117,8 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     }
     switch ((Outcome.Plain) outcome) {
       case DONE, NO_LIMIT -> answerUnused();
-      case SHORT -> fellShort((Command.Spending) requireNonNull(command));
-      case MOVED, HOLD_GONE, NO_PERIOD -> startOver();
+      case SHORT -> fellShort((Command.OnKey) requireNonNull(command));
+      case MOVED, CLAIMED, HOLD_GONE, NO_PERIOD -> startOver();
     }
   }
 
@@ -130,7 +134,39 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     super.shed();
   }
 
-  private Command commandFor(Hold hold) {
+  @Override
+  public void refuse(String reason) {
+    release();
+    pipeline.refuseAsBusy(call, reason);
+  }
+
+  @Override
+  public void giveUpInDoubt() {
+    if (command instanceof Command.Review) {
+      refuse(ProposalPipeline.EXPIRING);
+    } else {
+      reply(inDoubt("the workspace's home range has not answered yet"));
+    }
+  }
+
+  private void proposeOn(Hold hold) {
+    Command.OnKey next = commandFor(hold);
+    boolean due = hold.expiresAtMs() <= pipeline.nowMs();
+    Account gathered =
+        due || next instanceof Command.Commit || next instanceof Command.Release
+            ? pipeline
+                .ledger()
+                .accountIfEndIsClaimed(
+                    hold, !due && next instanceof Command.Commit commit ? commit.asked() : null)
+            : null;
+    if (gathered == null) {
+      propose(next);
+    } else {
+      claim(gathered, next, pipeline.nowMs());
+    }
+  }
+
+  private Command.OnKey commandFor(Hold hold) {
     Position position = call.position();
     Cost asked =
         request.op() != Op.COMMIT
@@ -166,10 +202,10 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     Command.OnNewKey admit = commandFor(account, cost);
     Command ready =
         account.isShared() ? keys.escrow.holder(account).prepare(account, admit) : admit;
-    if (ready == null) {
-      park(admit);
-    } else {
+    if (ready != null) {
       proposeNew(ready);
+    } else if (hasRoomForRecord()) {
+      claim(account, admit, pipeline.nowMs());
     }
   }
 
@@ -217,9 +253,10 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   }
 
   /** A sole holder is short only because its proof was withheld. */
-  private void fellShort(Command.Spending spending) {
-    if (requireNonNull(account()).isShared()) {
-      park(spending);
+  private void fellShort(Command.OnKey onKey) {
+    Account account = requireNonNull(account());
+    if (account.isShared()) {
+      claim(account, onKey, pipeline.ledger().timeMs());
     } else if (pipeline.mayMeetOverdueHolds(call.position())) {
       refuse(ProposalPipeline.EXPIRING);
     } else {
@@ -227,40 +264,32 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
     }
   }
 
-  private void park(Command.Spending spending) {
-    if (parked == null) {
-      parked =
-          new ParkedRequest(
-              pipeline,
-              spending instanceof Command.Commit ? spending.with(Proof.NONE) : spending,
-              call.deadlineNanos()) {
-            @Override
-            protected void retry(Command.Spending provenCommand) {
-              proposeNew(provenCommand);
-            }
-
-            @Override
-            protected void giveUp() {
-              refuse("busy: budget could not be fetched in time");
-            }
-
-            @Override
-            protected void evict() {
-              startOver();
-            }
-          };
+  /** A commit that came before its hold expired stays in time, however long it then waits. */
+  private void claim(Account account, Command.OnKey onKey, long cameAtMs) {
+    Command.OnKey next = onKey;
+    if (onKey instanceof Command.Commit commit) {
+      Hold hold = requireNonNull(pipeline.ledger().holds().get(call.position()));
+      next =
+          new Command.Commit(
+              call.position(), commit.asked(), cameAtMs < hold.expiresAtMs(), Proof.NONE);
     }
-    keys.escrow.holder(requireNonNull(account())).park(parked);
+    command = next;
+    keys.escrow.holder(account).claim(next, this);
   }
 
-  /** Settlements skip this check: they free budget and memory. */
   private void proposeNew(Command newCommand) {
-    if (pipeline.node().records().hasRoomFor(call.position())
-        || newCommand instanceof Command.Commit) {
+    if (hasRoomForRecord()) {
       propose(newCommand);
-    } else {
+    }
+  }
+
+  /** Refuses the call if not. Settlements skip this check: they free budget and memory. */
+  private boolean hasRoomForRecord() {
+    boolean hasRoom = pipeline.node().records().hasRoomFor(call.position());
+    if (!hasRoom) {
       refuse("busy: no room for more key records");
     }
+    return hasRoom;
   }
 
   private void propose(@Nullable Command next) {
@@ -288,11 +317,6 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup {
   private void startOver() {
     pipeline.node().redispatch(call);
     release();
-  }
-
-  private void refuse(String reason) {
-    release();
-    pipeline.refuseAsBusy(call, reason);
   }
 
   private void reply(Answer answer) {

@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.claims.DenialGrounds;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,29 +23,17 @@ final class CensusRound {
   final long planVersion;
   final long startedAtNanos;
   final List<Budget> budgets;
-  final Set<Budget> recalled;
-
-  /** What each holder had parked before any of them was asked. */
-  final Map<Position, Ticket> tickets;
 
   private final Map<Position, EscrowMessage.Report> answers = new HashMap<>();
   private final List<EscrowMessage.Report> tiling = new ArrayList<>();
   private final Set<Position> asked = new TreeSet<>();
   private @Nullable Position uncovered;
 
-  CensusRound(
-      long id,
-      Account account,
-      long nowNanos,
-      List<Budget> budgets,
-      Set<Budget> recalled,
-      Map<Position, Ticket> tickets) {
+  CensusRound(long id, Account account, long nowNanos, List<Budget> budgets) {
     this.id = id;
     this.planVersion = account.plan().version();
     this.startedAtNanos = nowNanos;
     this.budgets = budgets;
-    this.recalled = recalled;
-    this.tickets = tickets;
     this.uncovered = account.holder();
   }
 
@@ -85,6 +75,35 @@ final class CensusRound {
     return uncovered == null;
   }
 
+  /** The budgets for which every answer is of the odd round that home is still in. */
+  List<DenialGrounds.Gathering> gathered(Account account) {
+    List<DenialGrounds.Gathering> gathered = new ArrayList<>();
+    for (Budget budget : budgets) {
+      Allotment pool = account.peek(budget);
+      if (pool.isGathered()
+          && tiling.stream()
+              .flatMap(answer -> answer.statuses().stream())
+              .allMatch(
+                  status -> !status.budget().equals(budget) || status.round() == pool.round())) {
+        gathered.add(new DenialGrounds.Gathering(budget, pool.round()));
+      }
+    }
+    return gathered;
+  }
+
+  long noExpiryBeforeMs() {
+    return tiling.stream().mapToLong(EscrowMessage.Report::noExpiryBeforeMs).min().orElseThrow();
+  }
+
+  /** Whether it shows that every holder obeys a new plan, and has returned what its cuts want. */
+  boolean settles(Account account) {
+    return planVersion > account.settledVersion()
+        && gathered(account).stream()
+            .map(DenialGrounds.Gathering::budget)
+            .toList()
+            .containsAll(account.budgetsBeingCut());
+  }
+
   /** The caps are home's as they stand now, so no usage that was counted can exceed them. */
   Census sum(Account account) {
     Map<Budget, BudgetCounters> sums = new HashMap<>();
@@ -106,6 +125,6 @@ final class CensusRound {
                         account.peek(budget).pool().cap(),
                         requireNonNull(sums.get(budget))))
             .toList();
-    return new Census(id, account.plan().version(), earliestMs, latestMs, totals);
+    return new Census(earliestMs, latestMs, totals);
   }
 }

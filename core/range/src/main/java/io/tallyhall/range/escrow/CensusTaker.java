@@ -20,24 +20,37 @@ final class CensusTaker {
   private static final long GIVE_UP_NANOS = 1_000_000_000;
   private static final int MAX_READERS = 50_000;
 
+  /**
+   * A census costs a log write on every range. After a burst, reads begin one only this often, and
+   * all that arrive meanwhile share it.
+   */
+  private static final long READ_EVERY_NANOS = 50_000_000;
+
+  private static final long READ_BURST_NANOS = 16 * READ_EVERY_NANOS;
+
   private final ProposalPipeline pipeline;
   private final KnownHolders holders;
-  private final BudgetAllocator allocator;
-
-  /** Budgets that holders have claims on, which the next census must count. */
-  private final Set<Budget> claimed = new LinkedHashSet<>();
+  private final GatherPolicy gathering;
+  private final Exactness exactness;
 
   private final List<CensusWaiter> waiting = new ArrayList<>();
   private final List<CensusWaiter> beingCounted = new ArrayList<>();
   private @Nullable CensusRound round;
   private long nextCensusId;
   private long askedAtNanos;
+  private long readsPaidUntilNanos;
 
-  CensusTaker(ProposalPipeline pipeline, KnownHolders holders, BudgetAllocator allocator) {
+  CensusTaker(
+      ProposalPipeline pipeline,
+      KnownHolders holders,
+      GatherPolicy gathering,
+      Exactness exactness) {
     this.pipeline = pipeline;
     this.holders = holders;
-    this.allocator = allocator;
-    // Consecutive from a random start: ordered under this leader, and distinct from any other's.
+    this.gathering = gathering;
+    this.exactness = exactness;
+    readsPaidUntilNanos = pipeline.node().nanos();
+    // From a random start, so that no answer to another leader is taken for one to this.
     nextCensusId = pipeline.node().random().nextLong(1, 1L << 62);
   }
 
@@ -54,6 +67,11 @@ final class CensusTaker {
     return round != null;
   }
 
+  /** Whether a round is under way, or one will be needed. */
+  boolean isBusy() {
+    return round != null || !waiting.isEmpty() || gathering.willWantCensus();
+  }
+
   /** The round under way, if all its answers are in. */
   @Nullable CensusRound completeRound() {
     return round != null && round.isComplete() ? round : null;
@@ -61,13 +79,17 @@ final class CensusTaker {
 
   boolean shouldBegin(Account account) {
     return round == null
-        && (!waiting.isEmpty()
-            || allocator.hasUnpaidClaims()
+        && ((!waiting.isEmpty() && readsPaidUntilNanos - pipeline.node().nanos() < READ_BURST_NANOS)
+            || gathering.wantsCensus()
             || account.settledVersion() < account.plan().version());
   }
 
-  void noteClaims(EscrowMessage.Report report) {
-    report.claims().forEach(claim -> claim.needs().forEach(need -> claimed.add(need.budget())));
+  /** Asks a holder that has just become known, without waiting for the tiling to reach it. */
+  void include(Account account, Position holder) {
+    CensusRound current = round;
+    if (holders.add(holder) && current != null && current.ask(holder)) {
+      question(account, current, holder);
+    }
   }
 
   /** False if the report is no answer to an incomplete round. */
@@ -94,22 +116,21 @@ final class CensusTaker {
     askedAtNanos = now;
     current.silent().forEach(holder -> question(account, current, holder));
     if (now - current.startedAtNanos > GIVE_UP_NANOS) {
-      allocator.forgetClaims();
+
       endRound();
     }
     return true;
   }
 
-  /** Ends a complete round with its sum, and begins the next if anyone needs one. */
-  void advance(Account account, @Nullable CensusRound complete, Census sum) {
+  /** Ends a complete round, once the credits for its returns are submitted. */
+  void finish(Account account, @Nullable CensusRound complete) {
     if (complete != null) {
-      holders.publish(sum, complete.tickets);
+      Census sum = complete.sum(account);
+      exactness.censusEnded(account, complete, sum);
+      gathering.censusEnded(account, exactness);
       long timeMs = Math.max(sum.latestMs(), pipeline.ledger().timeMs());
       beingCounted.removeIf(reader -> reader.tryAnswer(account, sum, timeMs));
       endRound();
-    }
-    if (shouldBegin(account)) {
-      beginRound(account);
     }
   }
 
@@ -129,31 +150,28 @@ final class CensusTaker {
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
-  private void beginRound(Account account) {
+  /** Gives up any round that is under way. */
+  void begin(Account account) {
+    endRound();
     long nowMs = pipeline.nowMs();
+    askedAtNanos = pipeline.node().nanos();
+    if (!waiting.isEmpty()) {
+      readsPaidUntilNanos =
+          Math.clamp(readsPaidUntilNanos, askedAtNanos, askedAtNanos + READ_BURST_NANOS)
+              + READ_EVERY_NANOS;
+    }
     Set<Budget> budgets = new LinkedHashSet<>();
-    claimed.forEach(budget -> budgets.addAll(storedAs(account, budget)));
-    claimed.clear();
+    gathering.claimed().forEach(budget -> budgets.addAll(storedAs(account, budget)));
     budgets.addAll(liveBudgets(account, nowMs));
+    budgets.addAll(account.budgetsBeingCut());
     waiting.removeIf(reader -> !reader.openPeriods(account));
     waiting.forEach(reader -> budgets.addAll(reader.budgets(account, nowMs)));
     beingCounted.addAll(waiting);
     waiting.clear();
-    allocator.scarce().retainAll(budgets);
-    Set<Budget> recalled = new LinkedHashSet<>(allocator.scarce());
-    if (account.settledVersion() < account.plan().version()) {
-      recalled.addAll(account.budgetsBeingCut());
-      budgets.addAll(recalled);
-    }
-    askedAtNanos = pipeline.node().nanos();
+    gathering.censusBegan();
+    exactness.censusBegan();
     CensusRound begun =
-        new CensusRound(
-            nextCensusId++,
-            account,
-            askedAtNanos,
-            List.copyOf(budgets),
-            recalled,
-            holders.tickets());
+        new CensusRound(nextCensusId++, account, askedAtNanos, List.copyOf(budgets));
     round = begun;
     for (Position holder : holders.positions()) {
       begun.ask(holder);
@@ -190,7 +208,13 @@ final class CensusTaker {
   }
 
   private void question(Account account, CensusRound current, Position holder) {
-    holders.sendNotice(account, holder, current.id, current.budgets, current.recalled);
+    holders.sendNotice(
+        account,
+        holder,
+        current.id,
+        current.budgets,
+        exactness.usageProof(account),
+        !gathering.awaitsExactness());
   }
 
   private void removeWhere(Predicate<CensusWaiter> chosen, Consumer<CensusWaiter> action) {

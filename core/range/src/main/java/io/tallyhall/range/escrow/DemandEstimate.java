@@ -10,7 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** How much of each limit a holder has lately been asked for, and so how much it wants free. */
+/** How much of each limit a holder has lately granted, and so how much it wants free. */
 final class DemandEstimate {
   /** Holders keep budget for this much demand, enough to outlast an election at home. */
   static final long HORIZON_MS = 8_000;
@@ -21,12 +21,16 @@ final class DemandEstimate {
   private double[] recent = new double[1];
 
   void note(LimitSet plan, Cost cost) {
-    if (recent.length < plan.limits().size()) {
-      recent = Arrays.copyOf(recent, plan.limits().size());
-    }
     for (int limit : plan.limitsOn(cost)) {
-      recent[limit] += (double) plan.amountOn(limit, cost);
+      note(limit, plan.amountOn(limit, cost));
     }
+  }
+
+  void note(int limit, long amount) {
+    if (recent.length <= limit) {
+      recent = Arrays.copyOf(recent, limit + 1);
+    }
+    recent[limit] += (double) amount;
   }
 
   void fade(long elapsedNanos) {

@@ -10,17 +10,28 @@ import java.util.Map;
 
 /** A leader's homes and holders. Only the workspaces at the two ends of a range can need them. */
 public final class Escrow {
+  /** For so long a split keeps new claims back. If some are still pending then, it is put off. */
+  private static final long DRAIN_NANOS = 100_000_000;
+
+  private static final long PUT_OFF_NANOS = 400_000_000;
+
   private final ProposalPipeline pipeline;
   private final Map<String, Holder> holders = new LinkedHashMap<>();
   private final Map<String, Home> homes = new LinkedHashMap<>();
+  private long drainUntilNanos = Long.MIN_VALUE;
 
-  /** Takes up any limit change that an earlier leader left half done. */
+  /** Takes up the limit changes and the claims that an earlier leader left half done. */
   public Escrow(ProposalPipeline pipeline) {
     this.pipeline = pipeline;
     Ledger ledger = pipeline.ledger();
     for (Account account : ledger.accounts().sharingHash(ledger.bounds().last())) {
       if (account.isHome() && account.isShared()) {
         home(account);
+      }
+    }
+    for (Account account : ledger.accounts().sharingHash(ledger.bounds().first())) {
+      if (ledger.claims().pending(account).size() > 0) {
+        holder(account);
       }
     }
   }
@@ -31,8 +42,12 @@ public final class Escrow {
   }
 
   public Home home(Account account) {
-    return homes.computeIfAbsent(
-        account.name(), name -> new Home(pipeline, name, account.holder()));
+    Home home = homes.get(account.name());
+    if (home == null) {
+      home = new Home(pipeline, account.name(), account.holder());
+      homes.put(account.name(), home);
+    }
+    return home;
   }
 
   public void receive(Position to, byte[] bytes) {
@@ -40,21 +55,47 @@ public final class Escrow {
     if (pipeline.isCongested()) {
       return;
     }
+    EscrowMessage message = EscrowMessage.decode(bytes);
     Position home = to.firstOfWorkspace();
-    switch (EscrowMessage.decode(bytes)) {
-      case EscrowMessage.Notice notice -> {
-        // Otherwise it is for the child of a split that this leader has yet to apply.
-        if (to.equals(home) || to.equals(pipeline.ledger().bounds().first())) {
-          holder(notice.workspace(), home).receive(notice);
-        }
-      }
-      case EscrowMessage.Report report -> {
-        Account account = pipeline.ledger().accounts().find(home, report.workspace());
-        if (account != null) {
-          home(account).receive(report);
-        }
-      }
+    // Otherwise it is for the child of a split that this leader has yet to apply.
+    if (!to.equals(home) && !to.equals(pipeline.ledger().bounds().first())) {
+      return;
     }
+    Account account = pipeline.ledger().accounts().find(home, message.workspace());
+    switch (message) {
+      case EscrowMessage.Notice notice -> holder(notice.workspace(), home).receive(notice);
+      case VerdictBatch verdicts when account != null -> holder(account).receive(verdicts);
+      case EscrowMessage.Report report when account != null -> home(account).receive(report);
+      case ClaimBatch claims when account != null -> home(account).receive(claims);
+      default -> {}
+    }
+  }
+
+  /**
+   * Whether a split logged now would find no claim pending. A child could not finish its parent's
+   * claims, and would decide their keys again. If not, new claims are kept back for a while.
+   */
+  public boolean mayLogSplit() {
+    long now = pipeline.node().nanos();
+    if (pipeline.ledger().claims().anyPending()
+        || holders.values().stream().anyMatch(Holder::mayAddClaims)) {
+      drainUntilNanos = now - PUT_OFF_NANOS > drainUntilNanos ? now + DRAIN_NANOS : drainUntilNanos;
+      return false;
+    }
+    drainUntilNanos = Long.MIN_VALUE;
+    pipeline.node().soon(() -> List.copyOf(holders.values()).forEach(Holder::retryParked));
+    return true;
+  }
+
+  public boolean isDrainingForSplit() {
+    return pipeline.node().nanos() < drainUntilNanos;
+  }
+
+  /**
+   * Whether an earlier leader may have told a caller a verdict that this range's state still lacks.
+   */
+  public boolean hasInheritedClaims() {
+    return holders.values().stream().anyMatch(Holder::hasInheritedClaims);
   }
 
   /** True while something waits on a timer. */
@@ -78,7 +119,7 @@ public final class Escrow {
   private Holder holder(String workspace, Position home) {
     Holder holder = holders.get(workspace);
     if (holder == null) {
-      holder = new Holder(pipeline, workspace, home);
+      holder = new Holder(pipeline, this, workspace, home);
       holders.put(workspace, holder);
     }
     return holder;

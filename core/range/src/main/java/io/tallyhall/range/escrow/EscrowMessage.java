@@ -1,13 +1,14 @@
 package io.tallyhall.range.escrow;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
+import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.TransferTotals;
-import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.plan.LimitSet;
 import io.tallyhall.ledger.plan.Period;
 import java.math.BigInteger;
@@ -15,15 +16,28 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What home and a holder tell each other. */
-sealed interface EscrowMessage {
+sealed interface EscrowMessage
+    permits EscrowMessage.Notice, EscrowMessage.Report, ClaimBatch, VerdictBatch {
   int FORMAT = 2;
 
   /** The census number of a message that is neither a question nor its answer. */
   long NO_CENSUS = 0;
 
+  /** The order is part of the wire format. */
+  enum Type {
+    REPORT,
+    NOTICE,
+    CLAIMS,
+    VERDICTS
+  }
+
   String workspace();
 
   byte[] encode();
+
+  static ByteWriter start(Type type, String workspace) {
+    return new ByteWriter(256).u8(FORMAT).u8(type.ordinal()).string(workspace);
+  }
 
   static EscrowMessage decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
@@ -31,13 +45,16 @@ sealed interface EscrowMessage {
     if (format != FORMAT) {
       throw new MalformedException("message format " + format + " is unknown to this release");
     }
-    return in.bool() ? Notice.read(in) : Report.read(in);
+    return switch (in.oneOf(Type.values())) {
+      case REPORT -> Report.read(in);
+      case NOTICE -> Notice.read(in);
+      case CLAIMS -> ClaimBatch.readBody(in);
+      case VERDICTS -> VerdictBatch.readBody(in);
+    };
   }
 
-  /**
-   * One budget in a notice; on {@code recall} the holder returns what its parked requests leave.
-   */
-  record Funding(int limit, Period period, BigInteger given, boolean recall) {
+  /** One budget in a notice: all that home has ever given the holder, and home's round. */
+  record Funding(int limit, Period period, BigInteger given, long round) {
     Budget budget() {
       return new Budget(limit, period.startMs());
     }
@@ -48,8 +65,8 @@ sealed interface EscrowMessage {
    *
    * @param plan left out once the holder is known to have it
    * @param census the census that this notice asks an answer for
-   * @param latest the last complete census
-   * @param covered the holder's requests that were parked before {@code latest} began
+   * @param usage what usage alone leaves of each budget
+   * @param claimAgain whether the budgets that gave {@code AGAIN} have become exact
    */
   record Notice(
       String workspace,
@@ -58,18 +75,12 @@ sealed interface EscrowMessage {
       long timeMs,
       long census,
       List<Funding> fundings,
-      Census latest,
-      Ticket covered)
+      Proof usage,
+      boolean claimAgain)
       implements EscrowMessage {
     @Override
     public byte[] encode() {
-      ByteWriter out =
-          new ByteWriter(256)
-              .u8(FORMAT)
-              .bool(true)
-              .string(workspace)
-              .varint(planVersion)
-              .bool(plan != null);
+      ByteWriter out = start(Type.NOTICE, workspace).varint(planVersion).bool(plan != null);
       if (plan != null) {
         plan.write(out);
       }
@@ -80,11 +91,10 @@ sealed interface EscrowMessage {
               (funding, to) -> {
                 funding.period().write(to.varint(funding.limit()));
                 TransferTotals.writeTotal(funding.given(), to);
-                to.bool(funding.recall());
+                to.varint(funding.round());
               });
-      latest.write(out);
-      covered.write(out);
-      return out.toArray();
+      usage.write(out);
+      return out.bool(claimAgain).toArray();
     }
 
     private static Notice read(ByteReader in) {
@@ -100,24 +110,28 @@ sealed interface EscrowMessage {
                       from.upTo(LimitSet.MAX_LIMITS_EVER),
                       Period.read(from),
                       TransferTotals.readTotal(from),
-                      from.bool())),
-          Census.read(in),
-          Ticket.read(in));
+                      from.varint())),
+          Proof.read(in),
+          in.bool());
     }
   }
 
-  /** One budget in a report; {@code want} is how much the holder would like to have free. */
-  record BudgetStatus(Budget budget, BudgetCounters counters, TransferTotals link, long want) {}
-
-  /** A parked request, which is funded on all its limits or on none. */
-  record Claim(long sinceMs, List<Units> needs) {}
+  /**
+   * One budget in a report.
+   *
+   * @param counters with each pending claim as an open hold, since it too keeps a period from being
+   *     final
+   * @param want how much the holder would like to have free
+   */
+  record BudgetStatus(
+      Budget budget, BudgetCounters counters, TransferTotals link, long round, long want) {}
 
   /**
    * From a holder to home.
    *
    * @param bounds from the holder's name to the end of its range
    * @param census the census that this report answers
-   * @param ticket the requests parked so far
+   * @param noExpiryBeforeMs of its holds and claims, if it answers for a gathered budget
    */
   record Report(
       String workspace,
@@ -126,12 +140,15 @@ sealed interface EscrowMessage {
       long timeMs,
       long census,
       List<BudgetStatus> statuses,
-      List<Claim> claims,
-      Ticket ticket)
+      long noExpiryBeforeMs)
       implements EscrowMessage {
+    Position holder() {
+      return bounds.first();
+    }
+
     @Override
     public byte[] encode() {
-      ByteWriter out = new ByteWriter(256).u8(FORMAT).bool(false).string(workspace);
+      ByteWriter out = start(Type.REPORT, workspace);
       bounds.write(out);
       out.varint(planVersion)
           .varint(timeMs)
@@ -142,11 +159,9 @@ sealed interface EscrowMessage {
                 status.budget().write(to);
                 status.counters().write(to);
                 status.link().write(to);
-                to.varint(status.want());
+                to.varint(status.round()).varint(status.want());
               });
-      out.list(claims, (claim, to) -> to.varint(claim.sinceMs()).list(claim.needs(), Units::write));
-      ticket.write(out);
-      return out.toArray();
+      return out.varint(noExpiryBeforeMs).toArray();
     }
 
     private static Report read(ByteReader in) {
@@ -162,9 +177,9 @@ sealed interface EscrowMessage {
                       Budget.read(from),
                       BudgetCounters.read(from),
                       TransferTotals.read(from),
+                      from.varint(),
                       from.varint())),
-          in.list(from -> new Claim(from.varint(), from.list(Units::read))),
-          Ticket.read(in));
+          in.varint());
     }
   }
 }

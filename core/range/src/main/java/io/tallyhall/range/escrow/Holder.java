@@ -3,97 +3,134 @@ package io.tallyhall.range.escrow;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.PendingClaim;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** One range's side of escrow for one workspace: asks ahead, parks what is short, answers home. */
+/** One range's side of escrow for one workspace: asks ahead, claims what is short, answers home. */
 public final class Holder {
-  private static final long PARK_NANOS = 250_000_000;
   private static final long ASK_AGAIN_NANOS = 40_000_000;
   private static final long TOP_UP_NANOS = 200_000_000;
 
-  /** Each notice visits them all, so more would slow the very censuses that they wait for. */
-  private static final int MAX_PARKED_ON_NODE = 3_072;
+  /** The holds' table says only whether one expires by a given time, so these are tried in turn. */
+  private static final long[] EXPIRY_PROBES_MS = {60_000, 1_000, 0, -100, -250};
 
-  private static final int MIN_PARKED = 128;
-
-  private static final int MAX_CLAIMS_PER_REPORT = 256;
+  final Escrow escrow;
+  final Position home;
 
   private final ProposalPipeline pipeline;
   private final String workspace;
-  private final Position home;
-  private final long incarnation;
   private final DemandEstimate demand = new DemandEstimate();
-
-  /** In order of arrival. */
-  private final TreeMap<Long, ParkedRequest> parked = new TreeMap<>();
+  private final ClaimSender sender;
+  private final ClaimRequests requests;
 
   /** Half of what the last notice left free. Below that, the holder reports at once. */
   private List<Units> lowWaterMarks = List.of();
 
-  private Proof byUsageAlone = Proof.NONE;
-  private long lastSerial;
-  private boolean unreportedClaims;
+  private Proof usageProof = Proof.NONE;
   private boolean expectingNotice;
   private long reportedAtNanos;
   private long tickedAtNanos;
 
-  Holder(ProposalPipeline pipeline, String workspace, Position home) {
+  Holder(ProposalPipeline pipeline, Escrow escrow, String workspace, Position home) {
     this.pipeline = pipeline;
+    this.escrow = escrow;
     this.workspace = workspace;
     this.home = home;
-    incarnation = pipeline.node().random().nextLong() | 1;
     tickedAtNanos = pipeline.node().nanos();
     reportedAtNanos = tickedAtNanos - TOP_UP_NANOS;
+    sender = new ClaimSender(pipeline, this);
+    requests = new ClaimRequests(pipeline, this, sender);
   }
 
-  /** The command to propose at once, or null if the request should be parked instead. */
+  /** The command to propose at once, or null if it should be given to {@link #claim} instead. */
   public Command.@Nullable Spending prepare(Account account, Command.OnNewKey command) {
-    demand.note(account.plan(), command.cost());
     if (Ledger.hasFree(account, command.cost(), pipeline.nowMs())) {
+      demand.note(account.plan(), command.cost());
+      noteReservation(account, command);
       if (!expectingNotice && isLow(account)) {
-        askSoon();
+        askUnlessExpecting();
       }
       return command;
+    } else if (!decidesAlone(account, command)) {
+      return null;
     }
-    Command.Spending proven = command.with(byUsageAlone);
-    List<Units> needs = pipeline.ledger().needs(proven, pipeline.nowMs());
-    // At home, a period that is not stored yet is opened by the same entry.
-    return (needs == null ? account.isHome() : areFree(account, needs, Map.of())) ? proven : null;
+    noteReservation(account, command);
+    return command.with(usageProof);
   }
 
-  public void park(ParkedRequest request) {
-    if (parked.size() >= Math.max(MIN_PARKED, MAX_PARKED_ON_NODE / pipeline.node().ledRanges())
-        || isOverdue(request)) {
-      request.giveUp();
-      return;
+  /** Decides the command here if that turns out possible, and otherwise by a claim on home. */
+  public void claim(Command.OnKey command, Claimant claimant) {
+    requests.claim(command, claimant);
+  }
+
+  /** Tells the claimant {@code MOVED} once the pending claim on that key is copied. */
+  public void awaitCopy(Position key, Claimant claimant) {
+    requests.awaitCopy(key, claimant);
+  }
+
+  boolean decidesAlone(Account account, Command.OnNewKey command) {
+    return Ledger.decidesAlone(account, command, usageProof, pipeline.nowMs());
+  }
+
+  Command.MayClaim mayClaim(Account account, Command.OnKey command) {
+    noteReservation(account, command);
+    Command.OnKey proven =
+        command instanceof Command.Spending spending ? spending.with(usageProof) : command;
+    return new Command.MayClaim(
+        proven, account.isHome() ? escrow.home(account).grounds() : DenialGrounds.NONE);
+  }
+
+  /** Only what is granted counts as demand, so a request that cannot fit makes nothing scarce. */
+  void judged(Account account, Claim claim, Verdict verdict) {
+    if (account.isHome()) {
+      escrow.home(account).judged(account, home, claim, verdict);
     }
-    if (request.serial == 0) {
-      request.serial = ++lastSerial;
-    }
-    parked.put(request.serial, request);
-    pipeline.node().noteParked();
-    unreportedClaims = true;
-    if (!expectingNotice) {
-      askSoon();
+    for (int i = 0; verdict.kind() == Verdict.Kind.GRANTED && i < claim.lines().size(); i++) {
+      Claim.Line line = claim.lines().get(i);
+      long paid = line.need() - verdict.overage(i);
+      if (paid > 0) {
+        demand.note(line.limit(), paid);
+        if (!account.isHome() && !isGathered(account, claim)) {
+          askUnlessExpecting();
+        }
+      }
     }
   }
 
-  /** Takes in the plan and the budget, serves the parked, and returns the rest, in that order. */
+  boolean mayAddClaims() {
+    return requests.mayAddClaims();
+  }
+
+  boolean hasInheritedClaims() {
+    return sender.hasInherited();
+  }
+
+  void retryParked() {
+    requests.retryParked(false);
+  }
+
+  void receive(VerdictBatch batch) {
+    learn(batch.usage());
+    requests.receive(batch);
+  }
+
+  /** Takes in the plan, the periods, the budget and the rounds, and then answers. */
   void receive(EscrowMessage.Notice notice) {
     pipeline.catchUpTo(notice.timeMs());
     Account account = account();
@@ -110,27 +147,11 @@ public final class Holder {
       }
       return;
     }
-    learn(notice.latest(), notice.covered());
-    Map<Budget, Long> arriving = new HashMap<>();
-    for (EscrowMessage.Funding funding : notice.fundings()) {
-      if (!account.isHome() && !account.peek(funding.budget()).period().equals(funding.period())) {
-        pipeline.periods().log(account, funding.limit(), funding.period());
-        unreportedClaims = true;
-      }
-      long due = account.peek(funding.budget()).link(home).dueFrom(funding.given());
-      if (due > 0) {
-        pipeline.submit(
-            new Command.Receive(home, workspace, home, funding.budget(), funding.given()));
-        arriving.put(funding.budget(), due);
-      }
+    learn(notice.usage());
+    if (!account.isHome()) {
+      notice.fundings().forEach(funding -> take(account, funding));
     }
-    serveParked(account, arriving);
-    for (EscrowMessage.Funding funding : notice.fundings()) {
-      if (funding.recall() && !account.isHome()) {
-        pipeline.submit(
-            new Command.Give(home, workspace, home, new Units(funding.budget(), Long.MAX_VALUE)));
-      }
-    }
+    requests.retryParked(notice.claimAgain());
     expectingNotice = true;
     pipeline.afterLog(() -> afterNotice(notice));
   }
@@ -140,18 +161,13 @@ public final class Holder {
     long now = pipeline.node().nanos();
     demand.fade(now - tickedAtNanos);
     tickedAtNanos = now;
-    while (!parked.isEmpty() && isOverdue(parked.firstEntry().getValue())) {
-      parked.pollFirstEntry().getValue().giveUp();
-    }
+    boolean waiting = requests.tick();
+    waiting |= sender.tick();
     Account account = account();
     if (account == null) {
       return false;
     }
     long sinceReport = now - reportedAtNanos;
-    if (sinceReport >= ASK_AGAIN_NANOS) {
-      // Home is silent, but holds that ended here may have freed enough.
-      serveParked(account, new HashMap<>());
-    }
     Map<Budget, Long> wants = demand.wants(account, pipeline.nowMs());
     boolean lacksPeriod = demand.lacksPeriod(account, pipeline.nowMs());
     boolean runningLow =
@@ -159,62 +175,55 @@ public final class Holder {
             && (lacksPeriod
                 || wants.entrySet().stream()
                     .anyMatch(want -> account.peek(want.getKey()).free() < want.getValue() / 2));
-
-    if ((!parked.isEmpty() && sinceReport >= ASK_AGAIN_NANOS)
+    if ((sinceReport >= ASK_AGAIN_NANOS && requests.needsNotice(account))
         || (runningLow && sinceReport >= TOP_UP_NANOS)) {
       report(EscrowMessage.NO_CENSUS, List.of());
     } else if (sinceReport >= ASK_AGAIN_NANOS) {
       expectingNotice = false;
     }
-    return !parked.isEmpty() || !wants.isEmpty() || lacksPeriod;
+    return waiting || !wants.isEmpty() || lacksPeriod;
   }
 
   /** After a split, or the end of the term. */
   void evictUnowned() {
-    removeWhere(request -> !pipeline.owns(request.command.position()), ParkedRequest::evict);
+    requests.evictUnowned();
   }
 
-  private void learn(Census census, Ticket covered) {
-    byUsageAlone = census.prove(Census.NONE);
-    if (covered.incarnation() == incarnation) {
-      // Neighbours in the queue mostly share their first census, and so their proof.
-      Census first = Census.NONE;
-      Census kept = census;
-      Proof proof = census.prove(kept);
-      for (ParkedRequest request : parked.headMap(covered.serial(), true).values()) {
-        if (request.first.id() != first.id()) {
-          first = request.first;
-          kept = first.leadsTo(census) ? first : census;
-          proof = census.prove(kept);
-        }
-        request.first = kept;
-        request.command = request.command.with(proof);
-      }
+  /** Reports at the end of this turn, so that requests that arrived together share a report. */
+  void askUnlessExpecting() {
+    if (!expectingNotice) {
+      expectingNotice = true;
+      lowWaterMarks = List.of();
+      pipeline.node().soon(() -> report(EscrowMessage.NO_CENSUS, List.of()));
     }
   }
 
-  /** Oldest first, skipping those too large. {@code spare} starts as what is about to arrive. */
-  private void serveParked(Account account, Map<Budget, Long> spare) {
-    removeWhere(
-        request -> {
-          List<Units> needs = pipeline.ledger().needs(request.command, pipeline.nowMs());
-          if (needs == null || !areFree(account, needs, spare)) {
-            return false;
-          }
-          needs.forEach(need -> spare.merge(need.budget(), -need.amount(), Long::sum));
-          return true;
-        },
-        request -> request.retry(request.command));
+  @Nullable Account account() {
+    Account account = pipeline.ledger().accounts().find(home, workspace);
+    return account != null && pipeline.owns(account.holder()) ? account : null;
   }
 
-  private static boolean areFree(Account account, List<Units> needs, Map<Budget, Long> spare) {
-    for (Units need : needs) {
-      if (need.amount()
-          > account.peek(need.budget()).free() + spare.getOrDefault(need.budget(), 0L)) {
-        return false;
-      }
+  private void learn(Proof usage) {
+    if (usage.planVersion() >= usageProof.planVersion()) {
+      usageProof = usage;
     }
-    return true;
+  }
+
+  private void noteReservation(Account account, Command command) {
+    if (account.isHome() && command instanceof Command.Admit admit && admit.ttlMs() != 0) {
+      escrow.home(account).noteReservation(pipeline.nowMs() + admit.ttlMs());
+    }
+  }
+
+  private void take(Account account, EscrowMessage.Funding funding) {
+    Allotment own = account.peek(funding.budget());
+    if (!own.period().equals(funding.period())) {
+      pipeline.periods().log(account, funding.limit(), funding.period());
+    }
+    if (own.link(home).dueFrom(funding.given()) > 0 || own.round() < funding.round()) {
+      pipeline.submit(
+          new Command.Round(home, workspace, funding.budget(), funding.round(), funding.given()));
+    }
   }
 
   private void afterNotice(EscrowMessage.Notice notice) {
@@ -229,11 +238,14 @@ public final class Holder {
             : budgets.stream()
                 .map(budget -> new Units(budget, account.peek(budget).free() / 2))
                 .toList();
+    requests.retryParked(false);
     expectingNotice = false;
-    // A census must not count overdue holds. Home asks again until they are gone.
-    long census = pipeline.hasOverdueHolds(home) ? EscrowMessage.NO_CENSUS : notice.census();
-    if (census != EscrowMessage.NO_CENSUS || (unreportedClaims && !parked.isEmpty())) {
-      report(census, budgets);
+    // A census must not count overdue holds or miss a verdict that a caller was told. Home asks
+    // again.
+    if (notice.census() != EscrowMessage.NO_CENSUS
+        && !pipeline.hasOverdueHolds(home)
+        && !sender.hasInherited()) {
+      report(notice.census(), budgets);
     }
   }
 
@@ -247,11 +259,13 @@ public final class Holder {
     return false;
   }
 
-  /** At the end of this turn, so that requests that arrived together share a report. */
-  private void askSoon() {
-    expectingNotice = true;
-    lowWaterMarks = List.of();
-    pipeline.node().soon(() -> report(EscrowMessage.NO_CENSUS, List.of()));
+  private static boolean isGathered(Account account, Claim claim) {
+    for (Claim.Line line : claim.lines()) {
+      if (account.peek(line.budget()).isGathered()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void report(long census, List<Budget> asked) {
@@ -261,60 +275,51 @@ public final class Holder {
     }
     Map<Budget, Long> wants = demand.wants(account, pipeline.nowMs());
     asked.forEach(budget -> wants.putIfAbsent(budget, 0L));
-    List<EscrowMessage.Claim> claims = new ArrayList<>();
-    for (Iterator<ParkedRequest> oldest = parked.values().iterator();
-        oldest.hasNext() && claims.size() < MAX_CLAIMS_PER_REPORT; ) {
-      ParkedRequest request = oldest.next();
-      List<Units> needs = pipeline.ledger().needs(request.command, pipeline.nowMs());
-      if (needs != null) {
-        needs.forEach(need -> wants.putIfAbsent(need.budget(), 0L));
-        claims.add(new EscrowMessage.Claim(request.sinceMs, needs));
+    Map<Budget, Long> claims = new HashMap<>();
+    boolean gathered = asked.stream().anyMatch(budget -> account.peek(budget).isGathered());
+    long noExpiryBeforeMs = gathered ? noHoldExpiresBeforeMs() : 0;
+    for (PendingClaim pending : sender.pending().from(0)) {
+      Claim claim = pending.claim();
+      claim.lines().forEach(line -> claims.merge(line.budget(), 1L, Long::sum));
+      if (claim.isReservation()) {
+        noExpiryBeforeMs = Math.min(noExpiryBeforeMs, claim.expiresAtMs());
       }
     }
     List<EscrowMessage.BudgetStatus> statuses = new ArrayList<>();
     wants.forEach(
         (budget, want) -> {
           Allotment allotment = account.peek(budget);
+          BudgetCounters counters =
+              allotment
+                  .counters()
+                  .plus(new BudgetCounters(0, 0, 0, claims.getOrDefault(budget, 0L), 0));
           statuses.add(
               new EscrowMessage.BudgetStatus(
-                  budget, allotment.counters(), allotment.link(home), want));
+                  budget, counters, allotment.link(home), allotment.round(), want));
         });
     Ledger ledger = pipeline.ledger();
     Bounds bounds = new Bounds(account.holder(), ledger.bounds().last());
-    pipeline
-        .node()
-        .messenger()
-        .send(
-            home,
-            new EscrowMessage.Report(
-                    workspace,
-                    bounds,
-                    account.plan().version(),
-                    ledger.timeMs(),
-                    census,
-                    statuses,
-                    claims,
-                    new Ticket(incarnation, lastSerial))
-                .encode());
-    unreportedClaims = false;
-    expectingNotice = census == EscrowMessage.NO_CENSUS || !claims.isEmpty();
+    var report =
+        new EscrowMessage.Report(
+            workspace,
+            bounds,
+            account.plan().version(),
+            ledger.timeMs(),
+            census,
+            statuses,
+            noExpiryBeforeMs);
+    pipeline.node().messenger().send(home, report.encode());
+    expectingNotice = census == EscrowMessage.NO_CENSUS;
     reportedAtNanos = pipeline.node().nanos();
   }
 
-  /** The action may park the request again, so it runs only once the request is out. */
-  private void removeWhere(Predicate<ParkedRequest> chosen, Consumer<ParkedRequest> action) {
-    List<ParkedRequest> leaving = new ArrayList<>();
-    parked.values().removeIf(request -> chosen.test(request) && leaving.add(request));
-    leaving.forEach(action);
-  }
-
-  private boolean isOverdue(ParkedRequest request) {
-    return pipeline.node().nanos()
-        > Math.min(request.sinceNanos + PARK_NANOS, request.deadlineNanos);
-  }
-
-  private @Nullable Account account() {
-    Account account = pipeline.ledger().accounts().find(home, workspace);
-    return account != null && pipeline.owns(account.holder()) ? account : null;
+  private long noHoldExpiresBeforeMs() {
+    Ledger ledger = pipeline.ledger();
+    for (long aheadMs : EXPIRY_PROBES_MS) {
+      if (!ledger.holds().hasOverdue(home, ledger.timeMs() + aheadMs + Holds.GRACE_MS)) {
+        return ledger.timeMs() + aheadMs;
+      }
+    }
+    return ledger.timeMs() - Holds.GRACE_MS;
   }
 }

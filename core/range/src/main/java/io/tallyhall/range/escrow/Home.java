@@ -5,32 +5,49 @@ import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.claims.NumberedQueue;
+import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.plan.Limit;
 import io.tallyhall.range.leader.ProposalPipeline;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Home's side of escrow for one workspace: funds the holders, and drives its {@link CensusTaker}.
+ * Home's side of escrow for one workspace: judges claims, funds the holders, gathers and scatters
+ * budgets, and drives its {@link CensusTaker}.
  *
- * <p>It works in steps, one at a time. A step logs the credits and debits that the newest reports
- * call for, ends a complete census and begins the next. Once its commands are applied it sends the
- * notices. Steps do not wait for a census, so a silent holder starves nobody else.
+ * <p>Claims are logged as they come. The rest is done in steps, one at a time. A step logs the
+ * credits, rounds and debits that the newest reports call for, and ends a complete census. Once its
+ * commands are applied it sends the notices, and begins the next census. Steps do not wait for a
+ * census, so a silent holder starves nobody else.
  */
 public final class Home {
   private final ProposalPipeline pipeline;
   private final String workspace;
   private final Position home;
-  private final BudgetAllocator allocator = new BudgetAllocator();
   private final Map<Position, EscrowMessage.Report> unserved = new TreeMap<>();
-
+  private final Exactness exactness = new Exactness();
   private final KnownHolders holders;
+  private final GatherPolicy gathering;
   private final CensusTaker census;
+
+  /** The holders whose claims are on their way through the log. */
+  private final Set<Position> beingJudged = new HashSet<>();
+
+  /** The holders that got {@code AGAIN}, and wait to be told when to claim again. */
+  private final Set<Position> toldAgain = new TreeSet<>();
+
   private boolean stepping;
   private boolean stepWanted;
 
@@ -39,12 +56,62 @@ public final class Home {
     this.workspace = workspace;
     this.home = home;
     holders = new KnownHolders(pipeline, home);
-    census = new CensusTaker(pipeline, holders, allocator);
+    gathering = new GatherPolicy(pipeline, holders);
+    census = new CensusTaker(pipeline, holders, gathering, exactness);
+    // A census finds unknown holders one after the other, so a new leader starts from those on
+    // record.
+    Account account = account();
+    if (account != null) {
+      pipeline.ledger().claims().claimingHolders(account).forEach(holders::add);
+      CensusTaker.liveBudgets(account, pipeline.nowMs())
+          .forEach(budget -> account.peek(budget).links().keySet().forEach(holders::add));
+    }
   }
 
   public void await(CensusWaiter reader) {
     if (census.enqueue(reader) && !census.isUnderWay()) {
       stepSoon();
+    }
+  }
+
+  /** Good for a command or read that is submitted now. */
+  public DenialGrounds grounds() {
+    Account account = account();
+    return account == null ? DenialGrounds.NONE : exactness.grounds(account);
+  }
+
+  /** For every reservation that this range may grant, before it is submitted. */
+  void noteReservation(long expiresAtMs) {
+    exactness.noteReservation(expiresAtMs);
+  }
+
+  void receive(ClaimBatch batch) {
+    Account account = account();
+    if (account == null || batch.planVersion() > account.plan().version()) {
+      return;
+    }
+    pipeline.node().noteClaim();
+    census.include(account, batch.holder());
+    long judged = pipeline.ledger().claims().verdicts(account, batch.holder()).next();
+    if (judged > batch.first()) {
+      sendVerdicts(account, batch);
+    } else if (beingJudged.add(batch.holder())) {
+      for (Claim claim : batch.claims()) {
+        claim.lines().forEach(line -> exactness.include(line.budget()));
+        if (claim.isReservation()) {
+          noteReservation(claim.expiresAtMs());
+        }
+      }
+      pipeline.submit(
+          new Command.Judge(
+              home,
+              workspace,
+              batch.holder(),
+              batch.copied(),
+              batch.first(),
+              batch.claims(),
+              exactness.grounds(account)));
+      pipeline.afterLog(() -> judged(batch));
     }
   }
 
@@ -54,16 +121,23 @@ public final class Home {
     if (account == null || report.planVersion() > account.plan().version()) {
       return;
     }
-    Position holder = report.bounds().first();
+    census.include(account, report.holder());
     holders.heardFrom(report);
     pipeline.catchUpTo(report.timeMs());
-    if (census.accept(account, report)) {
-      unserved.put(holder, report);
-      if (census.completeRound() != null) {
-        stepSoon();
-      }
-    } else if (report.census() == EscrowMessage.NO_CENSUS) {
-      unserved.put(holder, report);
+    boolean counted = census.accept(account, report);
+    boolean urgent = report.census() == EscrowMessage.NO_CENSUS || returnsBudget(account, report);
+    if (counted || urgent) {
+      unserved.put(report.holder(), report);
+    }
+    if (urgent || (counted && census.completeRound() != null)) {
+      stepSoon();
+    }
+  }
+
+  void judged(Account account, Position holder, Claim claim, Verdict verdict) {
+    gathering.judged(account, claim, verdict);
+    if (verdict.kind() == Verdict.Kind.AGAIN) {
+      toldAgain.add(holder);
       stepSoon();
     }
   }
@@ -78,7 +152,7 @@ public final class Home {
     if (census.askAgain(account) || census.shouldBegin(account)) {
       stepSoon();
     }
-    return census.isUnderWay() || stepWanted;
+    return census.isBusy() || stepWanted;
   }
 
   /** After a split, or the end of the term. */
@@ -86,6 +160,30 @@ public final class Home {
     if (!pipeline.owns(home)) {
       census.evictReaders();
     }
+  }
+
+  private void judged(ClaimBatch batch) {
+    beingJudged.remove(batch.holder());
+    Account account = account();
+    if (account != null) {
+      List<Verdict> verdicts = sendVerdicts(account, batch);
+      for (int i = 0; i < Math.min(verdicts.size(), batch.claims().size()); i++) {
+        judged(account, batch.holder(), batch.claims().get(i), verdicts.get(i));
+      }
+    }
+  }
+
+  private List<Verdict> sendVerdicts(Account account, ClaimBatch batch) {
+    NumberedQueue<Verdict> stored = pipeline.ledger().claims().verdicts(account, batch.holder());
+    // Otherwise the batch is a late copy, whose verdicts the holder has.
+    List<Verdict> verdicts =
+        stored.first() <= batch.first() ? stored.from(batch.first()) : List.of();
+    if (!verdicts.isEmpty()) {
+      var message =
+          new VerdictBatch(workspace, batch.first(), verdicts, exactness.usageProof(account));
+      pipeline.node().messenger().send(batch.holder(), message.encode());
+    }
+    return verdicts;
   }
 
   private void stepSoon() {
@@ -106,28 +204,28 @@ public final class Home {
     }
     List<EscrowMessage.Report> reports = List.copyOf(unserved.values());
     unserved.clear();
-    Map<Budget, Long> pools = new HashMap<>();
+    Map<Budget, Long> pools = new LinkedHashMap<>();
     List<Command> commands = creditReturns(account, reports, pools);
     CensusRound complete = census.completeRound();
-    CensusRound settling =
-        complete != null && complete.planVersion > account.settledVersion() ? complete : null;
-    if (settling != null) {
-      // A late report may have displaced an answer, and a cut must see all that was returned.
-      commands.addAll(creditReturns(account, settling.tiling(), new HashMap<>()));
-      commands.add(new Command.Settle(home, workspace, settling.planVersion));
+    if (complete != null) {
+      // A late report may have displaced an answer, and exactness needs all that was returned.
+      creditReturns(account, complete.tiling(), new HashMap<>()).stream()
+          .filter(credit -> !commands.contains(credit))
+          .forEach(commands::add);
     }
-    Census newest = complete == null ? holders.latestCensus() : complete.sum(account);
-    for (BudgetAllocator.Transfer transfer :
-        allocator.allot(account, reports, pools, holders.size(), newest)) {
-      commands.add(new Command.Give(home, workspace, transfer.holder(), transfer.units()));
+    boolean settling = complete != null && complete.settles(account);
+    if (complete != null && settling) {
+      commands.add(new Command.Settle(home, workspace, complete.planVersion));
     }
+    boolean gathers = turnRounds(account, pools, commands);
+    commands.addAll(BudgetAllocator.topUps(account, reports, pools, holders.size()));
     commands.forEach(pipeline::submit);
-    // Only the end of a cut makes a census wait for the log; denials and reads need no write here.
-    if (settling == null) {
-      census.advance(account, complete, newest);
+    // Only the end of a plan change makes a census wait for the log.
+    if (!settling) {
+      census.finish(account, complete);
     }
     stepping = true;
-    Runnable end = () -> endStep(reports, settling);
+    Runnable end = () -> endStep(reports, settling ? complete : null, gathers);
     if (commands.isEmpty() && !pipeline.periods().isLogging()) {
       end.run();
     } else {
@@ -135,73 +233,97 @@ public final class Home {
     }
   }
 
+  /** Leaves in {@code pools} only those that will be scattered. Returns whether it gathers one. */
+  private boolean turnRounds(Account account, Map<Budget, Long> pools, List<Command> commands) {
+    List<Budget> turning = gathering.toTurn(account, pools);
+    for (Budget budget : turning) {
+      commands.add(
+          new Command.Round(
+              home, workspace, budget, account.peek(budget).round() + 1, BigInteger.ZERO));
+    }
+    pools
+        .keySet()
+        .removeIf(budget -> account.peek(budget).isGathered() != turning.contains(budget));
+    return turning.stream().anyMatch(budget -> !account.peek(budget).isGathered());
+  }
+
   private List<Command> creditReturns(
       Account account, List<EscrowMessage.Report> reports, Map<Budget, Long> pools) {
     List<Command> credits = new ArrayList<>();
     for (EscrowMessage.Report report : reports) {
-      Position holder = report.bounds().first();
-      census.noteClaims(report);
       for (EscrowMessage.BudgetStatus status : report.statuses()) {
         Allotment pool = account.peek(status.budget());
-        long returned = pool.link(holder).dueFrom(status.link().given());
+        long returned = pool.link(report.holder()).dueFrom(status.link().given());
         pools.put(status.budget(), pools.getOrDefault(status.budget(), pool.free()) + returned);
         if (returned > 0) {
           credits.add(
-              new Command.Receive(home, workspace, holder, status.budget(), status.link().given()));
+              new Command.Receive(
+                  home, workspace, report.holder(), status.budget(), status.link().given()));
         }
       }
     }
     return credits;
   }
 
-  private void endStep(List<EscrowMessage.Report> served, @Nullable CensusRound settled) {
+  private void endStep(
+      List<EscrowMessage.Report> served, @Nullable CensusRound settled, boolean gathered) {
     stepping = false;
     Account account = account();
     if (account == null) {
       return;
     }
-    if (settled != null) {
-      census.advance(account, settled, settled.sum(account));
-    }
+    census.finish(account, settled);
     for (EscrowMessage.Report report : served) {
-      if (needsNotice(account, report)) {
-        // A holder cannot ask for a period that it has not been told of.
-        Set<Budget> budgets = CensusTaker.liveBudgets(account, pipeline.nowMs());
-        budgets.addAll(
-            CensusTaker.liveBudgets(account, pipeline.nowMs() + DemandEstimate.HORIZON_MS));
-        report.statuses().forEach(status -> budgets.add(status.budget()));
-        holders.sendNotice(
-            account,
-            report.bounds().first(),
-            EscrowMessage.NO_CENSUS,
-            List.copyOf(budgets),
-            Set.of());
+      if (report.census() == EscrowMessage.NO_CENSUS || isBehind(account, report)) {
+        sendNotice(account, report.holder(), report.statuses());
       }
+    }
+    if (!gathering.awaitsExactness()) {
+      toldAgain.forEach(holder -> sendNotice(account, holder, List.of()));
+      toldAgain.clear();
+    }
+    // A census tells the holders of a new round. One that is under way cannot make that exact.
+    if (gathered || census.shouldBegin(account)) {
+      census.begin(account);
     }
     if (stepWanted) {
       pipeline.node().soon(this::step);
     }
   }
 
-  /** While censuses follow each other, their questions carry the totals. */
-  private boolean needsNotice(Account account, EscrowMessage.Report report) {
-    boolean unprompted = report.census() == EscrowMessage.NO_CENSUS;
-    if (census.isUnderWay() && allocator.hasUnpaidClaims()) {
-      return unprompted
-          && (isOwedNotice(account, report) || !allocator.isUnpaid(report.bounds().first()));
-    }
-    return unprompted || !report.claims().isEmpty() || isOwedNotice(account, report);
+  private void sendNotice(
+      Account account, Position holder, List<EscrowMessage.BudgetStatus> reported) {
+    // A holder cannot ask for a period that it has not been told of.
+    Set<Budget> budgets = CensusTaker.liveBudgets(account, pipeline.nowMs());
+    budgets.addAll(CensusTaker.liveBudgets(account, pipeline.nowMs() + DemandEstimate.HORIZON_MS));
+    reported.forEach(status -> budgets.add(status.budget()));
+    holders.sendNotice(
+        account,
+        holder,
+        EscrowMessage.NO_CENSUS,
+        budgets,
+        exactness.usageProof(account),
+        !gathering.awaitsExactness());
   }
 
-  private static boolean isOwedNotice(Account account, EscrowMessage.Report report) {
+  private static boolean returnsBudget(Account account, EscrowMessage.Report report) {
     return report.statuses().stream()
         .anyMatch(
             status ->
-                status
-                        .link()
-                        .dueFrom(
-                            account.peek(status.budget()).link(report.bounds().first()).given())
+                account.peek(status.budget()).link(report.holder()).dueFrom(status.link().given())
                     > 0);
+  }
+
+  /** Whether the holder lacks budget that it was given, or a round. */
+  private static boolean isBehind(Account account, EscrowMessage.Report report) {
+    for (EscrowMessage.BudgetStatus status : report.statuses()) {
+      Allotment pool = account.peek(status.budget());
+      if (status.link().dueFrom(pool.link(report.holder()).given()) > 0
+          || status.round() < pool.round()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private @Nullable Account account() {

@@ -2,25 +2,29 @@ package io.tallyhall.range.escrow;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.range.leader.ProposalPipeline;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** What home has heard from each holder of a workspace, and the notices that it sends them. */
 final class KnownHolders {
+  /** A holder that needs budget reports more often than this. */
+  private static final long DEMAND_KEPT_NANOS = 1_000_000_000;
+
   private static final class HolderState {
     long planVersion;
-    Ticket ticket = Ticket.NONE;
+    long heardAtNanos;
+    List<EscrowMessage.BudgetStatus> statuses = List.of();
   }
 
   private final ProposalPipeline pipeline;
   private final Map<Position, HolderState> holders = new TreeMap<>();
-  private Census latestCensus = Census.NONE;
-  private Map<Position, Ticket> latestTickets = Map.of();
 
   KnownHolders(ProposalPipeline pipeline, Position home) {
     this.pipeline = pipeline;
@@ -36,43 +40,49 @@ final class KnownHolders {
     return List.copyOf(holders.keySet());
   }
 
-  /** What each holder had parked at its last report. */
-  Map<Position, Ticket> tickets() {
-    Map<Position, Ticket> tickets = new HashMap<>();
-    holders.forEach((holder, state) -> tickets.put(holder, state.ticket));
-    return tickets;
+  /** True if it was not known. */
+  boolean add(Position holder) {
+    return holders.putIfAbsent(holder, new HolderState()) == null;
   }
 
   void heardFrom(EscrowMessage.Report report) {
-    HolderState state = stateOf(report.bounds().first());
+    HolderState state = stateOf(report.holder());
     state.planVersion = Math.max(state.planVersion, report.planVersion());
-    state.ticket = report.ticket();
+    state.heardAtNanos = pipeline.node().nanos();
+    state.statuses = report.statuses();
   }
 
-  Census latestCensus() {
-    return latestCensus;
-  }
-
-  /** Every later notice carries this census, and the holder's ticket from when it began. */
-  void publish(Census census, Map<Position, Ticket> tickets) {
-    latestCensus = census;
-    latestTickets = tickets;
+  /** How fast the holders that have reported lately use that budget. */
+  double demandPerMs(Budget budget) {
+    double wanted = 0;
+    for (HolderState state : holders.values()) {
+      for (EscrowMessage.BudgetStatus status : state.statuses) {
+        if (status.budget().equals(budget)
+            && pipeline.node().nanos() - state.heardAtNanos < DEMAND_KEPT_NANOS) {
+          wanted += (double) status.want();
+        }
+      }
+    }
+    return wanted / DemandEstimate.HORIZON_MS;
   }
 
   void sendNotice(
-      Account account, Position holder, long census, List<Budget> budgets, Set<Budget> recalled) {
+      Account account,
+      Position holder,
+      long census,
+      Collection<Budget> budgets,
+      Proof usage,
+      boolean claimAgain) {
     boolean hasPlan = stateOf(holder).planVersion == account.plan().version();
-    List<EscrowMessage.Funding> fundings =
-        budgets.stream()
-            .filter(account::has)
-            .map(
-                budget ->
-                    new EscrowMessage.Funding(
-                        budget.limit(),
-                        account.peek(budget).period(),
-                        account.peek(budget).link(holder).given(),
-                        recalled.contains(budget)))
-            .toList();
+    List<EscrowMessage.Funding> fundings = new ArrayList<>();
+    for (Budget budget : budgets) {
+      if (account.has(budget)) {
+        Allotment pool = account.peek(budget);
+        fundings.add(
+            new EscrowMessage.Funding(
+                budget.limit(), pool.period(), pool.link(holder).given(), pool.round()));
+      }
+    }
     var notice =
         new EscrowMessage.Notice(
             account.name(),
@@ -81,8 +91,8 @@ final class KnownHolders {
             pipeline.nowMs(),
             census,
             fundings,
-            latestCensus,
-            latestTickets.getOrDefault(holder, Ticket.NONE));
+            usage,
+            claimAgain);
     pipeline.node().messenger().send(holder, notice.encode());
   }
 

@@ -1,11 +1,12 @@
 /**
- * Moves budget between the ranges of a split workspace, and counts it.
+ * Moves budget between the ranges of a split workspace, counts it, and decides at home what a range
+ * cannot decide alone.
  *
  * <p>Each range's leader has a {@link io.tallyhall.range.escrow.Holder} for the workspace, and the
- * range with the workspace's first position also has its {@link io.tallyhall.range.escrow.Home}.
- * They exchange two messages, a holder's report and home's notice. Both state running totals and
- * never deltas, so any of them may be lost, repeated or late. Nothing here is durable: what must
- * last goes through the log as a command, before the message that reports it is sent.
+ * range with the workspace's first position also has its {@link io.tallyhall.range.escrow.Home}. A
+ * holder sends reports and claims, and home sends notices and verdicts. Reports and notices state
+ * running totals, and claims and verdicts are numbered, so any message may be lost, repeated or
+ * late. Nothing here is durable: what must last goes through the log before a message reports it.
  */
 @NullMarked
 package io.tallyhall.range.escrow;

@@ -151,7 +151,8 @@ public final class LocalReplica implements Replica, RaftHost {
     if (bounds == null
         || !mayReshape()
         || !raft.hasAvailableQuorum()
-        || !Split.fits(bounds, points)) {
+        || !Split.fits(bounds, points)
+        || !requireNonNull(state).machine().mayLogSplit()) {
       return false;
     }
     Split split = Split.at(bounds, points, host.self(), host.environment().random());

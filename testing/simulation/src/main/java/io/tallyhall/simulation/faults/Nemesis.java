@@ -35,6 +35,10 @@ public final class Nemesis {
   private static final List<Fault> MAY_LAST =
       List.of(
           Fault.STEADY_DELAY, Fault.STARVED_NODE, Fault.GRACEFUL_RESTART, Fault.MOVE, Fault.SPLIT);
+  private static final List<FaultPoint> CLAIM_POINTS =
+      List.of(FaultPoint.GATHER_OR_SCATTER, FaultPoint.PENDING_CLAIM, FaultPoint.VERDICT);
+  private static final List<Fault> CLAIM_FAULTS =
+      List.of(Fault.SPLIT, Fault.KILL, Fault.PAUSE, Fault.PARTITION, Fault.ONE_WAY_PARTITION);
 
   private final World world;
   private final SimulatedCluster cluster;
@@ -53,6 +57,7 @@ public final class Nemesis {
   private boolean active;
   private int freezesLeft;
   private int aimedLeft;
+  private int aimedAtClaimsLeft;
 
   public Nemesis(
       World world, SimulatedCluster cluster, List<Fault> faults, List<String> workspaces) {
@@ -151,6 +156,7 @@ public final class Nemesis {
     active = !faults.isEmpty();
     freezesLeft = MAX_FREEZES_PER_ROUND;
     aimedLeft = MAX_AIMED_PER_ROUND;
+    aimedAtClaimsLeft = MAX_AIMED_PER_ROUND / 2;
     if (faults.contains(Fault.SPLIT)) {
       world.after(
           random.scaleBetween(MILLI, durationNanos), () -> strike(Fault.SPLIT, anyMachine()));
@@ -164,12 +170,25 @@ public final class Nemesis {
   private void strikeAt(FaultPoint point, Machine machine) {
     ambushes.forEach(oldDiskAtSplit -> oldDiskAtSplit.reached(point, machine));
     handovers.forEach(handover -> handover.reached(point, machine));
+    if (active && CLAIM_POINTS.contains(point) && aimedAtClaimsLeft > 0 && random.chance(0.05)) {
+      strikeAtClaims(point, machine);
+    }
     if (active && aimedLeft > 0 && aims.contains(point) && random.chance(0.1)) {
       aimedLeft--;
       world.reached("fault aimed at " + point);
       Machine target = random.chance(0.6) ? machine : anyMachine();
       world.after(
           random.scaleBetween(MICRO, 10 * MILLI), () -> strike(random.pick(faults), target));
+    }
+  }
+
+  /** Claims last milliseconds, and go wrong by a split or a change of leader just then. */
+  private void strikeAtClaims(FaultPoint point, Machine machine) {
+    List<Fault> apt = faults.stream().filter(CLAIM_FAULTS::contains).toList();
+    if (!apt.isEmpty()) {
+      aimedAtClaimsLeft--;
+      world.reached("fault aimed at " + point);
+      world.after(random.scaleBetween(MICRO, 2 * MILLI), () -> strike(random.pick(apt), machine));
     }
   }
 

@@ -60,7 +60,7 @@ final class Conservation {
     Account account = new Account(balance.workspace(), balance.ledger(), balance.periodStartMs());
     Totals sum = totals.computeIfAbsent(account, _ -> new Totals());
     sum.minted += sign * balance.minted();
-    sum.atRest += sign * (balance.free() + balance.held() + balance.used());
+    sum.atRest += sign * (balance.free() + balance.held() + balance.used() + balance.claimsPaid());
     sum.held += sign * balance.held();
     sum.inTransit += sign * (balance.sent() - balance.received());
     changed.add(account);

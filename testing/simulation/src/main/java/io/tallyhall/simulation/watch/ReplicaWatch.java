@@ -28,7 +28,7 @@ public final class ReplicaWatch {
     List<Balance> balances = List.of();
   }
 
-  private final World world;
+  final World world;
   private final LoggedPeriods periods;
   private final Map<String, Lineage> lineages = new HashMap<>();
   private final Conservation conservation = new Conservation();
@@ -84,12 +84,23 @@ public final class ReplicaWatch {
       if (conservation.replace(lineage.balances, balances)) {
         host.reached(FaultPoint.BUDGET_TRANSFER);
       }
+      long roundsBefore = lineage.balances.stream().mapToLong(Balance::round).sum();
+      if (balances.stream().mapToLong(Balance::round).sum() > roundsBefore) {
+        host.reached(FaultPoint.GATHER_OR_SCATTER);
+      }
+      if (claimsPaid(balances) != claimsPaid(lineage.balances)) {
+        host.reached(FaultPoint.VERDICT);
+      }
       lineage.balances = balances;
     }
   }
 
   void checkConservation() {
     conservation.check();
+  }
+
+  private static long claimsPaid(List<Balance> balances) {
+    return balances.stream().mapToLong(Balance::claimsPaid).sum();
   }
 
   private void notePeriod(Balance balance) {

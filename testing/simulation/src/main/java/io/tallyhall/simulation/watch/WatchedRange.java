@@ -38,6 +38,9 @@ final class WatchedRange implements StateMachine {
   @Override
   public void apply(byte[] command, @Nullable Object proposal) {
     range.apply(command, proposal);
+    if (proposal != null && range.hasPendingClaims()) {
+      host.reached(FaultPoint.PENDING_CLAIM);
+    }
     if (step(Arrays.hashCode(command))) {
       watch.checkConservation();
     }
@@ -60,6 +63,15 @@ final class WatchedRange implements StateMachine {
     watch.checkConservation();
     host.reached(FaultPoint.SPLIT);
     return List.copyOf(children);
+  }
+
+  @Override
+  public boolean mayLogSplit() {
+    boolean drained = range.mayLogSplit();
+    if (!drained) {
+      watch.world.reached("a split waited for claims");
+    }
+    return drained;
   }
 
   @Override

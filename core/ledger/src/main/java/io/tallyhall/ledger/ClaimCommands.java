@@ -1,0 +1,103 @@
+package io.tallyhall.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.ClaimJudge;
+import io.tallyhall.ledger.claims.NumberedQueue;
+import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.ledger.plan.Cost;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies the three steps of a claim: the holder makes it, home judges it, the holder copies that.
+ */
+record ClaimCommands(
+    Accounts accounts, Holds holds, Claims claims, Ledger.RecordSink records, long timeMs) {
+
+  /** Whether ending the hold would free budget that only home may have. */
+  static boolean freesGathered(Account account, Hold hold, @Nullable Cost charged) {
+    if (account.isHome()) {
+      return false;
+    }
+    for (int limit : hold.limits()) {
+      Allotment allotment = account.periods(limit).find(hold.decidedAtMs());
+      long kept = charged == null ? 0 : account.plan().amountOn(limit, charged);
+      if (allotment != null
+          && allotment.isGathered()
+          && kept < account.plan().amountOn(limit, hold.cost())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** For a command that has just come out {@code SHORT}. Home judges its own keys at once. */
+  Outcome claim(Command.MayClaim mayClaim) {
+    Position position = mayClaim.position();
+    Account account;
+    PendingClaim pending;
+    if (mayClaim.command() instanceof Command.OnNewKey onNewKey) {
+      account = accounts.get(position, onNewKey.rank());
+      pending = PendingClaim.of(account, onNewKey, timeMs);
+    } else {
+      Hold hold = requireNonNull(holds.get(position));
+      account = accounts.get(position, hold.rank());
+      pending = PendingClaim.of(account, hold, mayClaim.command(), timeMs);
+    }
+    if (!account.isHome()) {
+      claims.add(account, pending);
+      return pending;
+    }
+    Account home = accounts.edit(account);
+    Verdict verdict = ClaimJudge.judge(home, pending.claim(), mayClaim.grounds(), timeMs);
+    copy(home, pending, verdict);
+    return new Outcome.Judged(pending, verdict);
+  }
+
+  /** Only the holder's next claim is judged, so a repeat keeps its stored verdict. */
+  void judge(Account home, Command.Judge judge) {
+    NumberedQueue<Verdict> verdicts = claims.editVerdicts(home, judge.holder());
+    verdicts.dropBefore(judge.copied());
+    long number = judge.first();
+    for (Claim claim : judge.claims()) {
+      if (number++ == verdicts.next()) {
+        verdicts.add(ClaimJudge.judge(home, claim, judge.grounds(), timeMs));
+      }
+    }
+  }
+
+  void copy(Account account, Command.Copy copy) {
+    NumberedQueue<PendingClaim> queue = claims.pending(account);
+    if (copy.first() != queue.first() || copy.verdicts().size() > queue.size()) {
+      throw new AssertionError(
+          "%s does not fit claims %d to %d".formatted(copy, queue.first(), queue.next()));
+    }
+    List<PendingClaim> oldest = queue.from(copy.first());
+    for (int i = 0; i < copy.verdicts().size(); i++) {
+      copy(account, oldest.get(i), copy.verdicts().get(i));
+    }
+    claims.removeOldest(account, copy.verdicts().size());
+  }
+
+  private void copy(Account account, PendingClaim pending, Verdict verdict) {
+    Claim claim = pending.claim();
+    if (verdict.kind() == Verdict.Kind.GRANTED) {
+      claim.count(account, verdict, timeMs);
+    }
+    switch (pending.stateAfter(verdict, account.plan())) {
+      case null -> {}
+      case Hold hold -> holds.put(hold);
+      case KeyRecord record when claim.kind() == Claim.Kind.SETTLEMENT -> {
+        holds.remove(pending.position());
+        records.put(pending.position(), timeMs, record);
+      }
+      // These records take their decided_at from the time under which they are stored.
+      case KeyRecord record -> records.put(pending.position(), claim.timeMs(), record);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.NumberedQueue;
+import io.tallyhall.ledger.claims.Verdict;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+
+/**
+ * A range's claims that wait for a verdict, and at home the verdicts that holders may not have
+ * copied. Only the workspace at a range's lower end has the first, and that at its upper end the
+ * second.
+ */
+public final class Claims {
+  /** By the account's slot. An empty queue stays, because it knows the next number. */
+  private final TreeMap<Position, NumberedQueue<PendingClaim>> pending = new TreeMap<>();
+
+  /** By the account's slot, then by holder. */
+  private final TreeMap<Position, TreeMap<Position, NumberedQueue<Verdict>>> verdicts =
+      new TreeMap<>();
+
+  private final Set<Position> claimedKeys = new HashSet<>();
+
+  public boolean anyPending() {
+    return !claimedKeys.isEmpty();
+  }
+
+  public boolean isPending(Position key) {
+    return anyPending() && claimedKeys.contains(key);
+  }
+
+  /** For reading only. */
+  public NumberedQueue<PendingClaim> pending(Account account) {
+    NumberedQueue<PendingClaim> queue = pending.get(account.slot());
+    return queue == null ? new NumberedQueue<>() : queue;
+  }
+
+  /** For reading only. */
+  public NumberedQueue<Verdict> verdicts(Account account, Position holder) {
+    Map<Position, NumberedQueue<Verdict>> byHolder = verdicts.get(account.slot());
+    NumberedQueue<Verdict> queue = byHolder == null ? null : byHolder.get(holder);
+    return queue == null ? new NumberedQueue<>() : queue;
+  }
+
+  /** No pending claim will have its record stored under an earlier time. */
+  long oldestTimeMs() {
+    return pending.values().stream()
+        .flatMap(queue -> queue.from(0).stream())
+        .map(PendingClaim::claim)
+        .filter(claim -> claim.kind() != Claim.Kind.SETTLEMENT)
+        .mapToLong(Claim::timeMs)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** At home: the holders that have ever had a claim judged. */
+  public Set<Position> claimingHolders(Account account) {
+    return verdicts.getOrDefault(account.slot(), new TreeMap<>()).keySet();
+  }
+
+  void add(Account account, PendingClaim claim) {
+    pending.computeIfAbsent(account.slot(), _ -> new NumberedQueue<>()).add(claim);
+    claimedKeys.add(claim.position());
+  }
+
+  void removeOldest(Account account, int count) {
+    NumberedQueue<PendingClaim> queue = pending(account);
+    queue.from(0).subList(0, count).forEach(claim -> claimedKeys.remove(claim.position()));
+    queue.dropBefore(queue.first() + count);
+  }
+
+  NumberedQueue<Verdict> editVerdicts(Account account, Position holder) {
+    return verdicts
+        .computeIfAbsent(account.slot(), _ -> new TreeMap<>())
+        .computeIfAbsent(holder, _ -> new NumberedQueue<>());
+  }
+
+  /** Hands over the verdicts of the homes from {@code first} on. */
+  Claims cutAt(Position first) {
+    if (anyPending()) {
+      throw new AssertionError(
+          "a split was logged while " + claimedKeys.size() + " claims were pending");
+    }
+    Claims upper = new Claims();
+    upper.verdicts.putAll(verdicts.tailMap(first));
+    verdicts.tailMap(first).clear();
+    return upper;
+  }
+
+  /** A copy for {@link #write}. */
+  Claims freeze() {
+    Claims copy = new Claims();
+    pending.forEach((slot, queue) -> copy.pending.put(slot, queue.copy()));
+    verdicts.forEach(
+        (slot, byHolder) -> {
+          TreeMap<Position, NumberedQueue<Verdict>> copies = new TreeMap<>();
+          byHolder.forEach((holder, queue) -> copies.put(holder, queue.copy()));
+          copy.verdicts.put(slot, copies);
+        });
+    return copy;
+  }
+
+  /** Each supplier begins an item of its kind. */
+  void write(Supplier<ByteWriter> pendingItem, Supplier<ByteWriter> verdictsItem) {
+    pending.forEach(
+        (slot, queue) -> {
+          ByteWriter out = pendingItem.get();
+          slot.write(out);
+          queue.write(out, PendingClaim::write);
+        });
+    verdicts.forEach(
+        (slot, byHolder) ->
+            byHolder.forEach(
+                (holder, queue) -> {
+                  ByteWriter out = verdictsItem.get();
+                  slot.write(out);
+                  holder.write(out);
+                  queue.write(out, Verdict::write);
+                }));
+  }
+
+  void readPending(ByteReader in) {
+    Position slot = Position.read(in);
+    NumberedQueue<PendingClaim> queue = NumberedQueue.read(in, PendingClaim::read);
+    pending.put(slot, queue);
+    queue.from(0).forEach(claim -> claimedKeys.add(claim.position()));
+  }
+
+  void readVerdicts(ByteReader in) {
+    verdicts
+        .computeIfAbsent(Position.read(in), _ -> new TreeMap<>())
+        .put(Position.read(in), NumberedQueue.read(in, Verdict::read));
+  }
+}

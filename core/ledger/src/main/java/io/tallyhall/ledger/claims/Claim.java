@@ -1,0 +1,92 @@
+package io.tallyhall.ledger.claims;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.plan.LimitSet;
+import io.tallyhall.ledger.plan.Period;
+import java.util.List;
+
+/**
+ * What home must know of a request to judge it. It has no key.
+ *
+ * @param timeMs the request's {@code decided_at}, which selects the periods
+ * @param expiresAtMs when a reservation's hold will expire; 0 for anything else
+ */
+public record Claim(Kind kind, long timeMs, long expiresAtMs, List<Line> lines) {
+  /** The order is part of the disk format. */
+  public enum Kind {
+    /** A charge or reservation: all limits pay, or none. */
+    ADMISSION,
+    /** Work with no hold: each limit pays what it can. */
+    RECORD,
+    /** The end of a hold: each limit gets back what is unused, or pays what it can of an excess. */
+    SETTLEMENT
+  }
+
+  /** One limit's part. {@code held} is what the hold that ends took from it. */
+  public record Line(int limit, Period period, long held, long asked) {
+    public Budget budget() {
+      return new Budget(limit, period.startMs());
+    }
+
+    /** What the pool must pay; negative for what it gets back. */
+    public long need() {
+      return asked - held;
+    }
+  }
+
+  public boolean isReservation() {
+    return expiresAtMs != 0;
+  }
+
+  /** Enters a granted claim in its holder's counters. Home's pools have paid for it already. */
+  public void count(Account account, Verdict verdict, long nowMs) {
+    for (int i = 0; i < lines.size(); i++) {
+      Line line = lines.get(i);
+      account.open(line.limit, line.period, timeMs, nowMs);
+      Allotment allotment = account.touch(line.limit, timeMs);
+      long paid = line.need() - verdict.overage(i);
+      long taken = Math.max(paid, 0);
+      allotment.payClaim(-taken);
+      if (isReservation()) {
+        allotment.hold(taken);
+      } else {
+        allotment.charge(taken);
+        allotment.addOverage(verdict.overage(i));
+      }
+      if (kind == Kind.SETTLEMENT) {
+        allotment.settle(line.held, line.asked);
+        allotment.payClaim(taken - paid);
+      }
+    }
+  }
+
+  public void write(ByteWriter out) {
+    out.u8(kind.ordinal()).varint(timeMs).varint(expiresAtMs);
+    out.list(
+        lines,
+        (line, to) -> {
+          line.period.write(to.varint(line.limit));
+          to.varint(line.held).varint(line.asked);
+        });
+  }
+
+  public static Claim read(ByteReader in) {
+    return new Claim(
+        in.oneOf(KINDS),
+        in.varint(),
+        in.varint(),
+        in.list(
+            from ->
+                new Line(
+                    from.upTo(LimitSet.MAX_LIMITS_EVER),
+                    Period.read(from),
+                    from.varint(),
+                    from.varint())));
+  }
+
+  private static final Kind[] KINDS = Kind.values();
+}

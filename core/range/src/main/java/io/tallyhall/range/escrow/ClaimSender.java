@@ -1,0 +1,151 @@
+package io.tallyhall.range.escrow;
+
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.PendingClaim;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.NumberedQueue;
+import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.range.leader.ProposalPipeline;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * Sends a holder's committed claims to home in order, one batch at a time, and logs the verdicts.
+ */
+final class ClaimSender {
+  private static final int BATCH_LINES = 1_024;
+  private static final long RESEND_NANOS = 40_000_000;
+
+  /** No admission or record becomes a claim beyond these, so that home's backlog stays short. */
+  private static final int MAX_PENDING = 4_096;
+
+  private static final long MAX_AGE_NANOS = 100_000_000;
+
+  /** Settlements have more room, and keep it while home is silent. */
+  private static final int MAX_PENDING_WITH_SETTLEMENTS = 4 * MAX_PENDING;
+
+  /** Hears each verdict once, in order. */
+  interface Listener {
+    void judged(long number, PendingClaim claim, Verdict verdict);
+  }
+
+  private final ProposalPipeline pipeline;
+  private final Holder holder;
+
+  /**
+   * An earlier leader made the claims before this number, and may have told callers their verdicts.
+   */
+  private final long inheritedUpTo;
+
+  /** The claims before this number have a verdict, whose copy is applied or on its way. */
+  private long answered;
+
+  private boolean inFlight;
+  private boolean sendDue;
+  private long firstSentAtNanos;
+  private long sentAtNanos;
+
+  ClaimSender(ProposalPipeline pipeline, Holder holder) {
+    this.pipeline = pipeline;
+    this.holder = holder;
+    answered = pending().first();
+    inheritedUpTo = pending().next();
+    if (hasInherited()) {
+      sendSoon();
+    }
+  }
+
+  NumberedQueue<PendingClaim> pending() {
+    Account account = holder.account();
+    return account == null ? new NumberedQueue<>() : pipeline.ledger().claims().pending(account);
+  }
+
+  /** While this is true, the range's state may lack something that was acknowledged. */
+  boolean hasInherited() {
+    return pending().first() < inheritedUpTo;
+  }
+
+  /** Whether that command may join the pending claims and the {@code proposed} ones. */
+  boolean hasRoomFor(Command.OnKey command, int proposed) {
+    int claims = pending().size() + proposed;
+    if (!(command instanceof Command.OnNewKey)) {
+      return claims < MAX_PENDING_WITH_SETTLEMENTS;
+    }
+    return claims < MAX_PENDING
+        && !(inFlight && pipeline.node().nanos() - firstSentAtNanos > MAX_AGE_NANOS);
+  }
+
+  /** At the end of this turn, so that the claims of one entry share a batch. */
+  void sendSoon() {
+    if (!inFlight && !sendDue) {
+      sendDue = true;
+      pipeline
+          .node()
+          .soon(
+              () -> {
+                sendDue = false;
+                firstSentAtNanos = pipeline.node().nanos();
+                send();
+              });
+    }
+  }
+
+  /**
+   * The copy is submitted before any caller is told. So a read or census question that arrives
+   * after an answer is behind that answer's copy in the log.
+   */
+  void receive(VerdictBatch batch, Listener listener, Runnable copied) {
+    Account account = holder.account();
+    List<PendingClaim> open = pending().from(answered);
+    long known = answered - batch.first();
+    int count = (int) Math.min(open.size(), batch.verdicts().size() - known);
+    if (account == null || known < 0 || count <= 0) {
+      return;
+    }
+    long first = answered;
+    List<Verdict> verdicts = batch.verdicts().subList((int) known, (int) known + count);
+    pipeline.submit(
+        new Command.Copy(holder.home, account.name(), first, verdicts), _ -> copied.run());
+    answered += count;
+    inFlight = false;
+    sendSoon();
+    for (int i = 0; i < count; i++) {
+      listener.judged(first + i, open.get(i), verdicts.get(i));
+    }
+  }
+
+  /** True while a batch waits for its verdicts. */
+  boolean tick() {
+    if (inFlight && pipeline.node().nanos() - sentAtNanos >= RESEND_NANOS) {
+      send();
+    }
+    return inFlight;
+  }
+
+  private void send() {
+    Account account = holder.account();
+    NumberedQueue<PendingClaim> pending = pending();
+    List<Claim> claims = new ArrayList<>();
+    int lines = 0;
+    for (Iterator<PendingClaim> next = pending.from(answered).iterator();
+        next.hasNext() && lines < BATCH_LINES; ) {
+      claims.add(next.next().claim());
+      lines += claims.getLast().lines().size();
+    }
+    inFlight = !claims.isEmpty();
+    if (account != null && inFlight) {
+      sentAtNanos = pipeline.node().nanos();
+      var batch =
+          new ClaimBatch(
+              account.name(),
+              account.holder(),
+              account.plan().version(),
+              pending.first(),
+              answered,
+              claims);
+      pipeline.node().messenger().send(holder.home, batch.encode());
+    }
+  }
+}

@@ -1,0 +1,173 @@
+package io.tallyhall.range.escrow;
+
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
+import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.range.leader.ProposalPipeline;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Decides when home gathers a budget, when it scatters it again, and when it counts it. */
+final class GatherPolicy {
+  private static final double GATHER_BELOW_MS_OF_DEMAND = 500;
+  private static final double SCATTER_FROM_MS_OF_DEMAND = 2_000;
+
+  /** A budget stays gathered this long after it was gathered, and after it was last short. */
+  private static final long STAY_NANOS = 1_000_000_000;
+
+  /** While claims come, censuses at this pace keep a budget exact and the usage proof fresh. */
+  private static final long CENSUS_EVERY_NANOS = 100_000_000;
+
+  private static final long FORGET_NANOS = 2_000_000_000;
+
+  private static final class BudgetActivity {
+    long claimedAtNanos;
+    long gatheredAtNanos;
+    long shortAtNanos;
+
+    /** A claim on it got {@code AGAIN}, and it has not become exact since. */
+    boolean mustBecomeExact;
+  }
+
+  private final ProposalPipeline pipeline;
+  private final KnownHolders holders;
+  private final Map<Budget, BudgetActivity> active = new LinkedHashMap<>();
+  private boolean claimedSinceCensus;
+  private long censusAtNanos;
+
+  GatherPolicy(ProposalPipeline pipeline, KnownHolders holders) {
+    this.pipeline = pipeline;
+    this.holders = holders;
+    censusAtNanos = pipeline.node().nanos() - CENSUS_EVERY_NANOS;
+  }
+
+  void judged(Account account, Claim claim, Verdict verdict) {
+    long now = pipeline.node().nanos();
+    for (int i = 0; i < claim.lines().size(); i++) {
+      Claim.Line line = claim.lines().get(i);
+      Budget budget = line.budget();
+      Allotment pool = account.peek(budget);
+      BudgetActivity activity = activityOf(budget);
+      activity.claimedAtNanos = now;
+      claimedSinceCensus |= pool.isGathered();
+      boolean unpaid =
+          verdict.kind() == Verdict.Kind.GRANTED
+              ? verdict.overage(i) > 0
+              : line.need() > pool.free() || !pool.period().equals(line.period());
+      if (unpaid) {
+        activity.shortAtNanos = now;
+        activity.mustBecomeExact |= verdict.kind() == Verdict.Kind.AGAIN;
+      }
+    }
+  }
+
+  /** The budgets that claims have lately named, which a census must count. */
+  List<Budget> claimed() {
+    long since = pipeline.node().nanos() - FORGET_NANOS;
+    return active.keySet().stream()
+        .filter(budget -> activityOf(budget).claimedAtNanos > since)
+        .toList();
+  }
+
+  boolean awaitsExactness() {
+    return active.values().stream().anyMatch(activity -> activity.mustBecomeExact);
+  }
+
+  boolean wantsCensus() {
+    return awaitsExactness()
+        || (claimedSinceCensus && pipeline.node().nanos() - censusAtNanos >= CENSUS_EVERY_NANOS);
+  }
+
+  boolean willWantCensus() {
+    return claimedSinceCensus;
+  }
+
+  void censusBegan() {
+    claimedSinceCensus = false;
+    censusAtNanos = pipeline.node().nanos();
+  }
+
+  void censusEnded(Account account, Exactness exactness) {
+    active.forEach(
+        (budget, activity) ->
+            activity.mustBecomeExact &=
+                account.has(budget) && !exactness.isExact(account, budget, pipeline.nowMs()));
+  }
+
+  /**
+   * The budgets that should go to their next round.
+   *
+   * @param pools what the pools named in the newest reports will have once their returns are
+   *     credited
+   */
+  List<Budget> toTurn(Account account, Map<Budget, Long> pools) {
+    long now = pipeline.node().nanos();
+    active
+        .entrySet()
+        .removeIf(
+            each ->
+                each.getValue().claimedAtNanos < now - FORGET_NANOS
+                    && !isGatheredNow(account, each.getKey()));
+    Set<Budget> candidates = new LinkedHashSet<>(pools.keySet());
+    candidates.addAll(active.keySet());
+    candidates.addAll(account.budgetsBeingCut());
+    List<Budget> turning = new ArrayList<>();
+    for (Budget budget : candidates) {
+      Allotment pool = account.peek(budget);
+      long free = pools.getOrDefault(budget, pool.free());
+      if (account.has(budget)
+          && (pool.isGathered()
+              ? shouldScatter(budget, pool, free)
+              : shouldGather(budget, pool, free))) {
+        activityOf(budget).gatheredAtNanos = now;
+        activityOf(budget).claimedAtNanos = now;
+        activityOf(budget).mustBecomeExact &= !pool.isGathered();
+        turning.add(budget);
+      }
+    }
+    return turning;
+  }
+
+  private boolean shouldGather(Budget budget, Allotment pool, long free) {
+    BudgetActivity activity = active.get(budget);
+    return pool.pool().owed() > 0
+        || (activity != null && activity.mustBecomeExact)
+        || (pool.period().contains(pipeline.nowMs())
+            && free < holders.demandPerMs(budget) * GATHER_BELOW_MS_OF_DEMAND);
+  }
+
+  private boolean shouldScatter(Budget budget, Allotment pool, long free) {
+    long calmSince = pipeline.node().nanos() - STAY_NANOS;
+    BudgetActivity activity = activityOf(budget);
+    if (pool.pool().owed() > 0 || activity.shortAtNanos > calmSince) {
+      return false;
+    }
+    return pool.period().endMs() <= pipeline.nowMs()
+        || (activity.gatheredAtNanos <= calmSince
+            && free > holders.demandPerMs(budget) * SCATTER_FROM_MS_OF_DEMAND);
+  }
+
+  private boolean isGatheredNow(Account account, Budget budget) {
+    Allotment pool = account.peek(budget);
+    return pool.isGathered() && pool.period().endMs() > pipeline.nowMs();
+  }
+
+  /** A new leader counts a budget as just gathered, since it has yet to learn the demand. */
+  private BudgetActivity activityOf(Budget budget) {
+    BudgetActivity activity = active.get(budget);
+    if (activity == null) {
+      activity = new BudgetActivity();
+      activity.gatheredAtNanos = pipeline.node().nanos();
+      activity.claimedAtNanos = activity.gatheredAtNanos - FORGET_NANOS;
+      activity.shortAtNanos = activity.claimedAtNanos;
+      active.put(budget, activity);
+    }
+    return activity;
+  }
+}

@@ -1,0 +1,22 @@
+package io.tallyhall.range.escrow;
+
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.claims.Verdict;
+import java.util.List;
+
+/** From home to a holder: the verdicts on its claims from number {@code first} on. */
+record VerdictBatch(String workspace, long first, List<Verdict> verdicts, Proof usage)
+    implements EscrowMessage {
+  @Override
+  public byte[] encode() {
+    ByteWriter out = EscrowMessage.start(Type.VERDICTS, workspace);
+    usage.write(out.varint(first).list(verdicts, Verdict::write));
+    return out.toArray();
+  }
+
+  static VerdictBatch readBody(ByteReader in) {
+    return new VerdictBatch(in.string(), in.varint(), in.list(Verdict::read), Proof.read(in));
+  }
+}
