@@ -5,6 +5,7 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
@@ -38,6 +39,8 @@ public final class Rehearsal {
   private static final int MAX_STEPS = 5_000;
   private static final long TIMEOUT_MS = 2_000;
   private static final long SHORT_TTL_MS = 200;
+  private static final long SIZE = 1L << 50;
+  private static final long SCARCE_LEFT = 1_500_000;
   private static final String METER = "tokens";
   private static final String HOT = "hot";
   private static final String SCARCE = "scarce";
@@ -75,12 +78,14 @@ public final class Rehearsal {
       cluster.step(STEP_MILLIS);
     }
     for (String workspace : new LinkedHashSet<>(WORKSPACES)) {
-      long size = workspace.equals(SCARCE) ? 400_000 : 1L << 50;
+
       send(
           new Request.PutLimit(
-              workspace, METER, LimitSpec.of(METER, PeriodKind.MONTH), size, null, 1));
+              workspace, METER, LimitSpec.of(METER, PeriodKind.MONTH), SIZE, null, 1));
     }
     scene();
+    // Held budget makes each request a claim. Used budget would let the holders deny alone.
+    send(Decide.reserve(SCARCE, "most", Amounts.of(METER, SIZE - SCARCE_LEFT), Rules.MAX_TTL_MS));
     scene();
     admin(new AdminRequest.Split(SCARCE, 8, null, 0));
     AdminReply split = admin(new AdminRequest.Split(HOT, 16, null, STALL_MS));
@@ -92,6 +97,7 @@ public final class Rehearsal {
     if (split instanceof AdminReply.Ranges(List<AdminReply.RangeInfo> ranges, _)) {
       moveLeader(ranges.getLast());
     }
+    send(Decide.commit(SCARCE, "most", Amounts.NONE));
     send(new Request.Grant(SCARCE, METER, "grant", 20_000));
     admin(new AdminRequest.ListNodes());
     admin(new AdminRequest.ReadStatus());
