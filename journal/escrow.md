@@ -6,6 +6,8 @@ One limit takes 80,000 requests a second and must stay exact. A key has to meet 
 requests are spread by key hash, and any of 32 ranges may be asked to spend the same budget. Asking
 one owner for each request would put that owner back on every path.
 
+Escrow still serves plentiful budget. The two-census proof that this page chose for the end of a budget has given way to [claims](claims.md).
+
 ## Options
 
 | Method | What it gives | Why it is not enough alone |
