@@ -34,6 +34,8 @@ One silent range blocked all denials. Most early denials would have fitted at ev
 - **Exactness ends 500 ms after an expiry,** not 400: it is the grace that one range already gives its own holds, and the simulation's clocks pass with it.
 - **A claim in a period that home has differently gets `AGAIN`,** even a commit. The first version paid it from the nearest period, and a
   test of version 1 data under other zone rules found the usage on the wrong day.
+- **An overdue reservation holds a census back even before it is copied.** Home had paid for one whose verdict was lost until long after its expiry,
+  and a cut stopped above it. The simulation found that once in 10,000 seeds.
 - **A new home asks all its holders at once.** It used to find them one by one from the gaps in the tiling. When a split moved home's
   leadership, that second took 373 ms (`long-holds.json --scale 0.15`, three nodes, a busy machine); afterwards 31 ms. One run each.
 

@@ -330,6 +330,18 @@ class ClaimsTest {
   }
 
   @Test
+  void aCutDoesNotStopAtAReservationThatExpiredBeforeItsVerdictArrived() {
+    gatherWithLeft(100);
+    rig.delivers = message -> !isVerdicts(message);
+    rig.reserve(rig.keyIn(2), 100, 50);
+    rig.pass(1_000);
+    assertThat(rig.put("tokens", 10).status()).isEqualTo(Status.UNKNOWN);
+
+    heal();
+    assertThat(rig.usage().limit()).isEqualTo(900);
+  }
+
+  @Test
   void aRequestThatCannotFitGathersNothing() {
     assertThat(rig.charge(rig.keyIn(2), 1_001).status()).isEqualTo(Status.DENIED);
     assertThat(rig.charge(rig.keyIn(0), 1_001).status()).isEqualTo(Status.DENIED);
@@ -392,6 +404,10 @@ class ClaimsTest {
   /** The second byte of a message is its type. */
   private static boolean isClaims(Rig.SentMessage message) {
     return message.message()[1] == 2;
+  }
+
+  private static boolean isVerdicts(Rig.SentMessage message) {
+    return message.message()[1] == 3;
   }
 
   private static Decide charge(String key, long amount) {

@@ -67,6 +67,17 @@ final class ClaimSender {
     return pending().first() < inheritedUpTo;
   }
 
+  /** Of the pending reservations, which home may have paid for already. */
+  long soonestExpiryMs() {
+    long soonest = Long.MAX_VALUE;
+    for (PendingClaim pending : pending().from(0)) {
+      if (pending.claim().isReservation()) {
+        soonest = Math.min(soonest, pending.claim().expiresAtMs());
+      }
+    }
+    return soonest;
+  }
+
   /** Whether that command may join the pending claims and the {@code proposed} ones. */
   boolean hasRoomFor(Command.OnKey command, int proposed) {
     int claims = pending().size() + proposed;

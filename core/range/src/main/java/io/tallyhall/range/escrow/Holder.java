@@ -240,10 +240,11 @@ public final class Holder {
                 .toList();
     requests.retryParked(false);
     expectingNotice = false;
-    // A census must not count overdue holds or miss a verdict that a caller was told. Home asks
-    // again.
+    // A census must not count overdue holds, copied or not, or miss a verdict that a caller was
+    // told. Home asks again.
     if (notice.census() != EscrowMessage.NO_CENSUS
         && !pipeline.hasOverdueHolds(home)
+        && sender.soonestExpiryMs() > pipeline.ledger().timeMs() - Holds.GRACE_MS
         && !sender.hasInherited()) {
       report(notice.census(), budgets);
     }
@@ -277,13 +278,10 @@ public final class Holder {
     asked.forEach(budget -> wants.putIfAbsent(budget, 0L));
     Map<Budget, Long> claims = new HashMap<>();
     boolean gathered = asked.stream().anyMatch(budget -> account.peek(budget).isGathered());
-    long noExpiryBeforeMs = gathered ? noHoldExpiresBeforeMs() : 0;
+    long noExpiryBeforeMs =
+        gathered ? Math.min(noHoldExpiresBeforeMs(), sender.soonestExpiryMs()) : 0;
     for (PendingClaim pending : sender.pending().from(0)) {
-      Claim claim = pending.claim();
-      claim.lines().forEach(line -> claims.merge(line.budget(), 1L, Long::sum));
-      if (claim.isReservation()) {
-        noExpiryBeforeMs = Math.min(noExpiryBeforeMs, claim.expiresAtMs());
-      }
+      pending.claim().lines().forEach(line -> claims.merge(line.budget(), 1L, Long::sum));
     }
     List<EscrowMessage.BudgetStatus> statuses = new ArrayList<>();
     wants.forEach(
