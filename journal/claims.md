@@ -19,7 +19,19 @@ One silent range blocked all denials. Most early denials would have fitted at ev
 
 ## Measurements
 
-@@
+One 32-core EPYC VM for 8 nodes and the generator, `--nodes 8 --rehearse 10`, one run of each, the two policies in turn. Both builds predate the
+flow control and the faster tables of this release. No run had a violation or a wrong denial.
+
+| Workload | Policy | Median, ms | Worst second's p99, ms | `busy` | Undecided | CPU a decision, µs |
+|---|---|--:|--:|--:|--:|--:|
+| `last-drop.json --duration 30` | Two censuses | 29 | 5,997 | 1,167,670 | 0 | 157 |
+| | Claims | 10 | 74 | 0 | 0 | 159 |
+| ...confined to 16 cores | Two censuses | 6,914 | over 15,000 | 7,597,024 | 271,199 | 173 |
+| | Claims | 43 | 2,007 | 396,016 | 0 | 109 |
+| `long-holds.json --duration 56` | Two censuses | 17 | 442 | 2,863 | 0 | 225 |
+| | Claims | 9.3 | 406 | 716 | 0 | 229 |
+
+Claims win, but miss the goals of 40 ms on 32 cores and 250 ms on 16. Seconds with plenty of budget already took 20 to 40 ms and 76 to 311 ms there.
 
 ## What building it changed
 
