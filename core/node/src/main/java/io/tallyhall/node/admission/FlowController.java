@@ -12,6 +12,11 @@ import org.jspecify.annotations.Nullable;
 public final class FlowController {
   private static final double FRAMES_PER_SECOND = 25_000;
 
+  /**
+   * Above this rate a thread asks for the least pace, since its node takes turns on a beat anyway.
+   */
+  private static final double BUSY_REQUESTS_PER_SECOND = 30_000;
+
   /** Callers' timers tick in milliseconds. */
   private static final int PACE_STEP_MICROS = 1_000;
 
@@ -28,6 +33,7 @@ public final class FlowController {
 
   private long interval;
   private int frames;
+  private int requests;
   private int activeConnections;
 
   FlowController(LongToIntFunction roomForTimeout) {
@@ -45,7 +51,9 @@ public final class FlowController {
    */
   void adapt(long elapsedNanos, double fullness, boolean refusedAny) {
     double excess = Math.min(2, frames * 1e9 / elapsedNanos / FRAMES_PER_SECOND);
-    paceMicros = Math.clamp(paceMicros * excess, PACE_STEP_MICROS / 2.0, MOST_PACE_MICROS);
+    boolean busy = requests * 1e9 / elapsedNanos > BUSY_REQUESTS_PER_SECOND;
+    paceMicros =
+        Math.clamp(paceMicros * excess, PACE_STEP_MICROS * (busy ? 1 : 0.5), MOST_PACE_MICROS);
     announcedPaceMicros = ((int) (paceMicros / PACE_STEP_MICROS)) * PACE_STEP_MICROS;
 
     double equalShare = FULLEST / Math.max(1, activeConnections);
@@ -54,6 +62,7 @@ public final class FlowController {
 
     interval++;
     frames = 0;
+    requests = 0;
     activeConnections = 0;
   }
 
@@ -74,6 +83,7 @@ public final class FlowController {
     }
 
     public void requestRead(long timeoutMs) {
+      requests++;
       usualTimeoutMs =
           Double.isNaN(usualTimeoutMs)
               ? timeoutMs

@@ -90,6 +90,17 @@ class ConcurrencyLimiterTest {
   }
 
   @Test
+  void oneBusyCallerGetsTheLeastPace() {
+    FlowController.Connection caller = open(1).getFirst();
+    for (int requests : new int[] {4_000, 400}) {
+      caller.frameRead();
+      IntStream.range(0, requests).forEach(_ -> caller.requestRead(100));
+      nextInterval();
+      assertThat(caller.update().paceMicros()).isEqualTo(requests == 4_000 ? 1_000 : 0);
+    }
+  }
+
+  @Test
   void aRefusalCutsEveryWindowToAnEqualShareAndCalmLetsThemGrowBack() {
     List<FlowController.Connection> callers = open(50);
     FlowController.Connection first = callers.getFirst();
