@@ -1,11 +1,11 @@
 package io.tallyhall.routing;
 
+import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.fairness.FairQueue;
 import io.tallyhall.api.fairness.FairShares;
 import io.tallyhall.routing.Attempt.State;
-import io.tallyhall.wire.FlowControl;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;

@@ -1,6 +1,7 @@
 package io.tallyhall.wire;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;

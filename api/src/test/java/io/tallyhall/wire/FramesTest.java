@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.LimitUsage;

@@ -108,7 +108,9 @@ public final class Server {
           "When the node certificate ends",
           credentials.expiry()::getEpochSecond);
     }
-    DecisionThread thread = new DecisionThread(clock, new Linger(settings.turnMicros()));
+    DecisionThread thread =
+        new DecisionThread(
+            clock, new Linger(settings.turnMicros(), Runtime.getRuntime().availableProcessors()));
     clientSockets = Sockets.onThreads("io", settings.ioThreads());
     // Not on the I/O threads, so that replication never waits behind clients.
     peerSockets = clientSockets.servedBy(thread.sockets());

@@ -16,9 +16,9 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Request;
 import io.tallyhall.routing.Router;
-import io.tallyhall.wire.FlowControl;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import io.tallyhall.wire.Hello;
@@ -57,6 +57,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   private final FrameWriter requests = new FrameWriter();
   private final PacedFlush pacedFlush;
   private @Nullable Channel channel;
+
   private boolean greeted;
   private boolean ended;
 
@@ -136,6 +137,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     }
     byte[] body = ByteBufUtil.getBytes(frame);
     if (greeted) {
+
       Frames.readAnswers(body, 0, body.length, this);
       return;
     }

@@ -1,7 +1,9 @@
 package io.tallyhall.client;
 
 import io.netty.channel.EventLoop;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a connection's flush after the loop's current work, and no sooner than a set gap after the
@@ -14,6 +16,7 @@ public final class PacedFlush {
   private long gapNanos;
   private long lastNanos;
   private boolean due;
+  private @Nullable Future<?> timer;
 
   public PacedFlush(EventLoop loop, Runnable flush) {
     this.loop = loop;
@@ -33,13 +36,22 @@ public final class PacedFlush {
     due = true;
     long waitNanos = gapNanos == 0 ? 0 : lastNanos + gapNanos - loop.ticker().nanoTime();
     if (waitNanos > 0 && !loop.isShuttingDown()) {
-      var unused = loop.schedule(run, waitNanos, TimeUnit.NANOSECONDS);
+      timer = loop.schedule(run, waitNanos, TimeUnit.NANOSECONDS);
     } else {
       loop.execute(run);
     }
   }
 
+  /** Waiting would gather nothing more. */
+  public void hurry() {
+    if (timer != null && timer.cancel(false)) {
+      timer = null;
+      loop.execute(run);
+    }
+  }
+
   private void run() {
+    timer = null;
     due = false;
     if (gapNanos > 0) {
       lastNanos = loop.ticker().nanoTime();

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
@@ -23,7 +24,6 @@ import io.tallyhall.server.runtime.NodeLink;
 import io.tallyhall.server.security.Access;
 import io.tallyhall.server.security.StoredToken;
 import io.tallyhall.server.security.Tokens;
-import io.tallyhall.wire.FlowControl;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import io.tallyhall.wire.Hello;
@@ -68,6 +68,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   private @Nullable String tokenHash;
   private Access access = NO_ROOM;
   private int silentSeconds;
+  private int unanswered;
 
   private BinaryConnection(Channel channel, NodeLink node, Tokens tokens, boolean admitted) {
     this.channel = channel;
@@ -120,6 +121,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public boolean answersUnread(long id, long timeoutMs, ByteReader request) {
     flow.requestRead(timeoutMs);
+    unanswered++;
     if (!node.isCrowded(timeoutMs) || !(access instanceof Access.Granted)) {
       return false;
     }
@@ -192,14 +194,17 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     if (answers.size() > MAX_GATHERED_BYTES) {
       flush();
     }
+    if (--unanswered == 0) {
+      pacedFlush.hurry();
+    }
   }
 
-  /** The answers to one frame are mostly ready together, so half the pace seldom delays them. */
+  /** Answers leave at the same pace as requests, or as soon as none is owed. */
   private void updateFlow() {
     FlowControl update = flow.update();
     if (update != null) {
       answers.flowControl(update);
-      pacedFlush.setGapMicros(update.paceMicros() / 2);
+      pacedFlush.setGapMicros(update.paceMicros());
     }
   }
 

@@ -16,16 +16,23 @@ public final class Linger {
 
   private static final long MAX_GAP_FOR_RATE_NANOS = 600_000;
   private static final long MIN_GAP_NANOS = 200_000;
+
+  /** With few cores, the turns' packets and syncs take the cores that would decide. */
+  private static final int FEW_CORES = 4;
+
+  private static final long MIN_GAP_ON_FEW_CORES_NANOS = 1_200_000;
   private static final long MAX_GAP_NANOS = 1_500_000;
   private static final long WINDOW_NANOS = 20_000_000;
 
   private final int turnMicros;
+  private final long minGapNanos;
   private long gapNanos;
   private int underWay;
   private long overlapping;
   private long windowStartNanos;
 
-  public Linger(int turnMicros) {
+  public Linger(int turnMicros, int cores) {
+    this.minGapNanos = cores <= FEW_CORES ? MIN_GAP_ON_FEW_CORES_NANOS : MIN_GAP_NANOS;
     this.turnMicros = turnMicros;
   }
 
@@ -54,9 +61,9 @@ public final class Linger {
     return startNanos + gapNanos;
   }
 
-  private static long gapFor(int peers, double requestsPerSecond) {
+  private long gapFor(int peers, double requestsPerSecond) {
     long forRate =
         Math.min(MAX_GAP_FOR_RATE_NANOS, (long) (requestsPerSecond * NANOS_PER_REQUEST_A_SECOND));
-    return Math.clamp(Math.max(forRate, peers * NANOS_PER_PEER), MIN_GAP_NANOS, MAX_GAP_NANOS);
+    return Math.clamp(Math.max(forRate, peers * NANOS_PER_PEER), minGapNanos, MAX_GAP_NANOS);
   }
 }

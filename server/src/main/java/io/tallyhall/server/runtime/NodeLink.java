@@ -11,6 +11,7 @@ import io.tallyhall.node.admission.FlowController;
 import io.tallyhall.node.admission.RefusalSampler;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.range.leader.RangeCall;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -56,7 +57,11 @@ public final class NodeLink implements LocalNode {
     this.node = node;
     this.ioThread = ioThread;
     this.clock = clock;
-    this.limiter = new ConcurrencyLimiter(clock.nanos(), ConcurrencyLimiter.MOST_ROOM);
+    this.limiter =
+        new ConcurrencyLimiter(
+            clock.nanos(),
+            ConcurrencyLimiter.MOST_ROOM,
+            ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
     this.observer = observer;
   }
 

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class DecisionThreadTest {
-  private final DecisionThread thread = new DecisionThread(new SystemClock(), new Linger(200));
+  private final DecisionThread thread = new DecisionThread(new SystemClock(), new Linger(200, 8));
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
 
   @Test

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class LingerTest {
   private static final long STEP_NANOS = 1_000_000;
 
-  private Linger linger = new Linger(Linger.AUTOMATIC);
+  private Linger linger = new Linger(Linger.AUTOMATIC, 8);
   private long now;
 
   @Test
@@ -33,8 +33,14 @@ class LingerTest {
   }
 
   @Test
+  void aSmallMachineTakesLongerTurns() {
+    linger = new Linger(Linger.AUTOMATIC, 4);
+    assertThat(gapAt(20, 2)).isEqualTo(1_200_000);
+  }
+
+  @Test
   void aGivenGapIsKept() {
-    linger = new Linger(3_000);
+    linger = new Linger(3_000, 8);
     assertThat(gapAt(20, 2)).isEqualTo(3_000_000);
   }
 

@@ -287,8 +287,8 @@ public final class Run {
     }
     int wanted =
         Math.max(workload.groups().size(), (int) Math.ceil(peakRate() / REQUESTS_PER_S_PER_LANE));
-    return Math.min(
-        wanted, Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, Generator.MAX_LANES));
+    int cores = Runtime.getRuntime().availableProcessors();
+    return Math.min(wanted, Math.clamp(Math.ceilDiv(cores, 3), 1, Generator.MAX_LANES));
   }
 
   private long setUpMs(Group group) {

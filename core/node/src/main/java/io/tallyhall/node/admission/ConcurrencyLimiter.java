@@ -5,6 +5,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.fairness.FairShares;
 import io.tallyhall.range.leader.RetrySchedule;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds the unanswered attempts to as many as the node has shown that it can answer before their
@@ -37,12 +38,14 @@ public final class ConcurrencyLimiter {
   private static final int LIST_WEIGHT = 8;
 
   private final int mostRoom;
+  private final LongSupplier cpuNanos;
   private final FairShares shares = new FairShares(COUNTER_BITS);
   private final RetrySchedule retrySchedule = new RetrySchedule();
   private final FlowController flow = new FlowController(this::room);
   private double peakAnswersPerMs = LEAST_ANSWERS_PER_MS;
 
   private long intervalStartNanos;
+  private long intervalStartCpuNanos;
   private int served;
   private long attemptsMet;
   private long roomMet;
@@ -50,8 +53,10 @@ public final class ConcurrencyLimiter {
 
   /**
    * @param mostRoom {@link #MOST_ROOM}, except in simulation
+   * @param cpuNanos the CPU time of the calling thread
    */
-  public ConcurrencyLimiter(long nowNanos, int mostRoom) {
+  public ConcurrencyLimiter(long nowNanos, int mostRoom, LongSupplier cpuNanos) {
+    this.cpuNanos = cpuNanos;
     this.intervalStartNanos = nowNanos;
     this.mostRoom = mostRoom;
     retrySchedule.setSpareRate(SPARE_RATE);
@@ -86,7 +91,10 @@ public final class ConcurrencyLimiter {
     if (elapsed >= INTERVAL_NANOS) {
       double faded = peakAnswersPerMs * PEAK_MEMORY_NANOS / (PEAK_MEMORY_NANOS + elapsed);
       peakAnswersPerMs = Math.max(LEAST_ANSWERS_PER_MS, Math.max(faded, served * 1e6 / elapsed));
-      flow.adapt(elapsed, (double) attemptsMet / Math.max(1, roomMet), refusedAny);
+      long cpu = cpuNanos.getAsLong();
+      double busyShare = Math.min(1, (double) (cpu - intervalStartCpuNanos) / elapsed);
+      intervalStartCpuNanos = cpu;
+      flow.adapt(elapsed, busyShare, (double) attemptsMet / Math.max(1, roomMet), refusedAny);
       intervalStartNanos = nowNanos;
       served = 0;
       attemptsMet = 0;

@@ -1,6 +1,6 @@
 package io.tallyhall.node.admission;
 
-import io.tallyhall.wire.FlowControl;
+import io.tallyhall.api.FlowControl;
 import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -17,10 +17,13 @@ public final class FlowController {
    */
   private static final double BUSY_REQUESTS_PER_SECOND = 30_000;
 
+  /** A thread that is busier than this takes fewer frames, in proportion. */
+  private static final double EASY_BUSY_SHARE = 0.3;
+
   /** Callers' timers tick in milliseconds. */
   private static final int PACE_STEP_MICROS = 1_000;
 
-  private static final int MOST_PACE_MICROS = 8_000;
+  private static final int MOST_PACE_MICROS = 16_000;
   private static final double FULLEST = 0.5;
   private static final int LEAST_WINDOW = 8;
 
@@ -47,10 +50,12 @@ public final class FlowController {
   /**
    * Ends an interval.
    *
+   * @param busyShare how much of the interval the thread ran
    * @param fullness how much of its room the average attempt found taken
    */
-  void adapt(long elapsedNanos, double fullness, boolean refusedAny) {
-    double excess = Math.min(2, frames * 1e9 / elapsedNanos / FRAMES_PER_SECOND);
+  void adapt(long elapsedNanos, double busyShare, double fullness, boolean refusedAny) {
+    double affordable = FRAMES_PER_SECOND / Math.max(1, busyShare / EASY_BUSY_SHARE);
+    double excess = Math.min(2, frames * 1e9 / elapsedNanos / affordable);
     boolean busy = requests * 1e9 / elapsedNanos > BUSY_REQUESTS_PER_SECOND;
     paceMicros =
         Math.clamp(paceMicros * excess, PACE_STEP_MICROS * (busy ? 1 : 0.5), MOST_PACE_MICROS);

@@ -3,9 +3,9 @@ package io.tallyhall.node.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.wire.FlowControl;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,8 +17,9 @@ class ConcurrencyLimiterTest {
   private static final long INTERVAL_NANOS = 40_000_000;
   private static final Answer ALLOWED = new Answer.Allowed(1, null, false);
 
+  private long cpuNanos;
   private final ConcurrencyLimiter limiter =
-      new ConcurrencyLimiter(0, ConcurrencyLimiter.MOST_ROOM);
+      new ConcurrencyLimiter(0, ConcurrencyLimiter.MOST_ROOM, () -> cpuNanos);
   private long now;
 
   @Test
@@ -97,6 +98,17 @@ class ConcurrencyLimiterTest {
       IntStream.range(0, requests).forEach(_ -> caller.requestRead(100));
       nextInterval();
       assertThat(caller.update().paceMicros()).isEqualTo(requests == 4_000 ? 1_000 : 0);
+    }
+  }
+
+  @Test
+  void aBusyThreadSetsAPaceForFramesThatAnIdleOneWouldTake() {
+    FlowController.Connection caller = open(1).getFirst();
+    for (long busyNanos : new long[] {0, INTERVAL_NANOS * 9 / 10}) {
+      IntStream.range(0, 800).forEach(_ -> caller.frameRead());
+      cpuNanos += busyNanos;
+      nextInterval();
+      assertThat(caller.update()).isEqualTo(new FlowControl(1_500, busyNanos == 0 ? 0 : 1_000));
     }
   }
 

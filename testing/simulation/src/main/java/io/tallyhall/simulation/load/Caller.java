@@ -3,6 +3,7 @@ package io.tallyhall.simulation.load;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
@@ -19,7 +20,6 @@ import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.SimulatedProcess;
 import io.tallyhall.simulation.world.World;
-import io.tallyhall.wire.FlowControl;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import java.util.HashMap;

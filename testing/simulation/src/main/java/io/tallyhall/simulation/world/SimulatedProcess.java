@@ -57,7 +57,8 @@ public final class SimulatedProcess implements Workers, Clock {
     this.nanosOrigin = random.between(0, 1L << 50);
     // A few hundred requests must fill the limiter, and the callers' windows.
     this.limiter =
-        new ConcurrencyLimiter(nanos(), random.pickInt(2, 8, ConcurrencyLimiter.MOST_ROOM));
+        new ConcurrencyLimiter(
+            nanos(), random.pickInt(2, 8, ConcurrencyLimiter.MOST_ROOM), () -> 0);
   }
 
   void open(Network network, Tuning tuning) {

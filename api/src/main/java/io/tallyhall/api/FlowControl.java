@@ -1,4 +1,4 @@
-package io.tallyhall.wire;
+package io.tallyhall.api;
 
 /**
  * What a node asks of one connection, from version 2 on. It holds until the next one.
