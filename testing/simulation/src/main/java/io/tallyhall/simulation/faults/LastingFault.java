@@ -54,7 +54,9 @@ public final class LastingFault {
 
   /** Empty if the cluster is not sound, or does not suit the fault. */
   Optional<Demand> begin(Fault fault) {
-    if (running.size() < cluster.replicas() || !isSound()) {
+    // Callers may know only the founders, so those must not all be among the dead.
+    int founders = cluster.machines().getFirst().settings().founders();
+    if (Math.min(founders, running.size()) < cluster.replicas() || !isSound()) {
       return Optional.empty();
     }
     return switch (fault) {
