@@ -45,7 +45,7 @@ final class MemberServices {
   /** A node that stays slow for this long gives away its replicas too. */
   private static final long SLOW_EVICTION_MILLIS = 60_000;
 
-  private static final double SLOWEST_COPY_PACE = 0.125;
+  private static final double SLOWEST_COPY_PACE = 1 / 3.0;
 
   private final BaseServices base;
   private final ReplicaHost host;
@@ -288,7 +288,7 @@ final class MemberServices {
   }
 
   private void checkSlowness() {
-    if (slowNodeDetector.tick(meter.actual().applied())) {
+    if (slowNodeDetector.tick(meter.actual())) {
       meter.setSlow(slowNodeDetector.slow());
       heartbeats.sendAll();
       reporter.reportSooner();

@@ -75,6 +75,36 @@ class PlacementTest {
   }
 
   @Test
+  void aRangeThatOverloadsItsLeaderIsNotPassedOnToTheNext() {
+    TestCluster cluster = TestCluster.ready(6);
+    cluster.admin(
+        cluster.node("n1"), new AdminRequest.Split("hot", 1, true, 0), AdminReply.Ranges.class);
+    cluster.demand.setSkewed(2_000, 20_000);
+    cluster.demand.set("hot", 130_000, 0);
+    cluster.run(15_000);
+    TestNode leader = cluster.leaderOf(Position.home("hot")).orElseThrow();
+
+    leader.ranges.overloaded = true;
+    cluster.run(2_000);
+    leader.turnDelayNanos = 40_000_000;
+    for (int second = 0; second < 15; second++) {
+      cluster.run(1_000);
+      assertThat(cluster.leaderOf(Position.home("hot"))).contains(leader);
+    }
+  }
+
+  @Test
+  void aNodeThatIsBusierAtTheSameRateShedsLoad() {
+    TestCluster cluster = TestCluster.ready(3);
+    cluster.demand.setSkewed(2_000, 60_000);
+    cluster.run(20_000);
+    TestNode node = cluster.node("n2");
+
+    node.ranges.overloaded = true;
+    cluster.await("it leads less", 3_000, () -> node.ranges.ledRate() < 16_000);
+  }
+
+  @Test
   void aLullMovesNothing() {
     TestCluster cluster = TestCluster.ready(6);
     cluster.demand.setSkewed(2_000, 60_000);

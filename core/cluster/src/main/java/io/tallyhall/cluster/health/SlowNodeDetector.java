@@ -2,6 +2,7 @@ package io.tallyhall.cluster.health;
 
 import io.tallyhall.cluster.health.LatencyProbes.NodeLatency;
 import io.tallyhall.cluster.health.LatencyProbes.Sample;
+import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.ResourceMeter;
 import io.tallyhall.cluster.load.SlowResource;
@@ -34,6 +35,7 @@ public final class SlowNodeDetector {
 
   private static final int PEERS_PROBED = 4;
   private static final double TIMES_THE_PEERS = 3;
+  private static final double TIMES_THE_MEAN_LOAD = 1.5;
 
   /** A smaller difference is not worth a handover. */
   private static final double MARGIN_MILLIS = 15;
@@ -92,14 +94,15 @@ public final class SlowNodeDetector {
   }
 
   /** Call four times a second. Returns whether {@link #slow} has changed. */
-  public boolean tick(double appliedRate) {
+  public boolean tick(Load own) {
     SlowResource before = slow;
-    boolean needed = appliedRate >= LEAST_RATE || slow != null;
+    boolean needed = own.applied() >= LEAST_RATE || slow != null;
     List<Long> peers = needed || probes.isWantedByAPeer() ? peersToProbe() : List.of();
     measure(peers.size() >= 2);
     Sample figure = reachedIn(SLOW_INTERVALS);
     probes.aimAt(peers, needed);
-    lagging = needed && figure != null && lagsPeers(figure) ? lagging + 1 : 0;
+    lagging =
+        needed && figure != null && !isFullOfItsOwnLoad(own) && lagsPeers(figure) ? lagging + 1 : 0;
     if (figure != null && lagging >= CONFIRMATIONS) {
       lagged(figure);
     } else if (slow != null && timers.nowMillis() - laggedMillis >= probationMillis) {
@@ -142,6 +145,13 @@ public final class SlowNodeDetector {
             .sorted(Comparator.comparingDouble(Sample::millis))
             .toList()
             .get(INTERVALS - intervals);
+  }
+
+  /**
+   * A follower that took over would be as full, and cold too. Splitting and balancing cure that.
+   */
+  private boolean isFullOfItsOwnLoad(Load own) {
+    return own.strain() > 0 && own.led() > TIMES_THE_MEAN_LOAD * peerLoads.meanLed(own);
   }
 
   /** By the upper median, so that only a minority of nodes can be slow. */

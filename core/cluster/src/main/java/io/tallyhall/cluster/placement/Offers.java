@@ -53,7 +53,8 @@ public final class Offers {
       if (taker.slow() != null && (lead || giver.slow() == null)) {
         return 0;
       }
-      double weight = rate + Load.IDLE_WEIGHT;
+      // The range takes the strain with it, or one that fills a node would go from node to node.
+      double weight = rate * (1 + giver.strain()) + Load.IDLE_WEIGHT;
       double gap =
           lead
               ? giver.ledWeight() - taker.ledWeight()
