@@ -84,13 +84,20 @@ class PlacementTest {
     cluster.run(15_000);
     TestNode leader = cluster.leaderOf(Position.home("hot")).orElseThrow();
 
-    leader.ranges.overloaded = true;
-    cluster.run(2_000);
+    leader.syncDelayNanos = 60_000_000;
     leader.turnDelayNanos = 40_000_000;
+    cluster.run(3_000);
+    leader.ranges.overloaded = true;
     for (int second = 0; second < 15; second++) {
       cluster.run(1_000);
       assertThat(cluster.leaderOf(Position.home("hot"))).contains(leader);
     }
+
+    leader.ranges.overloaded = false;
+    leader.syncDelayNanos = leader.turnDelayNanos = 0;
+    cluster.run(3_000);
+    leader.sendDelayNanos = 100_000_000;
+    cluster.await("a slow network still moves it", 3_000, () -> leader.ranges.ledRate() == 0);
   }
 
   @Test

@@ -42,6 +42,9 @@ public final class SlowNodeDetector {
 
   private static final double RECOVERY_MARGIN_MILLIS = 8;
 
+  /** Round trips up to this long are usual on a machine that is nearly full. */
+  private static final double HEAVY_NODE_MILLIS = 80;
+
   private static final int CONFIRMATIONS = 2;
 
   /** With fewer requests a second a node does not probe, so that an idle cluster stays quiet. */
@@ -102,7 +105,9 @@ public final class SlowNodeDetector {
     Sample figure = reachedIn(SLOW_INTERVALS);
     probes.aimAt(peers, needed);
     lagging =
-        needed && figure != null && !isFullOfItsOwnLoad(own) && lagsPeers(figure) ? lagging + 1 : 0;
+        needed && figure != null && !isDueToItsLoad(figure, own) && lagsPeers(figure)
+            ? lagging + 1
+            : 0;
     if (figure != null && lagging >= CONFIRMATIONS) {
       lagged(figure);
     } else if (slow != null && timers.nowMillis() - laggedMillis >= probationMillis) {
@@ -148,10 +153,22 @@ public final class SlowNodeDetector {
   }
 
   /**
-   * A follower that took over would be as full, and cold too. Splitting and balancing cure that.
+   * On a node with far more load than the others, waits for a core or for the disk come from that
+   * load, and so do round trips once it is short of time. A successor would be as slow, and cold
+   * too.
    */
-  private boolean isFullOfItsOwnLoad(Load own) {
-    return own.strain() > 0 && own.led() > TIMES_THE_MEAN_LOAD * peerLoads.meanLed(own);
+  private boolean isDueToItsLoad(Sample figure, Load own) {
+    boolean heavy =
+        own.led() > TIMES_THE_MEAN_LOAD * peerLoads.meanLed(own)
+            || own.applied() > TIMES_THE_MEAN_LOAD * meanApplied(own);
+    return heavy
+        && (figure.resource() != SlowResource.NETWORK
+            || own.strain() > 0
+            || figure.millis() < HEAVY_NODE_MILLIS);
+  }
+
+  private double meanApplied(Load own) {
+    return peerLoads.overview().members() == 0 ? own.applied() : peerLoads.overview().meanApplied();
   }
 
   /** By the upper median, so that only a minority of nodes can be slow. */
