@@ -37,7 +37,7 @@ class DirectoryOutageTest {
     cluster.await("another node leads", 1_500, () -> cluster.leaderOf(last).isPresent());
 
     for (TestNode sender : cluster.running()) {
-      cluster.await(sender.name + "'s letter arrives", 3_000, () -> resend(sender, last));
+      cluster.await(sender.name + "'s message arrives", 3_000, () -> resend(sender, last));
     }
     AdminReply.Health health =
         cluster.admin(
@@ -76,7 +76,7 @@ class DirectoryOutageTest {
             .orElseThrow();
     cluster.cutOff.add(cluster.node(range.leader()));
 
-    cluster.await("the letter arrives", 1_500, () -> resend(sender, home));
+    cluster.await("the message arrives", 1_500, () -> resend(sender, home));
   }
 
   private boolean resend(TestNode sender, Position to) {

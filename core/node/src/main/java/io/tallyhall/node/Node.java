@@ -174,7 +174,7 @@ public final class Node {
     return cluster.replicas().peers().size();
   }
 
-  /** Whether requests here wait for a census, which takes several log writes in a row. */
+  /** Whether requests here wait for verdicts from home, which take several log writes in a row. */
   public boolean awaitsVerdicts() {
     return ranges.awaitsVerdicts();
   }

@@ -12,7 +12,7 @@ public interface Peers {
     CLUSTER,
     RAFT,
     SNAPSHOT,
-    COURIER
+    RANGE_MESSAGE
   }
 
   /** Runs on the decision thread, never inside a call to {@link #send}. */

@@ -72,7 +72,7 @@ abstract class TurnScheduler implements LeaderContext {
   }
 
   @Override
-  public boolean claimStart(int startedInTurn) {
+  public boolean tryStart(int startedInTurn) {
     claimants += startedInTurn == 0 ? 1 : 0;
     // A hot range may use what its quiet neighbours leave, and they are still sure of their
     // shares.

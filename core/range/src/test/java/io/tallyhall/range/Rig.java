@@ -31,7 +31,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 
-/** Range leaders with a log, a record store and a courier that a test moves by hand. */
+/** Range leaders with a log, a record store and a messenger that a test moves by hand. */
 final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   static final String SHOP = "shop";
   static final int EXPIRING_AT_ONCE = 20;

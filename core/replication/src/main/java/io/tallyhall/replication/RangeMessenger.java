@@ -2,8 +2,8 @@ package io.tallyhall.replication;
 
 import io.tallyhall.api.Position;
 
-/** Carries letters between ranges, addressed by position. It may lose, repeat or reorder them. */
+/** Carries messages between ranges, addressed by position. It may lose, repeat or reorder them. */
 public interface RangeMessenger {
   /** Aims at whoever leads the range that owns {@code to}; never delivers before returning. */
-  void send(Position to, byte[] letter);
+  void send(Position to, byte[] message);
 }

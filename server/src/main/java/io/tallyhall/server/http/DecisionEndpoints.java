@@ -35,8 +35,8 @@ final class DecisionEndpoints {
     for (Op op : Op.values()) {
       routes.add("POST /v1/" + TextForms.OPS.of(op), Routes.Guard.TOKEN, call -> single(op, call));
     }
-    ThreadLocal<Beat> beats = ThreadLocal.withInitial(Beat::new);
-    routes.add("POST /v1/batch", Routes.Guard.TOKEN, call -> batch(call, beats.get()));
+    ThreadLocal<FlushSchedule> schedules = ThreadLocal.withInitial(FlushSchedule::new);
+    routes.add("POST /v1/batch", Routes.Guard.TOKEN, call -> batch(call, schedules.get()));
   }
 
   private static List<String> fieldsOf(Op op) {
@@ -74,15 +74,15 @@ final class DecisionEndpoints {
         request,
         0,
         includeUsage,
-        outcome -> call.reply(Responses.of(outcome.answer(), outcome::write)));
+        result -> call.reply(Responses.of(result.answer(), result::write)));
   }
 
-  private static void batch(HttpCall call, Beat beat) {
+  private static void batch(HttpCall call, FlushSchedule schedule) {
     JsonNode items = call.body().only("requests").list("requests");
     JsonFields.within("the length of requests", items.size(), 0, MAX_BATCH);
-    Consumer<Outcome> answers =
+    Consumer<CallResult> answers =
         StreamedBatch.isAskedFor(call.headers())
-            ? new StreamedBatch(call, beat, items.size())
+            ? new StreamedBatch(call, schedule, items.size())
             : new WholeBatch(call, items.size());
     for (int i = 0; i < items.size(); i++) {
       decideItem(call, items.get(i), i, answers);
@@ -90,7 +90,8 @@ final class DecisionEndpoints {
   }
 
   /** A bad item is answered {@code invalid} in its place, and does not spoil the others. */
-  private static void decideItem(HttpCall call, JsonNode item, int index, Consumer<Outcome> done) {
+  private static void decideItem(
+      HttpCall call, JsonNode item, int index, Consumer<CallResult> done) {
     Request.Decide request;
     boolean includeUsage;
     try {
@@ -103,7 +104,7 @@ final class DecisionEndpoints {
       EchoedFields echo =
           EchoedFields.ofReadable(
               () -> bodyOf(item).text("workspace"), () -> bodyOf(item).text("key"));
-      done.accept(new Outcome(index, echo, EchoedFields.refusal(e), null));
+      done.accept(new CallResult(index, echo, EchoedFields.refusal(e), null));
       return;
     }
     decide(call, request, index, includeUsage, done);
@@ -134,7 +135,7 @@ final class DecisionEndpoints {
       Request.Decide request,
       int index,
       boolean includeUsage,
-      Consumer<Outcome> done) {
+      Consumer<CallResult> done) {
     EchoedFields echo = new EchoedFields(request.workspace(), request.key());
     call.ask(
         request,
@@ -145,9 +146,9 @@ final class DecisionEndpoints {
               && answer.status() != Status.FORBIDDEN) {
             call.ask(
                 new Request.ReadUsage(request.workspace(), null),
-                usage -> done.accept(new Outcome(index, echo, answer, usage)));
+                usage -> done.accept(new CallResult(index, echo, answer, usage)));
           } else {
-            done.accept(new Outcome(index, echo, answer, null));
+            done.accept(new CallResult(index, echo, answer, null));
           }
         });
   }

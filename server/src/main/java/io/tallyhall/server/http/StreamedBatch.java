@@ -16,23 +16,23 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a batch with a line of JSON for each call, so that a slow call does not delay the others.
- * A line waits one to two beats for the rest, and so most batches are answered in one write.
+ * A line waits one to two schedules for the rest, and so most batches are answered in one write.
  */
-final class StreamedBatch implements Consumer<Outcome> {
+final class StreamedBatch implements Consumer<CallResult> {
   private static final AsciiString TYPE = AsciiString.cached("application/x-ndjson");
   private static final Pattern ACCEPTS =
       Pattern.compile(
           "(?i)(^|,)\\s*application/x-ndjson\\s*(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))([;,]|$)");
 
   private final HttpCall call;
-  private final Beat beat;
-  private final List<Outcome> unwritten = new ArrayList<>();
+  private final FlushSchedule schedule;
+  private final List<CallResult> unwritten = new ArrayList<>();
   private int missing;
   private @Nullable Future<?> flush;
 
-  StreamedBatch(HttpCall call, Beat beat, int size) {
-    this.beat = beat;
-    beat.batchArrived(System.nanoTime());
+  StreamedBatch(HttpCall call, FlushSchedule schedule, int size) {
+    this.schedule = schedule;
+    schedule.batchArrived(System.nanoTime());
     this.call = call;
     this.missing = size;
     if (size == 0) {
@@ -46,12 +46,12 @@ final class StreamedBatch implements Consumer<Outcome> {
   }
 
   @Override
-  public void accept(Outcome outcome) {
-    unwritten.add(outcome);
+  public void accept(CallResult result) {
+    unwritten.add(result);
     if (--missing == 0) {
       finish();
     } else if (flush == null && call.responder().takesParts()) {
-      long lingerNanos = Beat.PERIOD_NANOS + Beat.nanosToNext(System.nanoTime());
+      long lingerNanos = FlushSchedule.PERIOD_NANOS + FlushSchedule.nanosToNext(System.nanoTime());
       flush = call.responder().after(lingerNanos, this::flush);
     }
   }
@@ -61,8 +61,8 @@ final class StreamedBatch implements Consumer<Outcome> {
       flush.cancel(false);
     }
     long now = System.nanoTime();
-    if (beat.isUnderLoad(now)) {
-      flush = call.responder().after(Beat.nanosToNext(now), () -> call.reply(takeLines()));
+    if (schedule.isUnderLoad(now)) {
+      flush = call.responder().after(FlushSchedule.nanosToNext(now), () -> call.reply(takeLines()));
     } else {
       call.reply(takeLines());
     }
@@ -81,11 +81,11 @@ final class StreamedBatch implements Consumer<Outcome> {
   }
 
   private void writeLines(JsonGenerator json) throws IOException {
-    for (Outcome outcome : unwritten) {
+    for (CallResult result : unwritten) {
       json.writeStartObject();
-      json.writeNumberField("index", outcome.index());
-      outcome.write(json);
-      if (call.forwarded().takeResent(outcome.index())) {
+      json.writeNumberField("index", result.index());
+      result.write(json);
+      if (call.forwarded().takeResent(result.index())) {
         json.writeBooleanField("resent", true);
       }
       json.writeEndObject();

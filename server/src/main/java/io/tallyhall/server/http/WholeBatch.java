@@ -6,21 +6,21 @@ import java.io.IOException;
 import java.util.function.Consumer;
 
 /** Answers a batch with one JSON object, once every call in it has ended. */
-final class WholeBatch implements Consumer<Outcome> {
+final class WholeBatch implements Consumer<CallResult> {
   private final HttpCall call;
-  private final Outcome[] outcomes;
+  private final CallResult[] results;
   private int missing;
 
   WholeBatch(HttpCall call, int size) {
     this.call = call;
-    this.outcomes = new Outcome[size];
+    this.results = new CallResult[size];
     this.missing = size;
     replyIfComplete();
   }
 
   @Override
-  public void accept(Outcome outcome) {
-    outcomes[outcome.index()] = outcome;
+  public void accept(CallResult result) {
+    results[result.index()] = result;
     missing--;
     replyIfComplete();
   }
@@ -34,9 +34,9 @@ final class WholeBatch implements Consumer<Outcome> {
   private void write(JsonGenerator json) throws IOException {
     json.writeStringField("status", TextForms.STATUSES.of(Status.OK));
     json.writeArrayFieldStart("answers");
-    for (Outcome outcome : outcomes) {
+    for (CallResult result : results) {
       json.writeStartObject();
-      outcome.write(json);
+      result.write(json);
       json.writeEndObject();
     }
     json.writeEndArray();

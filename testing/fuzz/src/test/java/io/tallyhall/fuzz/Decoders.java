@@ -32,7 +32,7 @@ final class Decoders {
 
   /** JSON that is not the question or reply of a call between nodes. */
   private static final Set<String> OTHER_JSON =
-      Set.of("Change", "Piece", "Charter", "Content", "Member");
+      Set.of("DirectoryCommand", "Piece", "BootstrapPlan", "Content", "Member");
 
   private Decoders() {}
 

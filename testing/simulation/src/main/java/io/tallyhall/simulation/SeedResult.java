@@ -1,6 +1,6 @@
 package io.tallyhall.simulation;
 
-import io.tallyhall.simulation.history.Violation;
+import io.tallyhall.simulation.world.Violation;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

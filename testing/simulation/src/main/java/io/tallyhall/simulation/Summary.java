@@ -1,6 +1,6 @@
 package io.tallyhall.simulation;
 
-import io.tallyhall.simulation.history.Violation;
+import io.tallyhall.simulation.world.Violation;
 import java.io.PrintWriter;
 import java.util.Map;
 import java.util.TreeMap;

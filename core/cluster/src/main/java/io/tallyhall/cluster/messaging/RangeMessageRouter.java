@@ -74,7 +74,7 @@ public final class RangeMessageRouter implements RangeMessenger {
     this.book = book;
     this.routes = routes;
     this.finder = finder;
-    peers.listen(Peers.Topic.COURIER, (_, message) -> receive(message));
+    peers.listen(Peers.Topic.RANGE_MESSAGE, (_, message) -> receive(message));
     rpc.serve(
         CORRECT,
         page -> {
@@ -136,7 +136,7 @@ public final class RangeMessageRouter implements RangeMessenger {
       rpc.probe(node, QUIET_MILLIS);
       ByteWriter out = new ByteWriter(envelope.payload().length + 48);
       envelope.to().write(out.fixed64(envelope.origin()).u8(envelope.hops() + 1));
-      peers.send(node, Peers.Topic.COURIER, out.bytes(envelope.payload()).toArray());
+      peers.send(node, Peers.Topic.RANGE_MESSAGE, out.bytes(envelope.payload()).toArray());
     }
   }
 

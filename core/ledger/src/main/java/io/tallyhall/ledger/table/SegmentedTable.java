@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Encoded values by position, each with a due time. The positions are divided among {@link
- * Segment}s of a few hundred values, so a look-up costs two cache misses and a value is no object.
- * A segment whose log is full is rewritten without its removed values.
+ * TableSegment}s of a few hundred values, so a look-up costs two cache misses and a value is no
+ * object. A segment whose log is full is rewritten without its removed values.
  *
  * <p>Freezing copies one bit a value, and cutting rewrites one segment.
  */
@@ -35,7 +35,7 @@ public final class SegmentedTable {
   private static final int CACHED_SEGMENTS = 2;
 
   /** By the lowest position that each may hold; the first is always at {@link Position#MIN}. */
-  private final SortedRun<Segment> segments;
+  private final SortedRun<TableSegment> segments;
 
   private long soonest = Long.MAX_VALUE;
   private int size;
@@ -43,10 +43,10 @@ public final class SegmentedTable {
 
   public SegmentedTable() {
     this(new SortedRun<>());
-    segments.insert(0, Position.MIN, new Segment(0, 0));
+    segments.insert(0, Position.MIN, new TableSegment(0, 0));
   }
 
-  private SegmentedTable(SortedRun<Segment> segments) {
+  private SegmentedTable(SortedRun<TableSegment> segments) {
     this.segments = segments;
   }
 
@@ -56,12 +56,12 @@ public final class SegmentedTable {
 
   /** An estimate that falls with each removal, though memory is given back a segment at a time. */
   public long heapBytes() {
-    return heapBytesOfEntries(liveBytes) + (long) segments.size() * Segment.OBJECT_BYTES;
+    return heapBytesOfEntries(liveBytes) + (long) segments.size() * TableSegment.OBJECT_BYTES;
   }
 
   /** What a value of that length adds to {@link #heapBytes}. */
   public static int heapBytesFor(int valueLength) {
-    return (int) heapBytesOfEntries(Segment.entryBytes(valueLength));
+    return (int) heapBytesOfEntries(TableSegment.entryBytes(valueLength));
   }
 
   /** For tests: what the segments' arrays really take. */
@@ -79,9 +79,9 @@ public final class SegmentedTable {
     if (size == 0) {
       return null;
     }
-    Segment segment = segments.value(segments.floor(key));
+    TableSegment segment = segments.value(segments.floor(key));
     int entry = segment.find(key);
-    return entry == Segment.NONE ? null : segment.value(entry);
+    return entry == TableSegment.NONE ? null : segment.value(entry);
   }
 
   /** The value must begin with its key, as {@link Position#write} writes it. It is copied. */
@@ -95,13 +95,13 @@ public final class SegmentedTable {
     }
     segments.value(index).append(value.array(), 0, value.size(), due);
     soonest = Math.min(soonest, due);
-    liveBytes += Segment.entryBytes(value.size());
+    liveBytes += TableSegment.entryBytes(value.size());
     size++;
   }
 
   public void remove(Position key) {
     int index = segments.floor(key);
-    Segment segment = segments.value(index);
+    TableSegment segment = segments.value(index);
     removeFrom(segment, key);
     if (segment.size() == 0 && index > 0) {
       segments.remove(index);
@@ -135,7 +135,7 @@ public final class SegmentedTable {
   /** Visits values in order from {@code first}, for as long as the visitor returns true. */
   public void scan(Position first, Predicate<ByteReader> visitor) {
     for (int index = segments.floor(first); index < segments.size(); index++) {
-      Segment segment = segments.value(index);
+      TableSegment segment = segments.value(index);
       for (int entry : segment.entriesByKey()) {
         if (segment.key(entry).compareTo(first) >= 0 && !visitor.test(segment.value(entry))) {
           return;
@@ -148,7 +148,7 @@ public final class SegmentedTable {
   public boolean hasDue(Bounds bounds, long time) {
     int last = segments.floor(bounds.last());
     for (int index = segments.floor(bounds.first()); index <= last; index++) {
-      Segment segment = segments.value(index);
+      TableSegment segment = segments.value(index);
       if (!segment.scanDue(time, entry -> !bounds.contains(segment.key(entry)))) {
         return true;
       }
@@ -168,7 +168,7 @@ public final class SegmentedTable {
     }
     long soonestOfAll = Long.MAX_VALUE;
     for (int index = 0; index < segments.size(); index++) {
-      Segment segment = segments.value(index);
+      TableSegment segment = segments.value(index);
       if (!segment.scanDue(time, entry -> visitor.test(segment.key(entry)))) {
         return;
       }
@@ -179,7 +179,7 @@ public final class SegmentedTable {
 
   /** A view of this instant, which another thread may {@link #scan}, and nothing else. */
   public SegmentedTable freeze() {
-    SortedRun<Segment> frozen = segments.copy();
+    SortedRun<TableSegment> frozen = segments.copy();
     for (int index = 0; index < frozen.size(); index++) {
       frozen.set(index, frozen.value(index).freeze());
     }
@@ -207,15 +207,15 @@ public final class SegmentedTable {
     return entryBytes * 7 / 4;
   }
 
-  private void removeFrom(Segment segment, Position key) {
+  private void removeFrom(TableSegment segment, Position key) {
     int freedBytes = segment.remove(key);
     liveBytes -= freedBytes;
     size -= freedBytes == 0 ? 0 : 1;
   }
 
   private void makeRoom(int index, int valueLength) {
-    Segment full = segments.value(index);
-    int neededBytes = Segment.entryBytes(valueLength);
+    TableSegment full = segments.value(index);
+    int neededBytes = TableSegment.entryBytes(valueLength);
     if (full.liveBytes() > SPLIT_BYTES) {
       divide(index, middleOf(full), neededBytes);
     } else {
@@ -224,7 +224,7 @@ public final class SegmentedTable {
   }
 
   /** Between workspaces if that is near, so {@link #heapBytesWithin} is 0 for a small one. */
-  private static Position middleOf(Segment segment) {
+  private static Position middleOf(TableSegment segment) {
     int[] entries = segment.entries();
     Position[] sample = new Position[Math.min(entries.length, SAMPLED_KEYS)];
     Arrays.setAll(sample, i -> segment.key(entries[i * entries.length / sample.length]));
@@ -236,7 +236,7 @@ public final class SegmentedTable {
 
   /** Replaces a segment by two, of which the second begins at {@code first}. */
   private void divide(int index, Position first, int neededBytes) {
-    Segment whole = segments.value(index);
+    TableSegment whole = segments.value(index);
     IntArrayList lower = new IntArrayList(whole.size());
     IntArrayList upper = new IntArrayList(whole.size());
     for (int entry : whole.entries()) {
@@ -247,15 +247,15 @@ public final class SegmentedTable {
   }
 
   /** With room for half as much again, and at least for one entry of {@code neededBytes}. */
-  private static Segment copyOf(Segment source, int[] entries, int neededBytes) {
+  private static TableSegment copyOf(TableSegment source, int[] entries, int neededBytes) {
     int bytes = 0;
     for (int entry : entries) {
       bytes += source.bytesOf(entry);
     }
     int spareBytes = Math.max(bytes / 2, SPARE_ROWS * Math.min(neededBytes, 128)) + neededBytes;
-    Segment copy =
-        new Segment(
-            Math.min(bytes + spareBytes, Segment.MAX_LOG_BYTES),
+    TableSegment copy =
+        new TableSegment(
+            Math.min(bytes + spareBytes, TableSegment.MAX_LOG_BYTES),
             entries.length * 3 / 2 + SPARE_ROWS);
     for (int entry : entries) {
       source.copyTo(copy, entry);

@@ -115,6 +115,6 @@ public final class Intake {
       turn = pipeline.node().turn();
       startedInTurn = 0;
     }
-    return pipeline.hasRoom() && pipeline.node().claimStart(startedInTurn++);
+    return pipeline.hasRoom() && pipeline.node().tryStart(startedInTurn++);
   }
 }

@@ -39,7 +39,7 @@ public interface LeaderContext {
   void nextTurn(Runnable task);
 
   /** Whether a range that has started that many calls in this turn may start one more. */
-  boolean claimStart(int startedInTurn);
+  boolean tryStart(int startedInTurn);
 
   /** A request has begun to wait for home, or home has claims to judge. */
   void noteClaim();

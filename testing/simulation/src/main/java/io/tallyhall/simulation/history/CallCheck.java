@@ -6,6 +6,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.keys.KeyOutcome;
+import io.tallyhall.simulation.world.Violation;
 import java.util.List;
 
 /** P6 for a call that is resent: "nothing changed" must be true of each of its attempts. */

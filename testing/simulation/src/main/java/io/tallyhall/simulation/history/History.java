@@ -9,6 +9,7 @@ import io.tallyhall.audit.CompleteHistory;
 import io.tallyhall.audit.history.AuditSettings;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.history.Finding;
+import io.tallyhall.simulation.world.Violation;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

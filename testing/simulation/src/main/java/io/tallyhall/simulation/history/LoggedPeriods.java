@@ -2,6 +2,7 @@ package io.tallyhall.simulation.history;
 
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.audit.limits.AuditedPeriod;
+import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.ZoneTable;
 import java.time.ZoneOffset;
 import java.util.HashMap;

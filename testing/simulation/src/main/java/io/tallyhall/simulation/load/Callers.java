@@ -34,20 +34,20 @@ final class Callers {
 
   private final World world;
   private final SeededRandom random;
-  private final List<Caller> callers = new ArrayList<>();
+  private final List<SimulatedCaller> callers = new ArrayList<>();
   private final Set<Pending> pending = new LinkedHashSet<>();
 
   Callers(World world, SimulatedCluster cluster, History history) {
     this.world = world;
     this.random = world.newRandom();
     for (int i = 0; i < COUNT; i++) {
-      callers.add(new Caller(world, cluster, history));
+      callers.add(new SimulatedCaller(world, cluster, history));
     }
   }
 
   /** Gives up after a random time, which is sometimes shorter than a decision takes. */
   void call(Request request, Consumer<Answer> done) {
-    Caller caller = random.pick(callers);
+    SimulatedCaller caller = random.pick(callers);
     if (request instanceof Request.Decide decide && random.chance(0.15)) {
       // An identical copy from the same caller can join the first, sent or not.
       Request same = decide.firstSentAtMs() == 0 ? decide.firstSentAt(world.epochMillis()) : decide;
@@ -80,7 +80,7 @@ final class Callers {
   }
 
   boolean nothingIsUnanswered() {
-    return callers.stream().allMatch(Caller::nothingIsUnanswered);
+    return callers.stream().allMatch(SimulatedCaller::nothingIsUnanswered);
   }
 
   String describe() {
@@ -97,12 +97,16 @@ final class Callers {
         .collect(Collectors.joining());
   }
 
-  private void callOnce(Caller caller, Pending call, Consumer<Answer> done) {
+  private void callOnce(SimulatedCaller caller, Pending call, Consumer<Answer> done) {
     send(caller, call, random.scaleBetween(2, MAX_TIMEOUT_MS), _ -> true, done);
   }
 
   private void send(
-      Caller caller, Pending call, long timeoutMs, Predicate<Answer> ends, Consumer<Answer> done) {
+      SimulatedCaller caller,
+      Pending call,
+      long timeoutMs,
+      Predicate<Answer> ends,
+      Consumer<Answer> done) {
     pending.add(call);
     caller.call(
         call.request,

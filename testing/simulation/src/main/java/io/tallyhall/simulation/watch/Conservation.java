@@ -3,7 +3,7 @@ package io.tallyhall.simulation.watch;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.range.RangeMachine.Balance;
-import io.tallyhall.simulation.history.Violation;
+import io.tallyhall.simulation.world.Violation;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;

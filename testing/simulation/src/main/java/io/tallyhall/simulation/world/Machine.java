@@ -9,7 +9,6 @@ import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.simulation.history.Violation;
 import io.tallyhall.storage.DamagedException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,7 +1,6 @@
 package io.tallyhall.simulation.world;
 
 import io.tallyhall.platform.fake.EventQueue;
-import io.tallyhall.simulation.history.Violation;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;

@@ -8,6 +8,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.Exchange;
+import io.tallyhall.simulation.world.Violation;
 import org.junit.jupiter.api.Test;
 
 class CallCheckTest {

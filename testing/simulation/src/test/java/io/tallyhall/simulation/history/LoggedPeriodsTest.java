@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.audit.limits.AuditedPeriod;
+import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.ZoneTable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

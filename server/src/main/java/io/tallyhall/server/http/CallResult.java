@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param index the call's place in its batch, or 0
  * @param usage the answer to the read that {@code include_usage} asks for
  */
-record Outcome(int index, EchoedFields echo, Answer answer, @Nullable Answer usage) {
+record CallResult(int index, EchoedFields echo, Answer answer, @Nullable Answer usage) {
   void write(JsonGenerator json) throws IOException {
     echo.write(answer, json);
     if (usage != null) {

@@ -20,7 +20,7 @@ import java.util.function.IntPredicate;
  * value       begins with its position; padded to a multiple of 4
  * </pre>
  */
-final class Segment {
+final class TableSegment {
   static final int NONE = -1;
   static final int OBJECT_BYTES = 160;
 
@@ -59,7 +59,7 @@ final class Segment {
   private int liveBytes;
   private long soonest = Long.MAX_VALUE;
 
-  Segment(int logBytes, int rowCapacity) {
+  TableSegment(int logBytes, int rowCapacity) {
     this(
         new byte[logBytes],
         new long[Math.ceilDiv(rowCapacity, Long.SIZE) * BLOCK_WORDS],
@@ -67,7 +67,7 @@ final class Segment {
         rowCapacity);
   }
 
-  private Segment(byte[] log, long[] blocks, int[] slots, int rowCapacity) {
+  private TableSegment(byte[] log, long[] blocks, int[] slots, int rowCapacity) {
     this.log = log;
     this.blocks = blocks;
     this.slots = slots;
@@ -160,7 +160,7 @@ final class Segment {
     size++;
   }
 
-  void copyTo(Segment other, int entry) {
+  void copyTo(TableSegment other, int entry) {
     other.append(log, entry + VALUE_AT, valueLength(entry), due(entry));
   }
 
@@ -225,8 +225,8 @@ final class Segment {
   }
 
   /** A copy without an index, which another thread may list while this one changes. */
-  Segment freeze() {
-    Segment frozen = new Segment(log, blocks.clone(), IntArrays.EMPTY_ARRAY, 0);
+  TableSegment freeze() {
+    TableSegment frozen = new TableSegment(log, blocks.clone(), IntArrays.EMPTY_ARRAY, 0);
     frozen.size = size;
     return frozen;
   }

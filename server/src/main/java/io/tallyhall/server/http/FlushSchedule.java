@@ -5,7 +5,7 @@ package io.tallyhall.server.http;
  * few milliseconds. Their callers then send fewer and larger batches at about the same moment, and
  * those share the frames in which they are forwarded.
  */
-final class Beat {
+final class FlushSchedule {
   static final long PERIOD_NANOS = 4_000_000;
 
   /** Fewer batches than this in one period are not worth delaying. */

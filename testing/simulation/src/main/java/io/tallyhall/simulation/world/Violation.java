@@ -1,4 +1,4 @@
-package io.tallyhall.simulation.history;
+package io.tallyhall.simulation.world;
 
 import org.jspecify.annotations.Nullable;
 

@@ -15,10 +15,10 @@ import io.tallyhall.routing.Router;
 import io.tallyhall.routing.Scheduler;
 import io.tallyhall.routing.Transport;
 import io.tallyhall.simulation.history.History;
-import io.tallyhall.simulation.history.Violation;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.SimulatedProcess;
+import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
@@ -33,7 +33,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The production router and resender, speaking the production codec over the simulated network. */
-public final class Caller implements Transport, Scheduler {
+public final class SimulatedCaller implements Transport, Scheduler {
   private static final int MAX_CALLS = 100_000;
   private static final Answer DIED = new Answer.Retry(Status.UNKNOWN, "the process died", 0, null);
 
@@ -51,7 +51,7 @@ public final class Caller implements Transport, Scheduler {
 
   private int unanswered;
 
-  public Caller(World world, SimulatedCluster cluster, History history) {
+  public SimulatedCaller(World world, SimulatedCluster cluster, History history) {
     this.world = world;
     this.cluster = cluster;
     this.history = history;
