@@ -13,9 +13,9 @@ pause, but must not be believed.
 | Stop a node whose clock differs from most peers', as CockroachDB does | Simple, and loud. | A wrong clock becomes a dead node, and the next fault an outage. |
 | Intersect intervals and use the own clock within them, as TigerBeetle does | Tight bounds. | We need seconds, not microseconds. |
 | Take the time from the directory | One source. | Decisions would stop with the directory. |
-| **Follow the median of an agreeing majority, as an offset from the monotonic clock** | A node that is two days off keeps serving, on its peers' time. | Costs one question a second to each companion. |
+| **Follow the median of an agreeing majority, as an offset from the monotonic clock** | A node that is two days off keeps serving, on its peers' time. | Costs one question a second to each peer. |
 
-The voters are the node and its *companions*, the nodes that it shares a range with. They are the
+The voters are the node and its *peers*, the nodes that it shares a range with. They are the
 nodes that it needs anyway, so a range with a majority nearly always has a time, and the cost does
 not grow with the cluster. The question also carries load figures, so it is not an extra message.
 
@@ -26,7 +26,7 @@ Each rule in `MajorityClock` answers one execution:
 | A thawed node reads replies that waited ten seconds in its socket. | A sample is a reply to its own question, within 500 ms. |
 | A is wrong and dies; then B goes wrong the same way. C holds A's last sample and B's new one: two of three. | A sample lives 3 s, and a change of over 500 ms must be supported for 5 s. |
 | A node restarts alone, on a wrong clock. | Silent voters count against every time, so it has none. |
-| A node with no replicas has no companions, and would be its own majority. | It borrows voters from the directory's sample, or the directory's own. |
+| A node with no replicas has no peers, and would be its own majority. | It borrows voters from the directory's sample, or the directory's own. |
 | One node is down and a second is wrong. | Without a majority the offset stays, and the monotonic clock carries it. |
 | Peers pass on what they were told, and an error feeds itself. | A sample is a peer's own clock, never its agreed time. |
 

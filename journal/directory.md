@@ -23,7 +23,7 @@ Three details took thought.
   not yet heard from the convener, and that node would never make its replicas. So members admit
   nobody until the directory lists every founding range.
 - **A lone seed** has no other seed to tell it that the cluster lives. It listens for 1.5 s first.
-  Its old companions' frames, though addressed to its old identity, give it someone to apply to. That
+  Its old peers' frames, though addressed to its old identity, give it someone to apply to. That
   is a second line of defence only; production takes `founders` out after the first start.
 
 A wiped node takes over its name, which proves that the old identity is dead, so repair starts at
@@ -39,7 +39,7 @@ Ranges only split, so a range's first position never changes. The index of descr
 sorted map from that position, with no intervals to cut. Merging would end this.
 
 Tokens and pins must be on every node without 3,000 nodes fetching them from one. Each node tells its
-companions which version it has, and fetches a newer one from whoever mentions it.
+peers which version it has, and fetches a newer one from whoever mentions it.
 
 ## Keeping its work level
 
@@ -62,12 +62,12 @@ the same, and relays now answer look-ups themselves; see [fleet.md](fleet.md).
 
 ## With the directory down
 
-Splits, failovers, letters, leader balancing and repair among companions use nothing of it. Routes
-come from any surviving replica, or else from companions; up to 512 ranges, every node keeps them all.
+Splits, failovers, escrow messages, leader balancing and repair among peers use nothing of it. Routes
+come from any surviving replica, or else from peers; up to 512 ranges, every node keeps them all.
 What waits is joining, draining, removing, tokens and pins.
 
 `status` is most needed when the directory has no leader, and then reports may not meet in one place.
-So the asked node then questions its companions itself.
+So the asked node then questions its peers itself.
 
 The simulation found a node that came back with an old address for the directory, shared no range
 with anyone, and was its own only seed. It could reach nobody. The directory now reminds one absent

@@ -37,7 +37,7 @@ against 8) and for one request of 99% of the remainder (8.4 ms against 34).
 ## What building it changed
 
 - **The pool is home's own free budget.** A workspace inside one range then has no escrow code on
-  its path at all. Home's range is otherwise an ordinary holder that writes letters to itself.
+  its path at all. Home's range is otherwise an ordinary holder that writes escrow messages to itself.
 - **A split does not divide `held`.** Adding up 800,000 holds would stall the split. Each holder
   keeps running totals (admitted, freed, used, open holds) that stay with the parent, so a child
   that settles an inherited hold goes negative. Only sums over a tiling are ever used, and those
@@ -47,7 +47,7 @@ against 8) and for one request of 99% of the remainder (8.4 ms against 34).
   every report and every notice states the totals. That removed the retransmission state, and its
   recovery after an election.
 - **Totals are unbounded integers.** With limits near 2^53, a thousand round trips overflow 64 bits,
-  and a late letter would then look new. They are off the hot path, so `BigInteger` costs nothing.
+  and a late escrow message would then look new. They are off the hot path, so `BigInteger` costs nothing.
 - **A cut is a debt on the pool.** Home takes what the pool has, notes what is still owed, and runs
   one recalling census. Returns pay the debt first. When the census is complete the rest is
   forgiven, which is the point where `limit` stops at `used + held`.
@@ -62,7 +62,7 @@ against 8) and for one request of 99% of the remainder (8.4 ms against 34).
   that answer returned. The cut would then stop too high. Found by rereading; the step that ends a cut
   now credits from the census's own answers.
 - A notice for a child could reach a parent's leader that had committed the split but not applied it,
-  and be credited there: budget from nothing. A holder now takes only letters addressed to its own name.
+  and be credited there: budget from nothing. A holder now takes only escrow messages addressed to its own name.
 - A deposed leader with an older plan crashed on a notice that named a newer limit. Notices now carry
   the plan's version.
 - Only successful changes were remembered, so a late copy of a refused DELETE could delete a limit made

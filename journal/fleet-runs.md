@@ -133,7 +133,7 @@ No range was lost, and no node stopped by itself. The merged audit of 12,473,665
   in the partition. Those that were traced point to one machine that was 100% busy, and that they needed
   while their third replica was away. That cause is likely but not confirmed.
 - **`status` is unreliable while many nodes fail or return.** At times it described only the asked node's
-  companions, counted running nodes as down, or for a few seconds counted dead ones as up.
+  peers, counted running nodes as down, or for a few seconds counted dead ones as up.
 
 ## An earlier build
 

@@ -39,7 +39,7 @@ Two faults of placement showed, and remain:
 - Quillbyte stayed on one range for over 6 s while load set in, and its first 11 s had undecided
   requests. An unannounced workspace that is more than its server can take is spread too slowly.
 - The ramp made 2,602 ranges where a step made 1,095 in simulation. Ranges never merge, and with
-  as many a node of the first run had 29 companions where 12 would do, so its frames were emptier. The likely cause is a mean that
+  as many a node of the first run had 29 peers where 12 would do, so its frames were emptier. The likely cause is a mean that
   lags throughout a slow rise, which the guard against sudden rises does not notice.
 
 Merging 80 parts' evidence about shared workspaces took 6 minutes on one core.
@@ -79,17 +79,17 @@ a guess at the real run's: 20 s from the power cut to a partition of 32 s, then 
 none of 40,704 workspaces out of reach, even for a new client. Forwarding addresses were enough.
 
 **Lost majorities were.** A range with a voter in the power cut has no majority during the partition,
-so it cannot be repaired. Its two survivors each hear no companion, take themselves for cut off, and
+so it cannot be repaired. Its two survivors each hear no peer, take themselves for cut off, and
 afterwards started the dead voter's 30 s again. The directory's leader has ranges like any node, and
 killing it in that time took their second voter. A range held 12 workspaces, so 41 are three or four
 ranges. That fits, but nothing from the real run confirms it.
 
-| 135 nodes, 15 seeds, directory answering and not; the power cut aimed at the leader's companions | Runs that lost workspaces |
+| 135 nodes, 15 seeds, directory answering and not; the power cut aimed at the leader's peers | Runs that lost workspaces |
 |---|---|
 | Start the 30 s again | 13 of 30 |
 | **Keep counting, and listen for 5 s after being away** | 0 of 30 |
 
-Taking a companion's word that a node is dead was built and dropped: often both survivors were away.
+Taking a peer's word that a node is dead was built and dropped: often both survivors were away.
 A second failure before the repair still stops a range, and only five replicas would change that.
 
 Quillbyte's 62% was not reproduced; the hot workspace left 2 to 7% undecided, all around the partition.

@@ -40,6 +40,6 @@ debit showed as a negative amount in transit, and the sum still came out right.
   needs a backup, a split, a laggard, a restore and a partition, in that order, the last within a round
   trip. The simulation now has that order as one fault, `OldDiskAtSplit`. It also cut the search for an old
   disk that votes from 349 seeds to about 20.
-- **One is still out of reach.** A letter for a child is credited to its parent only if the leader's
+- **One is still out of reach.** An escrow message for a child is credited to its parent only if the leader's
   apply lags its commit, and simulated entries are too small for that. `EscrowTest` has the case and
   fails with the bug, so the patch was dropped.

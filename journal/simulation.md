@@ -24,7 +24,7 @@ and every key is followed to its outcome before the history is judged. `bench` u
 
 **Replicas are watched through a wrapper.** The state machine is wrapped by one that counts its steps
 and carries the count inside its images. The first replica to take a step defines it and the others
-must match. Those first steps form a consistent cut of the whole cluster, since a letter leaves only
+must match. Those first steps form a consistent cut of the whole cluster, since an escrow message leaves only
 after its entry is applied. So conservation can be checked exactly after every entry, with no hook in
 the product beyond a list of balances.
 

@@ -8,7 +8,7 @@ of all three replicas had turns of 50 to 100 ms. It happened again when the firs
 
 `-Xlog:class+load` showed why: around a split a node loaded 35 to 132 classes, mostly lambdas and
 method handles being linked. Compiled code also assumes that a branch never taken will not be, so
-each first `moving` or escrow letter sends a hot method back to the interpreter. A production node
+each first `moving` or escrow message sends a hot method back to the interpreter. A production node
 meets this once per restart, but that once is when a customer is hottest.
 
 ## Options

@@ -45,7 +45,7 @@ and 14% less CPU than ZGC on `peer-hot.json` at 800,000 a second, with a like ta
 
 ## Compiled code thrown away
 
-The first refusal, move or letter took a branch that the compiler had replaced by a trap, and the hot path ran interpreted for hundreds of milliseconds.
+The first refusal, move or escrow message took a branch that the compiler had replaced by a trap, and the hot path ran interpreted for hundreds of milliseconds.
 `PerMethodTrapLimit=0` had been tried and dropped as useless, because the memory stalls hid its effect. Two causes that each ruin the same
 second cannot be found one at a time by watching that second. Type speculation is off for the same reason, and there are only two compiler threads,
 since eight JVMs with twelve each took the cores from the decision threads during moves.
@@ -100,8 +100,8 @@ Two cures were run against no change, twice each in turn, on a 26-second cut:
 | Every node's thread spins | 2 to 11 | 11, 20 | 20, 37 | 150, 160 |
 
 The second row was made with `taskset -p` on each `decision` thread, and the last by spinning from 1,000 requests a second. Pinning saves most CPU, but a pinned thread queues behind whatever is on its core, which showed during the moves. It would also need Linux, and care that two nodes
-never choose one core. Spinning is portable and nearly free where the thread is hot, so `SpinPolicy` does it only there. It is not free everywhere: `peer-hot.json` at
-400,000 a second, where all three nodes qualify, went from 13.0, 14.2 and 11.9 µs to 15.8, 16.2 and 14.7, for a like p99. The worst second ranks above CPU, so it stays.
+never choose one core. Spinning is portable and nearly free where the thread is hot, so it was done only there. It is not free everywhere: `peer-hot.json` at
+400,000 a second, where all three nodes qualify, went from 13.0, 14.2 and 11.9 µs to 15.8, 16.2 and 14.7, for a like p99. The worst second ranks above CPU, so it was kept, until [its cost](decision-cost.md) was measured at higher rates.
 
 ## Gentler moves
 
