@@ -23,6 +23,11 @@
       <groupId>io.tallyhall</groupId>
       <artifactId>tallyhall-simulation</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.tngtech.archunit</groupId>
+      <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>
