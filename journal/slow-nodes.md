@@ -1,0 +1,35 @@
+# A slow node judges itself
+
+One server delayed by 100 ms left the hot workspace with undecided requests for as long as that lasted. A workspace on
+every node is as slow as the slowest leader, and nothing moved leadership off a node that still answered.
+
+## Who measures
+
+Only the last of these was built; the reasons against the others are argued, not measured.
+
+| Option | For and against |
+|---|---|
+| Each range compares its leader's commit time with a follower's | Exact, but each range reacts alone, and nothing can name the node or keep new load from it |
+| The directory compares reports | They come once a second at best, and not at all while it is down |
+| Timestamps on every frame | Free, but a stalled connection delivers a burst whose newest frame looks fresh, so loss does not show |
+| **Each node probes four peers, times its own timers and syncs, and compares with what the peers say of themselves** | One figure covers network, CPU and disk. Only the slow node can hand over cleanly anyway |
+
+A node that cannot run at all is left to elections.
+
+## What went wrong
+
+| Seen | Cause | Change |
+|---|---|---|
+| A starved node looked well (simulated) | Its timer fell in step with the moments when it ran, so it was never late | Probes on a fixed beat of 70 ms |
+| When the whole network slowed, some node was blamed, on two seeds of three (simulated) | Peers' figures arrive up to two intervals late | A node judges itself by four intervals of six, and publishes two of six |
+| On 12 VMs the hot range's leadership moved 5 and 7 times in a run of `hot-split`, at 0.5 to 3 s a move | [Balancing by busy time](replica-sets.md#busy-time) passed it on, and healthy nodes called themselves slow, once and five times, at 29 to 59 ms | On a node with 1.5 times the mean load, only long round trips count |
+
+So a hot, unsplit range stays on a leader with a bad disk or CPU until it is split. Its commits do not need that disk.
+
+## Not flapping
+
+A node that is slow only under load looks well as soon as it has none. It is tried again after 5 s, and each relapse doubles
+the wait. `SlowNodeTest` sees at most six relapses in three minutes. Leadership comes back over 8 s, as after a start.
+
+A distant zone is slow for good. So a slow node stays open for repairs, and its replicas leave only for places that keep them as
+far apart.
