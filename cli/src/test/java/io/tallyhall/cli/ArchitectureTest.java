@@ -14,6 +14,8 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import io.tallyhall.ledger.Version1;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.range.periods.NodeCalendar;
+import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.StateMemory;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -92,6 +94,19 @@ class ArchitectureTest {
   @Test
   void modulesFormNoCycle() {
     slices().matching("io.tallyhall.(*)..").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  /** Two classes assemble replication's packages from beside the interfaces that those use. */
+  @Test
+  void packagesFormNoCycle() {
+    slices()
+        .matching("io.tallyhall.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(
+            JavaClass.Predicates.belongToAnyOf(ReplicaHost.class, StateMemory.class),
+            JavaClass.Predicates.resideInAPackage("io.tallyhall.replication.*"))
+        .check(CLASSES);
   }
 
   @Test
