@@ -98,7 +98,7 @@ moves: waiting 3 s before a copy left 13 to 16, and is not built in.
 A hot workspace that stays on one range for 6 s was not reproduced. Even when no node could take in
 more than 1.1 times the mean, it was split within 2 s. But its slices then stayed on nodes that were
 offered up to twice what they could take, since a full node measures the same as a busy one. Splitting
-sooner did not help. Placement would need to know of a node's backlog.
+sooner did not help. It now weighs [busy time](replica-sets.md#busy-time).
 
 Over 200 seeds, the growing cluster at 5,000 a second changes something late on 36 to 40, with or
 without the rule on surges, and is uneven on 2 to 4. At 100,000 it is late on 8, and was on 3 before
