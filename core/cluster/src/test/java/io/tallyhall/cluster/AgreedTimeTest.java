@@ -60,6 +60,33 @@ class AgreedTimeTest {
   }
 
   @Test
+  void aMachineWhoseClocksBothStoodStillLearnsItFromTheFirstHeartbeat() {
+    TestNode node = cluster.node("n1");
+    cluster.nodes.forEach(each -> each.latestStampMs = cluster.wallMillis());
+    cluster.run(2_000);
+    node.skewMillis = -60_000;
+    cluster.sleep(node, 60_000);
+    cluster.run(1_000);
+
+    assertTrueTimeFor(6_000);
+    assertThat(node.agreedClock().isKnown()).isTrue();
+  }
+
+  @Test
+  void aLostMachineCountsOnceAgainstTheTimeWhateverIdentitiesItHad() {
+    TestNode lost = cluster.node("n3");
+    lost.wipe();
+    lost.start();
+    TestNode node = cluster.node("n1");
+    cluster.await("both are peers", 60_000, () -> node.cluster.replicas().peers().size() == 3);
+    cluster.run(1);
+    lost.kill();
+    cluster.sleep(node, 2_000);
+
+    cluster.await("it knows the time again", 2_000, node.agreedClock()::isKnown);
+  }
+
+  @Test
   void aMachineThatSleptDoesNotGoOnFromWhereItsMonotonicClockStood() {
     TestNode node = cluster.node("n1");
     cluster.run(2_000);

@@ -43,6 +43,15 @@ class BootstrapTest {
   }
 
   @Test
+  void aCopyOfAFolderThatHasNotJoinedGetsAnIdentityOfItsOwn() {
+    TestCluster cluster = new TestCluster().plan(3);
+    cluster.node("n2").start();
+    cluster.node("n3").disk = cluster.node("n2").disk.copy();
+
+    assertThat(cluster.startAll().nodes).map(TestNode::id).doesNotHaveDuplicates();
+  }
+
+  @Test
   void nothingIsFoundedWhileASeedIsSilent() {
     TestCluster cluster = new TestCluster().plan(3).plan(1);
     Stream.of("n1", "n2", "n4").map(cluster::node).forEach(TestNode::start);

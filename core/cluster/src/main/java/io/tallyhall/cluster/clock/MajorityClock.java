@@ -22,6 +22,8 @@ import org.slf4j.LoggerFactory;
  * <p>When the machine's two clocks move apart, either its time of day was set or it slept while its
  * monotonic clock stood still. It cannot tell which, so the time is unknown until a peer is asked.
  *
+ * <p>A pause that stops both clocks shows only when a peer's message seems to come from the future.
+ *
  * <p>Even a majority is not believed about a jump beyond the {@link JumpLimit}.
  */
 public final class MajorityClock implements AgreedClock {
@@ -51,6 +53,8 @@ public final class MajorityClock implements AgreedClock {
   private long peersStampMillis;
   private boolean refusingJump;
   private boolean unchecked;
+  private boolean canBeOutvoted;
+  private long nextPeerDoubtMillis = Long.MIN_VALUE;
   private long doubtedAtMillis = Long.MIN_VALUE;
   private Runnable doubted = () -> {};
   private boolean ownClockWrong;
@@ -92,6 +96,17 @@ public final class MajorityClock implements AgreedClock {
     peersStampMillis = Math.max(peersStampMillis, stampMillis);
   }
 
+  /** Notes the time of day at which a peer that trusts its own clock sent a message. */
+  public void hearTrustedTime(long wallMillis) {
+    long now = clock.monotonicMillis();
+    boolean fromTheFuture = isKnown() && wallMillis - millis() > AGREEMENT_MILLIS;
+    if (fromTheFuture && canBeOutvoted && now >= nextPeerDoubtMillis) {
+      // A peer that stays wrong must not keep the time in doubt.
+      nextPeerDoubtMillis = now + SAMPLE_LIFE_MILLIS;
+      doubt(now);
+    }
+  }
+
   /** Whether this machine's own clock shows the agreed time. */
   public boolean trustsOwnClock() {
     return isKnown() && !unchecked && Math.abs(errorMillis()) <= AGREEMENT_MILLIS;
@@ -124,7 +139,8 @@ public final class MajorityClock implements AgreedClock {
     checkAgainstFirstStamp();
     samples.values().removeIf(sample -> now - sample.takenMillis() > SAMPLE_LIFE_MILLIS);
     long own = clock.wallMillis() - now;
-    Collection<Long> others = witnesses.size() < 2 ? List.of() : witnesses;
+    canBeOutvoted = witnesses.size() >= 2;
+    Collection<Long> others = canBeOutvoted ? witnesses : List.of();
     long[] votes =
         LongStream.concat(
                 LongStream.of(own),
@@ -198,11 +214,15 @@ public final class MajorityClock implements AgreedClock {
     long own = clock.wallMillis() - now;
     if (Math.abs(own - ownOffset) > SLIP_MILLIS) {
       ownOffset = own;
-      doubtedAtMillis = now;
-      known = false;
-      samples.clear();
-      doubted.run();
+      doubt(now);
     }
+  }
+
+  private void doubt(long now) {
+    doubtedAtMillis = now;
+    known = false;
+    samples.clear();
+    doubted.run();
   }
 
   private void follow(long agreed, long now) {

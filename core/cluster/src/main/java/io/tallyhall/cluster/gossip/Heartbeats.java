@@ -8,6 +8,7 @@ import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.RangeLoad;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
@@ -16,9 +17,13 @@ import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.StateMemory;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 
 /**
  * A call and reply with each peer once a second, carrying time of day, load, memory and the
@@ -116,7 +121,7 @@ public final class Heartbeats {
 
   /** The peers, or for a node with too few to outvote it, any others that it knows of. */
   private Set<Long> witnesses() {
-    Set<Long> witnesses = new TreeSet<>(replicas.peers());
+    Set<Long> witnesses = onePerAddress(replicas.peers());
     if (witnesses.size() >= 2) {
       spares.clear();
       return witnesses;
@@ -135,6 +140,19 @@ public final class Heartbeats {
       witnesses.remove(book.selfId());
     }
     return witnesses;
+  }
+
+  /** A machine that has had several identities has one clock, and is silent at most once. */
+  private Set<Long> onePerAddress(Set<Long> peers) {
+    Map<String, Long> lastHeard = new HashMap<>();
+    for (long peer : peers) {
+      Member member = book.member(peer);
+      lastHeard.merge(
+          member == null ? Long.toString(peer) : member.peer(),
+          peer,
+          BinaryOperator.minBy(Comparator.comparingLong(book::silenceMillis)));
+    }
+    return new TreeSet<>(lastHeard.values());
   }
 
   private Heartbeat heartbeatFor(long receiver) {
@@ -158,6 +176,9 @@ public final class Heartbeats {
     memory.hear(from, heartbeat.memory());
     meter.hear(heartbeat.led());
     agreedClock.hearStamp(heartbeat.latestStampMillis());
+    if (heartbeat.clockTrusted()) {
+      agreedClock.hearTrustedTime(heartbeat.wallMillis());
+    }
     sharedSettings.hear(heartbeat.settingsVersion(), from);
   }
 }

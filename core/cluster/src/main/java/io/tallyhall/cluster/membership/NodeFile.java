@@ -65,7 +65,9 @@ public final class NodeFile {
   public static NodeFile open(Environment environment, Member profile) throws IOException {
     List<Content> copies = readCopies(environment.disk());
     Content found = NodeFileChoice.choose(environment.disk(), copies, profile.name());
-    if (found == null) {
+    // Another name's identity may be in use, and before joining a new one costs nothing.
+    if (found == null
+        || (found.admission() == null && !found.self().name().equals(profile.name()))) {
       Member self = profile.as(environment.random().nextLong(1, Long.MAX_VALUE), 1);
       Content fresh = new Content(FORMAT, self, null, false, false, SharedSettings.EMPTY);
       write(environment.disk(), fresh);
