@@ -155,3 +155,20 @@ waited for the damaged one's longer log. It waited for the lost node, and refuse
 
 That refusal was reasoned and tested with three replicas, where a lost and a damaged one are a majority. A damaged replica now accepts
 `vouch` while sound voters that answer are a majority without it.
+
+## A pause that neither clock saw
+
+Seed 35144962 at `52b6da1`, one in 120,000, and a wrong answer: a `decided_at` 1.8 s early (P9). A machine slept for 1.87 s, and its time of day was
+set back by 1.91 s as it woke. Its two clocks had not moved apart, so it went on from the old time, and would have for the 5 s that a jump must be supported.
+
+Sleep was taken to show always as a slip between the clocks, and every test let the time of day run on. A paused virtual machine can stop both. Now a heartbeat from the
+future, sent by a peer that trusts its clock, puts the time in doubt. Until the first heartbeat, at most a second after waking, such a pause still cannot be seen.
+
+## Two more ways not to get ready
+
+Both at `52b6da1`, each once in 120,000 seeds.
+
+- Seed 35200453. A machine was emptied, rejoined, and was then lost. Both its identities were silent witnesses, so two restarted nodes found no majority for the time, and
+  without it took none of the replicas that would have replaced them. No test lost a machine in the middle of its own rebuilding. Witnesses now count once for each address.
+- Seed 35187039. A node got the identity file of another that had not joined yet, and both joined under one id. Taking such a file under a new name was allowed so that a lone node can be
+  renamed, and no test ran the original too. A node that has not joined now draws a new identity when its name changes.
