@@ -33,6 +33,20 @@ flow control and the faster tables of this release. No run had a violation or a 
 
 Claims win, but miss the goals of 40 ms on 32 cores and 250 ms on 16. Seconds with plenty of budget already took 20 to 40 ms and 76 to 311 ms there.
 
+The three policies were then run in turn on a machine that other work had starved (load average 62 to 124 on 32 cores), with cold JVMs:
+`--nodes 3 --scale 0.25 --duration 20 --warmup 6 --set 'groups.*.holds.ttl_s=6'`. Two censuses is `1b01e4e`; the others are `9c86d81`, and one counter is
+`variants/last-drop-unsplit.json`. The noise is too large to rank the first two.
+
+| Policy | Median, ms | Worst second's p99, ms | Undecided |
+|---|--:|--:|--:|
+| Two censuses | 231, 38, 25 | 7,700; 238; 177 | 0 |
+| Claims | 69, 17, 754 | 1,450; 145; **10,355** | 0, 0, **468** |
+| One counter | 5.4, 5.4, 5.1 | 55, 58, 44 | 0 |
+
+**One counter still wins at a rate that one thread can take, and claims can still collapse when CPU is short.** A claim needs three writes' worth of work
+on two ranges, so a node that is barely keeping up is tipped over when gathering begins. That is a guess from the timing, not a trace.
+`per-minute.json` and twelve servers have not been measured here.
+
 ## What building it changed
 
 - **A child inherits the round of an ended period.** A split copied only current periods. A child with an inherited hold would have
