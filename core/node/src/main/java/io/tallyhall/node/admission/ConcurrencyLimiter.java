@@ -49,7 +49,7 @@ public final class ConcurrencyLimiter {
   private int served;
   private long attemptsMet;
   private long roomMet;
-  private boolean refusedAny;
+  private int refused;
 
   /**
    * @param mostRoom {@link #MOST_ROOM}, except in simulation
@@ -94,12 +94,12 @@ public final class ConcurrencyLimiter {
       long cpu = cpuNanos.getAsLong();
       double busyShare = Math.min(1, (double) (cpu - intervalStartCpuNanos) / elapsed);
       intervalStartCpuNanos = cpu;
-      flow.adapt(elapsed, busyShare, (double) attemptsMet / Math.max(1, roomMet), refusedAny);
+      flow.adapt(elapsed, busyShare, (double) attemptsMet / Math.max(1, roomMet), refused > served);
       intervalStartNanos = nowNanos;
       served = 0;
       attemptsMet = 0;
       roomMet = 0;
-      refusedAny = false;
+      refused = 0;
     }
   }
 
@@ -115,7 +115,7 @@ public final class ConcurrencyLimiter {
         shares.total() < 2 * mostRoom && shares.admits(workspace, settles ? 2 * room : room);
     attemptsMet += shares.total();
     roomMet += room;
-    refusedAny |= !admits;
+    refused += admits ? 0 : 1;
     return admits;
   }
 

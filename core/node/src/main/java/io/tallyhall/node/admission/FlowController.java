@@ -52,8 +52,9 @@ public final class FlowController {
    *
    * @param busyShare how much of the interval the thread ran
    * @param fullness how much of its room the average attempt found taken
+   * @param overrun the limiter refused more than the node served
    */
-  void adapt(long elapsedNanos, double busyShare, double fullness, boolean refusedAny) {
+  void adapt(long elapsedNanos, double busyShare, double fullness, boolean overrun) {
     double affordable = FRAMES_PER_SECOND / Math.max(1, busyShare / EASY_BUSY_SHARE);
     double excess = Math.min(2, frames * 1e9 / elapsedNanos / affordable);
     boolean busy = requests * 1e9 / elapsedNanos > BUSY_REQUESTS_PER_SECOND;
@@ -61,9 +62,10 @@ public final class FlowController {
         Math.clamp(paceMicros * excess, PACE_STEP_MICROS * (busy ? 1 : 0.5), MOST_PACE_MICROS);
     announcedPaceMicros = ((int) (paceMicros / PACE_STEP_MICROS)) * PACE_STEP_MICROS;
 
-    double equalShare = FULLEST / Math.max(1, activeConnections);
+    // About half of a window is on its way or waits for the pace, and takes no room here.
+    double equalShare = Math.min(FULLEST, 2 * FULLEST / Math.max(1, activeConnections));
     double growth = Math.clamp(FULLEST / Math.max(fullness, 0.01), 0.5, 1.25);
-    share = refusedAny ? equalShare : Math.clamp(share * growth, equalShare, FULLEST);
+    share = overrun ? equalShare : Math.clamp(share * growth, equalShare, FULLEST);
 
     interval++;
     frames = 0;

@@ -113,7 +113,7 @@ class ConcurrencyLimiterTest {
   }
 
   @Test
-  void aRefusalCutsEveryWindowToAnEqualShareAndCalmLetsThemGrowBack() {
+  void aFloodOfRefusalsCutsEveryWindowToAnEqualShareAndCalmLetsThemGrowBack() {
     List<FlowController.Connection> callers = open(50);
     FlowController.Connection first = callers.getFirst();
     assertThat(first.update()).isEqualTo(new FlowControl(1_500, 0));
@@ -122,7 +122,7 @@ class ConcurrencyLimiterTest {
     callers.forEach(FlowController.Connection::frameRead);
     long admitted = flood("hot", 100);
     nextInterval();
-    assertThat(first.update()).isEqualTo(new FlowControl(30, 0));
+    assertThat(first.update()).isEqualTo(new FlowControl(60, 0));
 
     Answer refusal = limiter.refusal(now);
     for (int i = 0; i < admitted; i++) {
@@ -133,6 +133,17 @@ class ConcurrencyLimiterTest {
       nextInterval();
     }
     assertThat(first.update()).isEqualTo(new FlowControl(1_500, 0));
+  }
+
+  @Test
+  void aFewRefusalsOfImpatientCallersCutNoWindow() {
+    List<FlowController.Connection> callers = open(50);
+    callers.forEach(FlowController.Connection::frameRead);
+    IntStream.range(0, 1_000).forEach(_ -> enter("hot", 100));
+    assertThat(enter("hot", 1)).isFalse();
+    serve("hot", 1_000);
+    nextInterval();
+    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(1_500, 0));
   }
 
   private List<FlowController.Connection> open(int count) {
