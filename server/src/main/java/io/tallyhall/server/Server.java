@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -98,9 +99,10 @@ public final class Server {
     tokens = new Tokens(credentials);
     paths = settings.node().testing() ? new FaultyPaths(clock, tokens) : TrafficPaths.DIRECT;
     disk = new FolderDisk(settings.data());
-    if (settings.warmUp().isPositive()) {
-      HttpWarmUp.json(WarmUp.forAtMost(settings.warmUp()));
-    }
+    CompletableFuture<Void> warmUp =
+        settings.warmUp().isPositive()
+            ? WarmUp.start(settings.warmUp()).thenAccept(HttpWarmUp::json)
+            : CompletableFuture.completedFuture(null);
     metrics = new Metrics(disk, settings.indexMemoryBytes());
     if (credentials != null) {
       metrics.gauge(
@@ -115,6 +117,7 @@ public final class Server {
     // Not on the I/O threads, so that replication never waits behind clients.
     peerSockets = clientSockets.servedBy(thread.sockets());
     node = openNode(thread);
+    warmUp.join();
     http = new HttpApi(node, tokens, metrics);
     paths.addControls(http, clientSockets.loops());
   }
