@@ -5,7 +5,7 @@ import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Timers;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
 
@@ -42,7 +42,7 @@ final class Availability {
 
   private boolean seesALeader() {
     List<ReplicaView> ranges =
-        replicas.all().stream().filter(view -> view.group() != ReplicaHost.DIRECTORY).toList();
+        replicas.all().stream().filter(view -> view.group() != Groups.DIRECTORY).toList();
     return ranges.isEmpty()
         ? reporter.wasAnswered()
         : ranges.stream().anyMatch(view -> view.leader() != Peers.NOBODY);

@@ -28,8 +28,8 @@ import io.tallyhall.cluster.placement.Departure;
 import io.tallyhall.cluster.placement.MoveRequester;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.Clock;
-import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.replication.host.ReplicaHost;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -12,7 +12,7 @@ import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.routes.RouteCache;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -93,7 +93,7 @@ final class MembershipRecord {
   }
 
   private RangePage contacts(Collection<Long> others) {
-    RangePage page = routes.pageOf(ReplicaHost.DIRECTORY);
+    RangePage page = routes.pageOf(Groups.DIRECTORY);
     return new RangePage(
         page.ranges(),
         Stream.concat(page.members().stream(), book.members(others).stream()).distinct().toList());

@@ -17,7 +17,7 @@ import io.tallyhall.cluster.placement.Relocations;
 import io.tallyhall.cluster.placement.Repairer;
 import io.tallyhall.cluster.placement.SplitPolicy;
 import io.tallyhall.cluster.placement.Splitter;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.host.ReplicaHost;
 
 /** Assembles this node's part in placement. */
 final class PlacementServices {

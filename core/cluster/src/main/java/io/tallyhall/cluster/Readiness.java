@@ -9,8 +9,8 @@ import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.routes.LocalReplicas;
-import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.replication.host.ReplicaHost;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

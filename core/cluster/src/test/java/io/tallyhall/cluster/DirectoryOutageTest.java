@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -21,9 +21,7 @@ class DirectoryOutageTest {
   void splitsFailoversAndMessagesGoOnWithoutTheDirectory(int lost) {
     cluster.run(3_000);
     List<TestNode> directory =
-        cluster.nodes.stream()
-            .filter(node -> node.host.view(ReplicaHost.DIRECTORY) != null)
-            .toList();
+        cluster.nodes.stream().filter(node -> node.host.view(Groups.DIRECTORY) != null).toList();
     String workspace = workspaceAwayFrom(directory);
     directory.stream().limit(lost).forEach(TestNode::kill);
     cluster.run(2_000);
@@ -42,7 +40,7 @@ class DirectoryOutageTest {
     AdminReply.Health health =
         cluster.admin(
             cluster.running().getLast(), new AdminRequest.ReadStatus(), AdminReply.Health.class);
-    assertThat(health.unavailable().getFirst().range()).isEqualTo(ReplicaHost.DIRECTORY);
+    assertThat(health.unavailable().getFirst().range()).isEqualTo(Groups.DIRECTORY);
     assertThat(health.unavailable().getFirst().waitsFor()).contains("a majority");
   }
 

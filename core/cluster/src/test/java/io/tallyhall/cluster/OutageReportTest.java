@@ -7,7 +7,7 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -76,7 +76,7 @@ class OutageReportTest {
     TestNode leader = cluster.directoryLeader();
     TestNode asked =
         cluster.running().stream().filter(node -> !node.equals(leader)).findFirst().orElseThrow();
-    RangeDescriptor known = requireNonNull(asked.cluster.base().routes.get(ReplicaHost.DIRECTORY));
+    RangeDescriptor known = requireNonNull(asked.cluster.base().routes.get(Groups.DIRECTORY));
     var newer =
         new RangeDescriptor(
             known.group(),

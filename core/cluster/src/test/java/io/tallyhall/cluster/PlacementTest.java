@@ -9,7 +9,7 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.placement.PlacementSettings;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -132,7 +132,7 @@ class PlacementTest {
     cluster.run(30_000);
 
     assertThat(cluster.groups())
-        .filteredOn(group -> group.group() != ReplicaHost.DIRECTORY)
+        .filteredOn(group -> group.group() != Groups.DIRECTORY)
         .allMatch(range -> cluster.demand.bytes(range.bounds()) <= limit);
     assertThat(cluster.ranges("large")).hasSize(8);
   }

@@ -6,7 +6,7 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.load.SlowResource;
 import io.tallyhall.cluster.routes.RangeDescriptor;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -154,7 +154,7 @@ class SlowNodeTest {
 
   private void assertEveryRangeSpansThreeZones() {
     assertThat(cluster.ranges(null))
-        .filteredOn(range -> range.id() != ReplicaHost.DIRECTORY)
+        .filteredOn(range -> range.id() != Groups.DIRECTORY)
         .allMatch(
             range ->
                 range.replicas().stream().map(name -> cluster.node(name).zone).distinct().count()

@@ -9,7 +9,7 @@ import io.tallyhall.cluster.membership.BootstrapSettings;
 import io.tallyhall.cluster.placement.PlacementSettings;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.fake.EventQueue;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -78,14 +78,12 @@ final class TestCluster {
   }
 
   List<TestNode> directoryReplicas() {
-    return running().stream()
-        .filter(node -> node.host.view(ReplicaHost.DIRECTORY) != null)
-        .toList();
+    return running().stream().filter(node -> node.host.view(Groups.DIRECTORY) != null).toList();
   }
 
   TestNode directoryLeader() {
     return running().stream()
-        .filter(node -> node.cluster.replicas().leads(ReplicaHost.DIRECTORY))
+        .filter(node -> node.cluster.replicas().leads(Groups.DIRECTORY))
         .findFirst()
         .orElseThrow();
   }
@@ -107,7 +105,7 @@ final class TestCluster {
           || !group.learners().isEmpty()) {
         return false;
       }
-      if (group.group() != ReplicaHost.DIRECTORY) {
+      if (group.group() != Groups.DIRECTORY) {
         firsts.add(group.bounds().first());
         nexts.add(group.bounds().last().next());
       }

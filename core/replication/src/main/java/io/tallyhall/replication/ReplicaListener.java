@@ -1,6 +1,6 @@
 package io.tallyhall.replication;
 
-/** Told of changes during {@link ReplicaHost#flush}. It may call the host. */
+/** Told of changes during the host's flush. It may call the host. */
 public interface ReplicaListener {
   /** The replica appeared or its view changed. A split reports the parent, then each child. */
   void changed(ReplicaView replica);

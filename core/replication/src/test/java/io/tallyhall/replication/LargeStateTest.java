@@ -4,6 +4,7 @@ import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.platform.Network;
+import io.tallyhall.replication.local.StateMemory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,6 +3,7 @@ package io.tallyhall.replication;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.replication.host.ReplicaHost;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;

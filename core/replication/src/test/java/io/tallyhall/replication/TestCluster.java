@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.replication.host.ReplicaHost;
 import io.tallyhall.replication.local.RaftEnvelope;
 import io.tallyhall.replication.snapshot.SnapshotMessage;
 import java.util.ArrayList;

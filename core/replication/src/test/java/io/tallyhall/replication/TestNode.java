@@ -8,6 +8,7 @@ import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.platform.fake.FakeMachine;
 import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.replication.host.ReplicaHost;
 import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.StorageSettings;
 import io.tallyhall.storage.records.RecordStore;

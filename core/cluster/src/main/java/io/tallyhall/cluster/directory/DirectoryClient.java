@@ -11,7 +11,7 @@ import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -154,7 +154,7 @@ public final class DirectoryClient {
   /** Tells a member where the directory is, in case that is why it does not report. */
   void remind(Member absent) {
     book.learn(List.of(absent));
-    rpc.call(absent.id(), REMIND, routes.pageOf(ReplicaHost.DIRECTORY), TIMEOUT_MILLIS, _ -> {});
+    rpc.call(absent.id(), REMIND, routes.pageOf(Groups.DIRECTORY), TIMEOUT_MILLIS, _ -> {});
   }
 
   /** Answers with the handler where that is allowed, and passes the call on everywhere else. */
@@ -206,13 +206,13 @@ public final class DirectoryClient {
   }
 
   private boolean hasReplica() {
-    ReplicaView view = replicas.view(ReplicaHost.DIRECTORY);
+    ReplicaView view = replicas.view(Groups.DIRECTORY);
     return view != null && view.bounds() != null && view.voters().contains(book.selfId());
   }
 
   /** The leader, or without one the first voter that answers, so that reports meet in one place. */
   private long actingLeader() {
-    ReplicaView view = replicas.view(ReplicaHost.DIRECTORY);
+    ReplicaView view = replicas.view(Groups.DIRECTORY);
     if (view == null || book.isReachable(view.leader())) {
       return view == null ? Peers.NOBODY : view.leader();
     }
@@ -221,7 +221,7 @@ public final class DirectoryClient {
 
   private long nextHop() {
     RandomGenerator random = environment.random();
-    RangeDescriptor directory = routes.get(ReplicaHost.DIRECTORY);
+    RangeDescriptor directory = routes.get(Groups.DIRECTORY);
     long node = directory == null ? Peers.NOBODY : directory.contactElsewhere(book, random);
     List<Long> peers = List.copyOf(replicas.peers());
     return book.isReachable(node) || isRelay() || peers.isEmpty() || random.nextBoolean()

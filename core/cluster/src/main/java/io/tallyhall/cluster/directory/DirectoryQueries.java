@@ -16,7 +16,7 @@ import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -38,7 +38,7 @@ record DirectoryQueries(
     return RangePage.of(
         groups.stream()
             .distinct()
-            .map(group -> group == ReplicaHost.DIRECTORY ? directory : state.ranges().get(group))
+            .map(group -> group == Groups.DIRECTORY ? directory : state.ranges().get(group))
             .filter(Objects::nonNull)
             .toList(),
         this::member);

@@ -14,8 +14,9 @@ import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.replication.host.ReplicaHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -86,7 +87,7 @@ public final class DirectoryService {
   }
 
   public void changed(ReplicaView view) {
-    if (view.group() == ReplicaHost.DIRECTORY && view.leader() != leader) {
+    if (view.group() == Groups.DIRECTORY && view.leader() != leader) {
       leader = view.leader();
       liveness.restart();
     }
@@ -105,11 +106,11 @@ public final class DirectoryService {
   }
 
   private @Nullable DirectoryState state() {
-    return host.machine(ReplicaHost.DIRECTORY) instanceof DirectoryState state ? state : null;
+    return host.machine(Groups.DIRECTORY) instanceof DirectoryState state ? state : null;
   }
 
   private DirectoryQueries queries(DirectoryState state) {
-    return new DirectoryQueries(state, liveness, book, routes.get(ReplicaHost.DIRECTORY));
+    return new DirectoryQueries(state, liveness, book, routes.get(Groups.DIRECTORY));
   }
 
   private void receive(Report report, Consumer<@Nullable ReportReply> reply) {
@@ -147,7 +148,7 @@ public final class DirectoryService {
       liveness.pickOverdue().ifPresent(client::remind);
     }
     settings.adopt(state.settings());
-    List<Long> groups = new ArrayList<>(List.of(ReplicaHost.DIRECTORY));
+    List<Long> groups = new ArrayList<>(List.of(Groups.DIRECTORY));
     report.stuck().forEach(stuck -> groups.add(stuck.group()));
     wasWhole = wasWhole || state.ranges().isWhole();
     return new ReportReply(

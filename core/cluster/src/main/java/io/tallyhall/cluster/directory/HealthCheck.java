@@ -5,7 +5,7 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.load.SlowResource;
 import io.tallyhall.cluster.routes.RangeDescriptor;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -88,10 +88,10 @@ public final class HealthCheck {
         live += up.contains(voter) ? 1 : 0;
       }
       List<StuckOn> stuck = stuckAmong(group, group.voters());
-      ranges += group.group() == ReplicaHost.DIRECTORY ? 0 : 1;
+      ranges += group.group() == Groups.DIRECTORY ? 0 : 1;
       underReplicated += live < Math.max(wantedReplicas, group.voters().size()) ? 1 : 0;
       moving += group.learners().isEmpty() ? 0 : 1;
-      boolean isRange = group.group() != ReplicaHost.DIRECTORY;
+      boolean isRange = group.group() != Groups.DIRECTORY;
       boolean noMajority = 2 * (live - stuck.size()) <= group.voters().size();
       if (noMajority || (isRange && withoutTime.contains(group.leader()))) {
         unavailable += isRange ? 1 : 0;

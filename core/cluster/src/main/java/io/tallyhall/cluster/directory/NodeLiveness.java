@@ -9,7 +9,7 @@ import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.Clock;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -132,7 +132,7 @@ final class NodeLiveness {
   private void survey(DirectoryState state) {
     members = state.members().size();
     reports.keySet().removeIf(node -> state.listed(node) == null);
-    RangeDescriptor directory = state.ranges().get(ReplicaHost.DIRECTORY);
+    RangeDescriptor directory = state.ranges().get(Groups.DIRECTORY);
     List<Long> replicas = directory == null ? List.of() : directory.nodes();
     relays =
         new Relays(

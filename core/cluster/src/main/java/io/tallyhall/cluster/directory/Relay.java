@@ -14,7 +14,7 @@ import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Timers;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -154,7 +154,7 @@ final class Relay {
 
   /** A follower, to spare the leader; and the same one, since another would start again. */
   private long chooseReplica() {
-    RangeDescriptor directoryGroup = routes.get(ReplicaHost.DIRECTORY);
+    RangeDescriptor directoryGroup = routes.get(Groups.DIRECTORY);
     if (directoryGroup == null) {
       return Peers.NOBODY;
     }

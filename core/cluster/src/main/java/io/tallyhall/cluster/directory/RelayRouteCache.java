@@ -7,7 +7,7 @@ import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangeIndex;
 import io.tallyhall.cluster.routes.RangePage;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +48,7 @@ final class RelayRouteCache {
   }
 
   RangePage directory() {
-    return page(List.of(ReplicaHost.DIRECTORY));
+    return page(List.of(Groups.DIRECTORY));
   }
 
   RangeChanges after(Cursor cursor, RandomGenerator random) {

@@ -12,7 +12,7 @@ import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Timers;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.List;
 import java.util.Set;
@@ -72,7 +72,7 @@ public final class AddressDiscovery {
 
   /** Also says where the directory is, since all the replicas that the asker knows may be gone. */
   private RangePage whoIs(Ids asked) {
-    RangePage known = routes.pageOf(ReplicaHost.DIRECTORY);
+    RangePage known = routes.pageOf(Groups.DIRECTORY);
     return new RangePage(
         known.ranges(),
         Stream.concat(known.members().stream(), book.members(asked.ids()).stream())
@@ -110,7 +110,7 @@ public final class AddressDiscovery {
     nextSearchMillis =
         now + (now - startedMillis < EAGER_MILLIS ? EAGER_GAP_MILLIS : LAZY_GAP_MILLIS);
     Set<Long> wanted = new TreeSet<>(replicas.peers());
-    RangeDescriptor directoryGroup = routes.get(ReplicaHost.DIRECTORY);
+    RangeDescriptor directoryGroup = routes.get(Groups.DIRECTORY);
     wanted.addAll(directoryGroup == null ? List.of() : directoryGroup.voters());
     wanted.removeIf(book::isReachable);
     boolean knowsNobody = replicas.all().isEmpty() && directory.firstHop() == Peers.NOBODY;

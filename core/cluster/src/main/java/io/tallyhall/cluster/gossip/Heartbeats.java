@@ -15,8 +15,8 @@ import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Clock;
-import io.tallyhall.replication.ReplicaHost;
-import io.tallyhall.replication.StateMemory;
+import io.tallyhall.replication.Groups;
+import io.tallyhall.replication.local.StateMemory;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -134,7 +134,7 @@ public final class Heartbeats {
         .toList()
         .forEach(spares::add);
     witnesses.addAll(spares);
-    RangeDescriptor directoryGroup = routes.get(ReplicaHost.DIRECTORY);
+    RangeDescriptor directoryGroup = routes.get(Groups.DIRECTORY);
     if (witnesses.size() < 2 && directoryGroup != null) {
       witnesses.addAll(directoryGroup.voters());
       witnesses.remove(book.selfId());

@@ -3,8 +3,8 @@ package io.tallyhall.cluster.load;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Clock;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.LedRange;
-import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,7 +67,7 @@ public final class NodeLoadMeter {
   }
 
   public void changed(ReplicaView view) {
-    if (view.group() == ReplicaHost.DIRECTORY) {
+    if (view.group() == Groups.DIRECTORY) {
       return;
     }
     long now = clock.monotonicMillis();
@@ -179,7 +179,7 @@ public final class NodeLoadMeter {
   /** Without the directory. */
   public List<RangeLoad> ledRanges() {
     return replicas.led().stream()
-        .filter(range -> range.group() != ReplicaHost.DIRECTORY)
+        .filter(range -> range.group() != Groups.DIRECTORY)
         .map(
             range ->
                 new RangeLoad(

@@ -10,7 +10,7 @@ import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -60,7 +60,7 @@ record BootstrapPlan(
     boolean large = ring.size() > DirectoryProtocol.NODES_PER_RELAY;
     // The first names tend to be the seeds, which a large founding keeps busy.
     RangeDescriptor directory =
-        group(ReplicaHost.DIRECTORY, Bounds.ALL, voters(large ? ring.size() / 3 : 0, 1));
+        group(Groups.DIRECTORY, Bounds.ALL, voters(large ? ring.size() / 3 : 0, 1));
     SortedSet<Integer> near = new TreeSet<>();
     for (int step = -REACH; step <= REACH; step++) {
       near.add(Math.floorMod(at + step, ring.size()));

@@ -5,7 +5,7 @@ import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Timers;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -46,7 +46,7 @@ public final class RouteAnnouncer {
 
   public void changed(ReplicaView view) {
     boolean ours = view.serving() || led.contains(view.group());
-    if (view.group() == ReplicaHost.DIRECTORY || !ours || view.leader() == Peers.NOBODY) {
+    if (view.group() == Groups.DIRECTORY || !ours || view.leader() == Peers.NOBODY) {
       return;
     }
     boolean newlyLed = view.serving() && led.add(view.group());

@@ -24,7 +24,7 @@ import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -230,7 +230,7 @@ public final class ClusterListings {
   /** Without a directory leader reports may be missing, so this node asks its peers itself. */
   private void healthNearby(AdminReply.@Nullable Health listed, Consumer<AdminReply.Health> done) {
     HealthCheck healthCheck = new HealthCheck(book::nameOf);
-    RangeDescriptor directoryGroup = routes.get(ReplicaHost.DIRECTORY);
+    RangeDescriptor directoryGroup = routes.get(Groups.DIRECTORY);
     Map<Long, RangeDescriptor> groups = new TreeMap<>();
     Stream.concat(
             Stream.ofNullable(directoryGroup), replicas.all().stream().map(RangeDescriptor::of))

@@ -8,8 +8,9 @@ import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Timers;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.replication.host.ReplicaHost;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -159,7 +160,7 @@ public final class Balancer {
   }
 
   private boolean isMovable(ReplicaView view) {
-    return view.group() != ReplicaHost.DIRECTORY
+    return view.group() != Groups.DIRECTORY
         && view.waitsFor() == ReplicaView.Wait.NOTHING
         && meter.isSteady(view.group())
         && !handedOver.contains(view.group())

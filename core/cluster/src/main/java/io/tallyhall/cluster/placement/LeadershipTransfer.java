@@ -5,8 +5,8 @@ import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Timers;
-import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.replication.host.ReplicaHost;
 import java.util.List;
 import java.util.function.Predicate;
 

@@ -8,7 +8,7 @@ import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Timers;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -153,7 +153,7 @@ public final class MoveRequester {
   }
 
   private void refreshIfStale(RangeDescriptor range, long ageMillis) {
-    if (ageMillis > CALL_TIMEOUT_MILLIS && range.group() != ReplicaHost.DIRECTORY) {
+    if (ageMillis > CALL_TIMEOUT_MILLIS && range.group() != Groups.DIRECTORY) {
       finder.route(range.bounds().first());
     }
   }

@@ -7,7 +7,7 @@ import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Timers;
-import io.tallyhall.replication.StateMemory;
+import io.tallyhall.replication.local.StateMemory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

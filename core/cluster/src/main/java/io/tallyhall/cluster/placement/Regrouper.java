@@ -11,9 +11,9 @@ import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Timers;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.replication.StateMemory;
+import io.tallyhall.replication.local.StateMemory;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -141,7 +141,7 @@ public final class Regrouper {
   /** Empty on a node that has no other range. */
   private List<Long> replicaSet() {
     return replicas.all().stream()
-        .filter(view -> view.group() != ReplicaHost.DIRECTORY && !isPending(view.group()))
+        .filter(view -> view.group() != Groups.DIRECTORY && !isPending(view.group()))
         .filter(relocations::isHealthy)
         .map(view -> view.voters().stream().sorted().toList())
         .collect(groupingBy(voters -> voters, LinkedHashMap::new, counting()))

@@ -2,7 +2,7 @@ package io.tallyhall.cluster.placement;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -41,7 +41,7 @@ public final class SplitPoints {
         .filter(point -> range.contains(point) && !point.equals(range.first()))
         .distinct()
         .sorted()
-        .limit(ReplicaHost.MAX_SPLIT_CHILDREN)
+        .limit(Groups.MAX_SPLIT_CHILDREN)
         .toList();
   }
 

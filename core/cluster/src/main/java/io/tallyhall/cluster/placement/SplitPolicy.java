@@ -11,7 +11,7 @@ import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.LedRange;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.host.ReplicaHost;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -9,9 +9,10 @@ import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Timers;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.LedRange;
-import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.replication.host.ReplicaHost;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -66,8 +67,7 @@ public final class Splitter {
         order -> {
           boolean noMemory = !propose(order) && lacksMemory(order);
           return new SplitReply(
-              routes.page(routes.within(order.bounds(), 2 * ReplicaHost.MAX_SPLIT_CHILDREN)),
-              noMemory);
+              routes.page(routes.within(order.bounds(), 2 * Groups.MAX_SPLIT_CHILDREN)), noMemory);
         });
   }
 

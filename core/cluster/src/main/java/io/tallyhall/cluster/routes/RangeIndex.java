@@ -2,7 +2,7 @@ package io.tallyhall.cluster.routes;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -30,14 +30,14 @@ public final class RangeIndex {
   /** The directory's descriptor is kept too, but owns no position. */
   public void put(RangeDescriptor range) {
     byGroup.put(range.group(), range);
-    if (range.group() != ReplicaHost.DIRECTORY) {
+    if (range.group() != Groups.DIRECTORY) {
       byFirst.put(range.bounds().first(), range);
     }
   }
 
   public void remove(long group) {
     RangeDescriptor range = byGroup.remove(group);
-    if (range != null && group != ReplicaHost.DIRECTORY) {
+    if (range != null && group != Groups.DIRECTORY) {
       byFirst.remove(range.bounds().first());
     }
   }

@@ -9,7 +9,7 @@ import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.replication.ReplicaHost;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -131,7 +131,7 @@ public final class RouteCache {
     }
     if (hints.size() > CAPACITY) {
       hints.keySet().stream()
-          .filter(group -> group != ReplicaHost.DIRECTORY && replicas.view(group) == null)
+          .filter(group -> group != Groups.DIRECTORY && replicas.view(group) == null)
           .findFirst()
           .ifPresent(this::forget);
     }

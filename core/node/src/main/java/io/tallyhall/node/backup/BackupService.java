@@ -21,10 +21,11 @@ import io.tallyhall.range.RangeMachine;
 import io.tallyhall.range.RangeService;
 import io.tallyhall.range.leader.LogStep;
 import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.Replica;
-import io.tallyhall.replication.ReplicaHost;
 import io.tallyhall.replication.ReplicaProgress;
 import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.replication.host.ReplicaHost;
 import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.records.RecordStore;
 import java.util.ArrayList;
@@ -87,7 +88,7 @@ public final class BackupService {
     List<BackupReply.ReplicaInfo> replicas = new ArrayList<>();
     for (ReplicaView view : host.views()) {
       Bounds bounds = view.bounds();
-      if (bounds != null && view.group() != ReplicaHost.DIRECTORY) {
+      if (bounds != null && view.group() != Groups.DIRECTORY) {
         ReplicaProgress log = host.progress(view.group());
         replicas.add(
             new BackupReply.ReplicaInfo(

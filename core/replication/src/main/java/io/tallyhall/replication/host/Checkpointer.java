@@ -2,9 +2,9 @@ package io.tallyhall.replication.host;
 
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Workers;
-import io.tallyhall.replication.StateMemory;
 import io.tallyhall.replication.local.HostContext;
 import io.tallyhall.replication.local.ReplicaRegistry;
+import io.tallyhall.replication.local.StateMemory;
 import io.tallyhall.replication.persistence.Checkpoint;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.StoreSaved;
 import io.tallyhall.replication.persistence.SnapshotFiles;

@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.replication.Groups;
-import io.tallyhall.replication.StateMemory;
 import io.tallyhall.replication.local.HostContext;
 import io.tallyhall.replication.local.LocalReplica;
 import io.tallyhall.replication.local.ReplicaRegistry;
+import io.tallyhall.replication.local.StateMemory;
 import io.tallyhall.replication.persistence.SnapshotFiles;
 import io.tallyhall.replication.snapshot.SnapshotMessage.Kind;
 import io.tallyhall.replication.state.AppliedState;

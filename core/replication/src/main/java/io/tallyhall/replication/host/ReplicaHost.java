@@ -1,4 +1,4 @@
-package io.tallyhall.replication;
+package io.tallyhall.replication.host;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,17 +10,19 @@ import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.VouchOutcome;
-import io.tallyhall.replication.host.Checkpointer;
-import io.tallyhall.replication.host.CleanShutdown;
-import io.tallyhall.replication.host.LeaderlessLog;
-import io.tallyhall.replication.host.ReplicaMaintenance;
-import io.tallyhall.replication.host.VouchHandler;
+import io.tallyhall.replication.PastRuns;
+import io.tallyhall.replication.ReplicaListener;
+import io.tallyhall.replication.ReplicaProgress;
+import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.replication.ReplicationSettings;
+import io.tallyhall.replication.StateMachine;
 import io.tallyhall.replication.local.HostContext;
 import io.tallyhall.replication.local.LocalReplica;
 import io.tallyhall.replication.local.RaftInbox;
 import io.tallyhall.replication.local.ReplicaRegistry;
 import io.tallyhall.replication.local.ReplicaViews;
 import io.tallyhall.replication.local.SnapshotRequests;
+import io.tallyhall.replication.local.StateMemory;
 import io.tallyhall.replication.persistence.ReplicaLog;
 import io.tallyhall.replication.persistence.ReplicaLogRecord;
 import io.tallyhall.replication.persistence.SnapshotFiles;
@@ -49,11 +51,6 @@ import org.jspecify.annotations.Nullable;
  * awake and starts one sync for all of them, so a turn costs nothing for idle groups.
  */
 public final class ReplicaHost {
-  /** The directory's group, which has no positions and no records. */
-  public static final long DIRECTORY = Groups.DIRECTORY;
-
-  public static final int MAX_SPLIT_CHILDREN = Groups.MAX_SPLIT_CHILDREN;
-
   /** After damage, the leaders of groups that the disk has forgotten have this long to call. */
   private static final long HEAR_LEADERS_MILLIS = 2_000;
 

@@ -1,10 +1,9 @@
-package io.tallyhall.replication;
+package io.tallyhall.replication.local;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.raft.Membership;
-import io.tallyhall.replication.local.LocalReplica;
-import io.tallyhall.replication.local.ReplicaRegistry;
+import io.tallyhall.replication.StateBudget;
 import io.tallyhall.replication.state.AppliedState;
 import java.util.HashMap;
 import java.util.List;
