@@ -43,3 +43,9 @@ without it on a more crowded machine.
 A log of class loads and deoptimizations under load later showed what it had missed: backlogs, refusals, the balancer's moves, and more than a few
 parked requests. With scenes for those it takes 2.1 s where it took 1.1, and the first three seconds of scarcity in a cut of `last-drop.json` went from
 30, 33 and 65 ms to 25, 24 and 23.
+
+## Beside the replay
+
+After `kill -9` of all three nodes at 16,000 requests a second, a node spent 4 s on the rehearsal and then 3 s replaying
+its log. The two now run on separate threads. On a busy 32-core VM the worst second was 7.9 s, against 9.1 and 10.8 s before.
+Three more runs met a load average of 58 to 142 and say nothing: 14.7 s and undecided with the change, undecided without.
