@@ -14,8 +14,6 @@ import com.tngtech.archunit.core.importer.ImportOption;
 import io.tallyhall.ledger.Version1;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.range.periods.NodeCalendar;
-import io.tallyhall.replication.ReplicaHost;
-import io.tallyhall.replication.StateMemory;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -99,14 +97,7 @@ class ArchitectureTest {
   /** Two classes assemble replication's packages from beside the interfaces that those use. */
   @Test
   void packagesFormNoCycle() {
-    slices()
-        .matching("io.tallyhall.(**)")
-        .should()
-        .beFreeOfCycles()
-        .ignoreDependency(
-            JavaClass.Predicates.belongToAnyOf(ReplicaHost.class, StateMemory.class),
-            JavaClass.Predicates.resideInAPackage("io.tallyhall.replication.*"))
-        .check(CLASSES);
+    slices().matching("io.tallyhall.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test
