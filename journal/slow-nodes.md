@@ -33,3 +33,15 @@ the wait. `SlowNodeTest` sees at most six relapses in three minutes. Leadership 
 
 A distant zone is slow for good. So a slow node stays open for repairs, and its replicas leave only for places that keep them as
 far apart.
+
+## Measured
+
+One run of `./tallyhall bench workloads/variants/slow-node.json --scale 0.1 --nodes 6`, on a 32-core VM that other work kept at a load of 40 to 80.
+The usual p99 was 35 ms. Nothing was undecided, and the audit was clean. It has not been run at full scale or on separate machines.
+
+| A leader, for 20 s | Worst second, ms | Back within twice the usual p99 |
+|---|--:|---|
+| Delayed by 100 ms | 1,573 | 1.9 s |
+| Losing 10% of its packets | 1,794 | 2.0 s |
+| With 10% of its CPU | 317 | 2.0 s |
+| With a 200 ms disk | 73 while it lasted | Reported as never: p99 rose to 137 ms after the fault had ended, probably with the machine's other work |
