@@ -73,10 +73,10 @@ merge, and each makes batches emptier, so a needless split is paid for ever.
 The first version split whatever was over that limit. When load sets in, a node's own figures are
 ahead of the mean that it is told, and so everything was (simulated, 200 nodes, 2 million a second):
 
-| | Ranges, from 800 | Slices of the hot workspace | Companions, median | Led load, of the mean |
+| | Ranges, from 800 | Slices of the hot workspace | Peers, median | Led load, of the mean |
 |---|---|---|---|---|
 | Split whatever is over the limit | 3,163 | 64 | 16 | 0.92 to 1.10 |
-| Wait while the mean rises; split only on an overloaded node; prefer companions as takers; wider tolerance | 1,095 | 32 | 12 | 0.90 to 1.13 |
+| Wait while the mean rises; split only on an overloaded node; prefer peers as takers; wider tolerance | 1,095 | 32 | 12 | 0.90 to 1.13 |
 
 A range three times over the limit does not wait, which is what spreads a hot workspace within 5 s.
 
@@ -86,13 +86,13 @@ On 200 real servers there were 2,602 ranges. A slow ramp was blamed, but simulat
 a step 1,106. What does make ranges without end is a rate that surges, as when callers resend. With a
 tenth of the nodes measuring 2.5 times their load, drawn anew every 1.5 s (an invented figure):
 
-| After 40 s, from 800 ranges | Step | Ramp | Companions, median |
+| After 40 s, from 800 ranges | Step | Ramp | Peers, median |
 |---|---|---|---|
 | Split what is over the limit for 750 ms | 1,627 | 1,446 | 25 |
 | Wait 4 s instead | 1,206 | 1,232 | 24 |
 | **Not while the rate is a quarter above its recent floor** | 1,189 | 1,191 | 23 to 24 |
 
-Waiting 4 s made a growing cluster settle late on over half of all seeds. The companions come from
+Waiting 4 s made a growing cluster settle late on over half of all seeds. The peers come from
 moves: waiting 3 s before a copy left 13 to 16, and is not built in.
 
 A hot workspace that stays on one range for 6 s was not reproduced. Even when no node could take in
