@@ -43,15 +43,22 @@ One caller alone, with only the HTTP library, in the second of two passes:
 | `node:http` | 251 | 0.85 |
 
 Async httpx alone would break a goal of 1 ms. h11 matches aiohttp and already comes with httpx. The blocking client and
-TypeScript keep httpx and `fetch`, which users configure for proxies and certificates, at a cost of about 0.2 ms.
+TypeScript keep httpx and `fetch`, which users configure for proxies and certificates, at a cost of about 0.2 ms in that table.
 
-With `clients/bench/run 3`'s loads, alternating with `06373d4`, in decisions a second:
+`clients/bench/run 3`, at `06373d4` and `6b0f0e9` alternately, on an idle 32-core machine:
 
 | | Before | After |
 |---|--:|--:|
-| Node.js | 1,372; 1,625; 1,146 | 56,387; 47,152; 42,489 |
-| Async Python | 611; 706; 399 | 26,264; 17,410; 16,689 |
-| Blocking Python | 520; 396; 437 | 3,205; 2,997; 3,426 |
+| Node.js, decisions a second | 1,529; 1,363; 1,674 | 45,576; 47,435; 60,183 |
+| Async Python | 696; 536; 617 | 23,425; 22,306; 23,318 |
+| Blocking Python | 510; 578; 638 | 4,140; 4,294; 3,676 |
+| Node.js alone, p50 in ms | 3.2; 2.5; 3.1 | 2.9; 3.4; 2.4 |
+| Async Python alone | 2.5; 2.9; 2.6 | 1.9; 1.5; 2.2 |
+| Blocking Python alone | 2.0; 1.7; 1.6 | 2.2; 2.0; 2.4 |
+
+**The goal of 1 ms alone was missed.** With the nodes warmed by single calls first, a bare socket already took 0.9 to 1.1 ms on
+that machine. Node.js then took 1.7 to 2.5 ms, async Python 1.5 to 1.9, and blocking Python 1.5 to 2.0 (1.5 to 2.1 before). So the
+clients add 0.5 ms or more. The next things to try are `node:http`, and h11 in the blocking client.
 
 ## The node
 
