@@ -172,3 +172,12 @@ Both at `52b6da1`, each once in 120,000 seeds.
   without it took none of the replicas that would have replaced them. No test lost a machine in the middle of its own rebuilding. Witnesses now count once for each address.
 - Seed 35187039. A node got the identity file of another that had not joined yet, and both joined under one id. Taking such a file under a new name was allowed so that a lone node can be
   renamed, and no test ran the original too. A node that has not joined now draws a new identity when its name changes.
+
+## Three ranges that elected nobody
+
+- Seed 37463223 at `25a8fc0`, one in 100,000. A node's old disk knew only that it had been removed from a range, which had since added it again and now needed its vote. Only a leader's
+  message made a new replica beside such a record, and every test of coming back had a leader. Now a candidate whose log is newer than the removal does too.
+- Seed 36024411 at `6c99677`. A node that had been repaired after losing snapshot files counted as damaged again at its next start, since its log still named them. Only a damaged log had
+  forced a checkpoint. No test restarted after the repair, and until the simulation demanded progress beside a dead node it cost only time.
+- Seed 36025273 at `6c99677`. A voter that had missed a split waited for a dead peer, because it had restarted earlier and had not applied its whole log. An older split could have been among
+  those entries; now it looks. The tests had a voter that never restarted, or one that restarted after the split.

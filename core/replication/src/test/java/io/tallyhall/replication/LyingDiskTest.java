@@ -129,6 +129,30 @@ class LyingDiskTest {
     d.start();
     assertThat(d.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.SNAPSHOT);
     cluster.assertComplete(d);
+
+    cluster.run(1_000);
+    d.kill();
+    d.start();
+    assertThat(d.view(RANGE).damaged()).as("damaged again after its repair").isFalse();
+  }
+
+  @Test
+  void anOldDiskThatRemembersOnlyItsRemovalStillAnswersACandidate() throws IOException {
+    cluster.lead(RANGE, host -> host.remove(RANGE, c.id));
+    cluster.await("the drop", () -> c.host().view(RANGE) == null);
+    cluster.run(100);
+    Map<String, byte[]> backup = c.backUp();
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, c.id));
+    cluster.lead(RANGE, host -> host.promote(RANGE, c.id));
+    cluster.lead(RANGE, host -> host.remove(RANGE, b.id));
+    cluster.add(0, 10);
+    c.kill();
+    c.restore(backup);
+    cluster.run(3_000);
+    c.start();
+
+    cluster.add(10, 20);
+    cluster.assertComplete(c);
   }
 
   @ParameterizedTest

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Position;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.raft.Message;
+import io.tallyhall.replication.local.RaftEnvelope;
 import io.tallyhall.replication.snapshot.SnapshotMessage;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -170,6 +172,27 @@ class SplitTest {
       cluster.loses = packet -> packet.touches(c) && !packet.isRaftOf(child);
       cluster.await("an empty child", () -> c.host().view(child) != null);
     }
+    cluster.heal();
+
+    cluster.add(110, 120);
+    cluster.assertComplete(c);
+  }
+
+  @Test
+  void aVoterThatHadRecoveredButNotAppliedItsLogStandsInToo() {
+    cluster.add(0, 10);
+    c.kill();
+    cluster.loses =
+        packet ->
+            packet.to() == c.id
+                && packet.isRaftOf(RANGE)
+                && RaftEnvelope.decode(packet.bytes()).message() instanceof Message.Append;
+    c.start();
+    cluster.await("recovery", () -> c.view(RANGE).waitsFor() == ReplicaView.Wait.LEADER);
+    cluster.isolate(c);
+    cluster.split(RANGE, 100);
+    pushTheParentsLogPast(1_000);
+    b.cutPower();
     cluster.heal();
 
     cluster.add(110, 120);

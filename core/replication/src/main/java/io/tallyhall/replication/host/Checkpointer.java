@@ -8,6 +8,7 @@ import io.tallyhall.replication.local.StateMemory;
 import io.tallyhall.replication.persistence.Checkpoint;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.StoreSaved;
 import io.tallyhall.replication.persistence.SnapshotFiles;
+import io.tallyhall.replication.persistence.StartupReplay;
 import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.FileWatch;
 import io.tallyhall.storage.log.LogPosition;
@@ -51,7 +52,7 @@ public final class Checkpointer {
       ReplicaRegistry replicas,
       StateMemory memory,
       SnapshotFiles snapshotFiles,
-      boolean hasFile) {
+      StartupReplay replay) {
     this.host = host;
     this.log = log;
     this.replicas = replicas;
@@ -59,8 +60,9 @@ public final class Checkpointer {
     this.snapshotFiles = snapshotFiles;
     this.fastUntilNanos = host.environment().clock().nanos();
     this.logHasGap = log.isDamaged();
-    this.dueAtBytes = logHasGap ? 0 : interval(0) - log.bytes();
-    this.hasFile = hasFile;
+    // Until a checkpoint, every restart would find the same damage again.
+    this.dueAtBytes = logHasGap || replay.lostState() ? 0 : interval(0) - log.bytes();
+    this.hasFile = replay.hasCheckpoint();
     FileWatch.start(host.environment(), this::files, this::replace);
   }
 

@@ -81,8 +81,7 @@ public final class ReplicaHost {
     views = new ReplicaViews(replay.damage());
     replicas = new ReplicaRegistry(host, views, requests, replay);
     memory = new StateMemory(replicas);
-    checkpointer =
-        new Checkpointer(host, log, replicas, memory, snapshotFiles, replay.hasCheckpoint());
+    checkpointer = new Checkpointer(host, log, replicas, memory, snapshotFiles, replay);
     ticksToHearLeaders = replay.lostState() ? HEAR_LEADERS_MILLIS / Raft.TICK_MILLIS : 0;
     repair = new RecordRepair(host, replicas);
     sender = new SnapshotSender(host, replicas, requests);

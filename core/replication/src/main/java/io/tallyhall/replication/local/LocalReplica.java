@@ -192,7 +192,13 @@ public final class LocalReplica implements Replica, RaftHost {
 
   /** Whether any split that this replica has yet to apply was committed after the node started. */
   boolean hasAppliedAllOlderSplits() {
-    return !raft.mayHaveAppliedBefore(raft.applied().index() + 1);
+    long applied = raft.applied().index();
+    // A recovered log has all that was committed earlier, even if it has yet to apply it.
+    return !raft.mayHaveAppliedBefore(applied + 1)
+        || (raft.recoveryWait() == null
+            && raft.entriesAfter(applied).stream()
+                .noneMatch(
+                    e -> e.kind() == AppliedState.SPLIT && raft.mayHaveAppliedBefore(e.index())));
   }
 
   /** One split or change at a time, so each is proposed for the bounds and members it will meet. */

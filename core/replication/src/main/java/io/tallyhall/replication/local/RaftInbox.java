@@ -44,6 +44,11 @@ public final class RaftInbox implements Peers.Listener {
       Message report = Message.Report.ofDropped(question, removedBy);
       replicas.send(held.from(), new RaftEnvelope(group, null, report));
       return;
+    } else if (held.message() instanceof Message.VoteRequest request
+        && removedBy.since().isBefore(request.last())) {
+      // This node was added again since, and an old disk has forgotten it.
+      deliver(replicas.startEmpty(group), held.from(), envelope);
+      return;
     }
     if (held.message() instanceof Message.Append || held.message() instanceof Message.Question) {
       deliver(replicas.startEmpty(group), held.from(), envelope);
