@@ -94,7 +94,6 @@ class ArchitectureTest {
     slices().matching("io.tallyhall.(*)..").should().beFreeOfCycles().check(CLASSES);
   }
 
-  /** Two classes assemble replication's packages from beside the interfaces that those use. */
   @Test
   void packagesFormNoCycle() {
     slices().matching("io.tallyhall.(**)").should().beFreeOfCycles().check(CLASSES);

@@ -151,7 +151,6 @@ final class RestartRecovery {
     } else if (isAsking() && isProvenBySeal()) {
       skipped.addAll(unheard());
       conclude();
-      finish();
     }
     if (phase == Phase.BEHIND && !log.last().isBefore(bestLog)) {
       finish();

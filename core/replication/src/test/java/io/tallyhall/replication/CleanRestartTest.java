@@ -3,7 +3,10 @@ package io.tallyhall.replication;
 import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.Message;
 import io.tallyhall.raft.VouchOutcome;
+import io.tallyhall.replication.local.RaftEnvelope;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +54,25 @@ class CleanRestartTest {
       cluster.await("recovery", b.host()::isCaughtUp);
     }
     cluster.add(99, 101);
+  }
+
+  @Test
+  void itHasRecoveredOnlyOnceItHasWhatWasCommittedMeanwhile() {
+    b.stopCleanly();
+    cluster.add(0, 5);
+    c.cutPower();
+    cluster.loses =
+        packet ->
+            packet.topic() != Peers.Topic.RAFT
+                || RaftEnvelope.decode(packet.bytes()).message() instanceof Message.Append;
+    b.start();
+    cluster.run(500);
+    assertThat(b.view(RANGE).waitsFor()).isEqualTo(ReplicaView.Wait.BEST_LOG);
+
+    cluster.heal();
+    cluster.run(2_000);
+    cluster.add(5, 10);
+    cluster.assertComplete(b);
   }
 
   @Test
