@@ -181,3 +181,9 @@ Both at `52b6da1`, each once in 120,000 seeds.
   forced a checkpoint. No test restarted after the repair, and until the simulation demanded progress beside a dead node it cost only time.
 - Seed 36025273 at `6c99677`. A voter that had missed a split waited for a dead peer, because it had restarted earlier and had not applied its whole log. An older split could have been among
   those entries; now it looks. The tests had a voter that never restarted, or one that restarted after the split.
+
+## A census that never finished
+
+Seeds 38420020, 38502555 and 38502762 at `6b0f0e9`. With one replica dead and another over a second away, every answer came after its round had been given up. No change or grant was
+acknowledged, and the repeated questions kept the range's log full. Until the simulation demanded progress during a fault, every delay had ended first. A round's time now doubles
+each time that it runs out, up to 8 s, and the questions slow down with it.

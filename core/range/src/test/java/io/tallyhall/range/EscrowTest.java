@@ -106,6 +106,24 @@ class EscrowTest {
   }
 
   @Test
+  void aChangeIsAcknowledgedThoughEveryAnswerTakesLongerThanAFirstRound() {
+    Rig rig = Rig.withLimit(1_000, 2);
+    List<Rig.SentMessage> delayed = new ArrayList<>();
+    rig.delivers = mail -> mail.to().keyHigh() == 0 || !delayed.add(mail);
+    assertThat(rig.put("tokens", 2_000).status()).isEqualTo(Status.UNKNOWN);
+
+    for (int i = 0; i < 10; i++) {
+      List<Rig.SentMessage> due = List.copyOf(delayed);
+      delayed.clear();
+      rig.pass(1_500);
+      due.forEach(rig::deliver);
+    }
+
+    assertThat(rig.put("tokens", 2_000).status()).isEqualTo(Status.OK);
+    rig.assertSound();
+  }
+
+  @Test
   void aNewLeaderOfHomeFinishesACut() {
     Rig rig = Rig.withLimit(1_000, 4);
     rig.delivers = _ -> false;

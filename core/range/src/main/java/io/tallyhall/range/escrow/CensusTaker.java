@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a workspace's census rounds, one at a time, and answers the calls that wait for them. */
 final class CensusTaker {
-  private static final long ASK_AGAIN_NANOS = 40_000_000;
+  private static final int QUESTIONS_PER_ROUND = 25;
   private static final long GIVE_UP_NANOS = 1_000_000_000;
+  private static final long LONGEST_ROUND_NANOS = 8 * GIVE_UP_NANOS;
   private static final int MAX_READERS = 50_000;
 
   /**
@@ -39,6 +40,11 @@ final class CensusTaker {
   private long nextCensusId;
   private long askedAtNanos;
   private long readsPaidUntilNanos;
+
+  /**
+   * Doubles with each round that is given up, or a holder on a slow link would never be counted.
+   */
+  private long roundTimeoutNanos = GIVE_UP_NANOS;
 
   CensusTaker(
       ProposalPipeline pipeline,
@@ -110,13 +116,15 @@ final class CensusTaker {
   boolean askAgain(Account account) {
     long now = pipeline.node().nanos();
     CensusRound current = round;
-    if (current == null || current.isComplete() || now - askedAtNanos < ASK_AGAIN_NANOS) {
+    if (current == null
+        || current.isComplete()
+        || now - askedAtNanos < roundTimeoutNanos / QUESTIONS_PER_ROUND) {
       return false;
     }
     askedAtNanos = now;
     current.silent().forEach(holder -> question(account, current, holder));
-    if (now - current.startedAtNanos > GIVE_UP_NANOS) {
-
+    if (now - current.startedAtNanos > roundTimeoutNanos) {
+      roundTimeoutNanos = Math.min(2 * roundTimeoutNanos, LONGEST_ROUND_NANOS);
       endRound();
     }
     return true;
@@ -125,6 +133,8 @@ final class CensusTaker {
   /** Ends a complete round, once the credits for its returns are submitted. */
   void finish(Account account, @Nullable CensusRound complete) {
     if (complete != null) {
+      long tookNanos = pipeline.node().nanos() - complete.startedAtNanos;
+      roundTimeoutNanos = Math.clamp(2 * tookNanos, GIVE_UP_NANOS, LONGEST_ROUND_NANOS);
       Census sum = complete.sum(account);
       exactness.censusEnded(account, complete, sum);
       gathering.censusEnded(account, exactness);
