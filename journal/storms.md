@@ -1,5 +1,7 @@
 # Storms and overload
 
+[Flow control](flow-control.md) has since replaced the second queue for floods, the count of a socket's lag and the shrinking room.
+
 ## The problem
 
 A stall or a cold start leaves a backlog, callers time out, and their retries can keep a node overloaded long after the cause is gone.
