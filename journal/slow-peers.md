@@ -67,3 +67,7 @@ The first demand was wrong in two ways, and failed 10 seeds of 3,000. It gave a 
 needed nine snapshots, one at a time, took longer; the minute is now for each step. And it waited for the load's grants
 too. A grant on a split workspace needs a census, which is several commits in a row and is given up after a second.
 That limit remains, and the promises state it.
+
+Four seeds of 100,000 then waited after a "clean" restart that was not one. A sync that was to fail, or rot not yet
+read, struck only then; or frames still delayed from an earlier fault kept the seal away, or made a dead node seem alive. The phase
+now lets such frames arrive first, and demands nothing if a node crashes or finds damage.

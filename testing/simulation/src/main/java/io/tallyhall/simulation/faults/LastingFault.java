@@ -9,14 +9,19 @@ import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.SimulatedProcess;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Faults that stay while the cluster has to go on, with no operator. Each begins on a sound
@@ -28,6 +33,11 @@ public final class LastingFault {
    * @param allDecide whether every range has a majority running
    */
   public record Demand(String name, Set<Long> groups, boolean allDecide, Runnable end) {}
+
+  private static final long LONGEST_IN_TRANSIT = 4 * SECOND;
+
+  /** For when an earlier fault strikes late: a sync that was to fail, or rot not yet read. */
+  private static final Demand NONE = new Demand("nothing", Set.of(), false, () -> {});
 
   private final World world;
   private final SimulatedCluster cluster;
@@ -54,6 +64,9 @@ public final class LastingFault {
 
   /** Empty if the cluster is not sound, or does not suit the fault. */
   Optional<Demand> begin(Fault fault) {
+    // Healing does not recall frames that are stalled or delayed.
+    world.runFor(LONGEST_IN_TRANSIT);
+    running.removeIf(machine -> machine.process() == null);
     // Callers may know only the founders, so those must not all be among the dead.
     int founders = cluster.machines().getFirst().settings().founders();
     if (Math.min(founders, running.size()) < cluster.replicas() || !isSound()) {
@@ -82,6 +95,8 @@ public final class LastingFault {
     // A node that starts needs most of its peers' clocks to agree.
     cluster.machines().forEach(machine -> machine.setClockJump(0));
     cutAMinority();
+    Map<Machine, @Nullable SimulatedProcess> processes = new HashMap<>();
+    running.forEach(machine -> processes.put(machine, machine.process()));
     for (int left = random.pickInt(1, 2); left > 0; left--) {
       load(random.between(0, 3 * SECOND));
       Machine machine = random.pick(running);
@@ -89,11 +104,19 @@ public final class LastingFault {
       if (!world.runUntil(machine::isReady, 10 * SECOND) || !hasRecovered(machine)) {
         break;
       }
-      machine.stopCleanly(() -> {});
+      boolean[] clean = {false};
+      machine.stopCleanly(() -> clean[0] = true);
       world.runUntil(() -> machine.process() == null, 10 * SECOND);
       load(random.between(0, 3 * SECOND));
       machine.start();
+      processes.put(machine, machine.process());
       world.runUntil(machine::isReady, 10 * SECOND);
+      if (!clean[0] || machine.replicas().stream().anyMatch(ReplicaView::damaged)) {
+        return NONE;
+      }
+    }
+    if (running.stream().anyMatch(m -> !Objects.equals(m.process(), processes.get(m)))) {
+      return NONE;
     }
     return new Demand("clean restarts", groups(), true, () -> {});
   }
