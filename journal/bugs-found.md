@@ -187,3 +187,8 @@ Both at `52b6da1`, each once in 120,000 seeds.
 Seeds 38420020, 38502555 and 38502762 at `6b0f0e9`. With one replica dead and another over a second away, every answer came after its round had been given up. No change or grant was
 acknowledged, and the repeated questions kept the range's log full. Until the simulation demanded progress during a fault, every delay had ended first. A round's time now doubles
 each time that it runs out, up to 8 s, and the questions slow down with it.
+
+## A lost majority that looked like a stall
+
+Seed 38480582 at `6b0f0e9` was the simulation's mistake. Nodes there are given up for dead after as little as a second, so a delay of 3 s got one replica replaced, and a second
+was then cut off for good. A slow node is now put beside a dead one only where it cannot be taken for dead itself.

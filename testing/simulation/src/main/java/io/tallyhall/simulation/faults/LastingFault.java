@@ -39,6 +39,9 @@ public final class LastingFault {
   /** For when an earlier fault strikes late: a sync that was to fail, or rot not yet read. */
   private static final Demand NONE = new Demand("nothing", Set.of(), false, () -> {});
 
+  /** A slow node's longest delay, and the gap between its heartbeats. */
+  private static final long LONGEST_SILENCE_MS = 4_000;
+
   private final World world;
   private final SimulatedCluster cluster;
   private final SimulatedOperator operator;
@@ -85,7 +88,8 @@ public final class LastingFault {
     Machine slow = takeOne();
     Runnable end = fault == Fault.STEADY_DELAY ? slowness.delay(slow) : slowness.starve(slow);
     load(random.between(0, 2 * SECOND));
-    if (random.chance(0.8)) {
+    // A slow node that is given up for dead counts as lost, and only a minority may be lost.
+    if (random.chance(0.8) && cluster.deadAfterMillis() > LONGEST_SILENCE_MS) {
       cutAMinority();
     }
     return new Demand(fault.name(), groups(), true, end);

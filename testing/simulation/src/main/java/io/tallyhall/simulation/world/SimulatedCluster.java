@@ -185,6 +185,11 @@ public final class SimulatedCluster {
     };
   }
 
+  /** How long a node may be silent before it is replaced. */
+  public long deadAfterMillis() {
+    return tuningOf(machines().getFirst()).placement().deadAfterMillis();
+  }
+
   Tuning tuningOf(Machine machine) {
     return tuner.tune(
         machine,
