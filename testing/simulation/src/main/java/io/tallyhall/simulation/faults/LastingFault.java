@@ -115,7 +115,8 @@ public final class LastingFault {
       machine.start();
       processes.put(machine, machine.process());
       world.runUntil(machine::isReady, 10 * SECOND);
-      if (!clean[0] || machine.replicas().stream().anyMatch(ReplicaView::damaged)) {
+      boolean damaged = machine.replicas().stream().anyMatch(ReplicaView::damaged);
+      if (!clean[0] || (damaged && machine.hasHadRot())) {
         return NONE;
       }
     }

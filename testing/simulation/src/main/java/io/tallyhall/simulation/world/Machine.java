@@ -155,6 +155,10 @@ public final class Machine {
     return sleeper::resume;
   }
 
+  public boolean hasHadRot() {
+    return rots > 0;
+  }
+
   /** Only while no process runs. */
   public void replaceDisk(MemoryDisk replacement) {
     disk = replacement;
