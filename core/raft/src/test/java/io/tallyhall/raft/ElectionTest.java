@@ -116,6 +116,20 @@ class ElectionTest {
   }
 
   @Test
+  void aBusyLeaderStopsTakingProposalsBeforeItHandsOver() {
+    var group = new TestGroup(3);
+    assertThat(group.raft(1).transferTo(2)).isTrue();
+    for (int millis = 0; millis < 20 && group.raft(1).canPropose(); millis++) {
+      group.node(1).propose("at " + millis);
+      group.run(1);
+    }
+
+    assertThat(group.raft(1).canPropose()).isFalse();
+    assertThat(group.node(1).isServing()).as("while it drains").isTrue();
+    group.await(group.node(2)::isServing);
+  }
+
+  @Test
   void aHandoverToAVanishedNodeIsGivenUp() {
     var group = new TestGroup(3);
     group.node(2).crash();
