@@ -25,7 +25,9 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
     for (String name : workspace.limitNames()) {
       switch (read.answer()) {
         case Answer.Usage _ -> {
-          checkCount(name, rows(name).stream().filter(row -> !row.deleted()).count(), findings);
+          if (!rows(name).isEmpty() || !mayAskOutsideKeptPeriods(name, settings)) {
+            checkCount(name, rows(name).stream().filter(row -> !row.deleted()).count(), findings);
+          }
           rows(name).forEach(row -> checkRow(row, settings, findings));
         }
         case Answer.Limits listed -> {

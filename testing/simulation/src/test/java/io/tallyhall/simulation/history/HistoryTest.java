@@ -235,11 +235,27 @@ class HistoryTest {
     assertBroken("P2");
   }
 
+  @Test
+  void acceptsAReadThatLeavesOutAPeriodThatIsNoLongerKept() {
+    readAMinuteLimit(Duration.ofMinutes(42), new Answer.Usage(List.of()));
+    history.check();
+  }
+
+  @Test
+  void catchesAReadThatLeavesOutAPeriodThatIsKept() {
+    readAMinuteLimit(Duration.ofMinutes(39), new Answer.Usage(List.of()));
+    assertBroken("P2");
+  }
+
   private void refuseToReadAMinuteLimit(Duration age) {
+    readAMinuteLimit(age, new Answer.Refused(Status.INVALID, ""));
+  }
+
+  private void readAMinuteLimit(Duration age, Answer given) {
     LimitSpec spec = LimitSpec.of("tokens", PeriodKind.MINUTE);
     answer(new Request.PutLimit("v", "m", spec, 1, null, 1), new Answer.Limit("m", spec, 1, 1));
     nowMs += age.toMillis();
-    answer(new Request.ReadUsage("v", START_MS), new Answer.Refused(Status.INVALID, ""));
+    answer(new Request.ReadUsage("v", START_MS), given);
   }
 
   private void overshootBesideARoomyLimit() {
