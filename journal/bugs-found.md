@@ -192,3 +192,21 @@ each time that it runs out, up to 8 s, and the questions slow down with it.
 
 Seed 38480582 at `6b0f0e9` was the simulation's mistake. Nodes there are given up for dead after as little as a second, so a delay of 3 s got one replica replaced, and a second
 was then cut off for good. A slow node is now put beside a dead one only where it cannot be taken for dead itself.
+
+## Runs of 100,000 new seeds
+
+Each ran on 72 to 168 cores of virtual machines, in 5 to 10 minutes. None has yet been wholly clean.
+
+| Commit | Seeds, from | Failures |
+|---|---|---|
+| `d7c90c7` | About 100,000, from 33,000,000 | Two stalls of a joiner |
+| `de7e48c` | 100,000, from 34,000,000 | Four stalls |
+| `52b6da1` | About 120,000, from 35,020,000 | One stale `decided_at`, and two stalls |
+| `25a8fc0` | 100,800, from 37,000,000 | One stall |
+| `6b0f0e9` | 100,320, from 38,420,000 | Ten stalls, all under the new demand for progress during lasting faults |
+| `bad7610` | 100,800, from 40,000,000 | The two below |
+
+- 40443524 was the checker's mistake. A read of an instant 25 hours back left out a limit by the minute, as it should, and the checker called
+  the limit missing. It now allows that exactly where it already allowed the refusal of such a read.
+- 40484221 is **not yet fixed**. A failure of the next `fsync`, armed before the healing, struck an idle node ten seconds later, while a lasting fault had
+  already killed its peer. A crash beside a dead peer waits for an operator by design. The lasting fault should begin only once no such failure is armed.
