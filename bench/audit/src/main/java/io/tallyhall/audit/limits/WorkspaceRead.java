@@ -24,8 +24,10 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
   void check(AuditSettings settings, Findings findings) {
     for (String name : workspace.limitNames()) {
       switch (read.answer()) {
-        case Answer.Usage _ -> {
-          if (!rows(name).isEmpty() || !mayAskOutsideKeptPeriods(name, settings)) {
+        case Answer.Usage usage -> {
+          // A limit that no longer keeps the period is left out, but only beside one that does.
+          boolean leftOut = rows(name).isEmpty() && !usage.limits().isEmpty();
+          if (!leftOut || !mayAskOutsideKeptPeriods(name, settings)) {
             checkCount(name, rows(name).stream().filter(row -> !row.deleted()).count(), findings);
           }
           rows(name).forEach(row -> checkRow(row, settings, findings));

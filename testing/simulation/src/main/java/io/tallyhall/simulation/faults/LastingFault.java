@@ -10,6 +10,7 @@ import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.SimulatedProcess;
+import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -109,8 +110,12 @@ public final class LastingFault {
         break;
       }
       boolean[] clean = {false};
+      SimulatedProcess stopping = machine.process();
       machine.stopCleanly(() -> clean[0] = true);
       world.runUntil(() -> machine.process() == null, 10 * SECOND);
+      if (stopping != null && stopping.equals(machine.process())) {
+        throw new Violation("progress", machine.name() + " never finished its clean stop");
+      }
       load(random.between(0, 3 * SECOND));
       machine.start();
       processes.put(machine, machine.process());

@@ -237,14 +237,25 @@ class HistoryTest {
 
   @Test
   void acceptsAReadThatLeavesOutAPeriodThatIsNoLongerKept() {
-    readAMinuteLimit(Duration.ofMinutes(42), new Answer.Usage(List.of()));
+    readAMinuteLimit(Duration.ofMinutes(42), onlyALifetimeLimit());
     history.check();
   }
 
   @Test
-  void catchesAReadThatLeavesOutAPeriodThatIsKept() {
-    readAMinuteLimit(Duration.ofMinutes(39), new Answer.Usage(List.of()));
+  void catchesAnEmptyReadOfAPeriodThatIsNoLongerKept() {
+    readAMinuteLimit(Duration.ofMinutes(42), new Answer.Usage(List.of()));
     assertBroken("P2");
+  }
+
+  @Test
+  void catchesAReadThatLeavesOutAPeriodThatIsKept() {
+    readAMinuteLimit(Duration.ofMinutes(39), onlyALifetimeLimit());
+    assertBroken("P2");
+  }
+
+  private Answer onlyALifetimeLimit() {
+    answer(new Request.PutLimit("v", "all", SPEC, 1, null, 2), new Answer.Limit("all", SPEC, 1, 1));
+    return new Answer.Usage(List.of(row("all", 1, 0, 0)));
   }
 
   private void refuseToReadAMinuteLimit(Duration age) {
