@@ -208,5 +208,5 @@ Each ran on 72 to 168 cores of virtual machines, in 5 to 10 minutes. None has ye
 
 - 40443524 was the checker's mistake. A read of an instant 25 hours back left out a limit by the minute, as it should, and the checker called
   the limit missing. It now allows that exactly where it already allowed the refusal of such a read.
-- 40484221 is **not yet fixed**. A failure of the next `fsync`, armed before the healing, struck an idle node ten seconds later, while a lasting fault had
-  already killed its peer. A crash beside a dead peer waits for an operator by design. The lasting fault should begin only once no such failure is armed.
+- 40484221 was the simulation's. A failure of the next `fsync`, armed before the healing, struck an idle node ten seconds later, while a lasting fault had
+  already killed its peer. A crash beside a dead peer waits for an operator by design. A lasting fault now disarms such a failure first.

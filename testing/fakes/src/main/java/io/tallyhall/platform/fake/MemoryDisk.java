@@ -58,6 +58,10 @@ public final class MemoryDisk implements Disk {
     failNextSync = true;
   }
 
+  public void cancelSyncFailure() {
+    failNextSync = false;
+  }
+
   /** Writes that would take the files beyond this size throw {@link FullException}. */
   public void setCapacity(long bytes) {
     capacityBytes = bytes;

@@ -37,7 +37,7 @@ public final class LastingFault {
 
   private static final long LONGEST_IN_TRANSIT = 4 * SECOND;
 
-  /** For when an earlier fault strikes late: a sync that was to fail, or rot not yet read. */
+  /** For when an earlier fault strikes late, such as rot that was not yet read. */
   private static final Demand NONE = new Demand("nothing", Set.of(), false, () -> {});
 
   /** A slow node's longest delay, and the gap between its heartbeats. */
@@ -71,6 +71,8 @@ public final class LastingFault {
     // Healing does not recall frames that are stalled or delayed.
     world.runFor(LONGEST_IN_TRANSIT);
     running.removeIf(machine -> machine.process() == null);
+    // An idle node may not have met its failing sync yet, and would crash beside a dead peer.
+    running.forEach(machine -> machine.disk().cancelSyncFailure());
     // Callers may know only the founders, so those must not all be among the dead.
     int founders = cluster.machines().getFirst().settings().founders();
     if (Math.min(founders, running.size()) < cluster.replicas() || !isSound()) {
