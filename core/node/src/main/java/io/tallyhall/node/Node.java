@@ -54,7 +54,8 @@ public final class Node {
             cluster.agreedClock(),
             records,
             cluster.messenger(),
-            cluster.finder()::route);
+            cluster.finder()::route,
+            this::clusterFormat);
     host =
         ReplicaHost.open(
             environment.withWorkers(resources.timing(environment.workers())),
@@ -98,6 +99,11 @@ public final class Node {
   /** The heap for the state of this node's replicas. Their leaders refuse what would not fit. */
   public void limitState(long bytes) {
     host.memory().setBudget(bytes);
+  }
+
+  /** The newest format that every node reads. It never falls. */
+  public int clusterFormat() {
+    return cluster.transport().format().inUse();
   }
 
   /** The identity that goes with the data folder. */

@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ public final class RangeService {
   private final KeyRecords records;
   private final RangeMessenger messenger;
   private final Function<Position, @Nullable Route> routes;
+  private final IntSupplier clusterFormat;
   private final AtomicLong latestStampMs = new AtomicLong();
   private final NodeContext context;
   private final Version1 version1;
@@ -69,11 +71,13 @@ public final class RangeService {
       AgreedClock agreedClock,
       KeyRecords records,
       RangeMessenger messenger,
-      Function<Position, @Nullable Route> routes) {
+      Function<Position, @Nullable Route> routes,
+      IntSupplier clusterFormat) {
     this.environment = environment;
     this.records = records;
     this.messenger = messenger;
     this.routes = routes;
+    this.clusterFormat = clusterFormat;
     context = new NodeContext(agreedClock);
     version1 = new Version1(context.calendar(), () -> version1Uses++);
     environment.timers().every(IDLE_TICK_MS, this::tick);
@@ -262,6 +266,11 @@ public final class RangeService {
   private final class NodeContext extends TurnScheduler {
     NodeContext(AgreedClock agreedClock) {
       super(environment, agreedClock);
+    }
+
+    @Override
+    public int clusterFormat() {
+      return clusterFormat.getAsInt();
     }
 
     @Override

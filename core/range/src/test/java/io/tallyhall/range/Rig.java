@@ -105,6 +105,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   final RangeService service;
   Predicate<SentMessage> delivers = _ -> true;
   Zones zones = Zones.UTC_ONLY;
+  int clusterFormat = 3;
   int entriesLogged;
   long budgetBytes = 1L << 40;
   boolean slowDisk;
@@ -125,7 +126,8 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
             this,
             this,
             (to, message) -> mail.add(new SentMessage(to, message)),
-            _ -> null);
+            _ -> null,
+            () -> clusterFormat);
     service.start(this, EXPIRING_AT_ONCE);
     new Range(
         Bounds.ALL, service.machines().empty(Bounds.ALL), service.machines().empty(Bounds.ALL));

@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClusterFormat {
   /** The newest version that this release reads. */
-  public static final int NEWEST = 2;
+  public static final int NEWEST = 3;
 
   /** Nodes of version 1 cannot run beside later ones. */
   static final int OLDEST = 2;

@@ -16,6 +16,11 @@ public interface LeaderContext {
   /** Makes the next reading of either clock a fresh one. */
   void forgetClocks();
 
+  /**
+   * The newest format that every node reads. It never falls; nothing newer may be logged or sent.
+   */
+  int clusterFormat();
+
   /** At least one, since the caller is one. */
   int ledRanges();
 
