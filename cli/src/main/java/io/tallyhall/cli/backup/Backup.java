@@ -56,6 +56,7 @@ public final class Backup {
   private final TreeMap<Position, Part> earlier = new TreeMap<>();
   private final List<Part> parts = new ArrayList<>();
   private final List<RecordsFile> records = new ArrayList<>();
+  private long forgottenThroughMs;
 
   private Backup(
       ClusterAccess cluster,
@@ -106,6 +107,8 @@ public final class Backup {
             id,
             overview.cluster(),
             overview.timeMs(),
+            map.retentionMs(),
+            forgottenThroughMs,
             parts,
             records,
             StoredToken.valuesByName(overview.settings()));
@@ -213,6 +216,7 @@ public final class Backup {
 
   private Part keep(ReplicaCopier.Copy copy, Bounds wanted, Source source) {
     records.addAll(copy.records());
+    forgottenThroughMs = Math.max(forgottenThroughMs, copy.forgottenThroughMs());
     return new Part(
         upTo(wanted, copy.image().bounds()),
         source,

@@ -43,12 +43,13 @@ final class BackupFolder {
     }
     JsonNode json = JSON.readTree(read(MANIFEST).getFirst());
     int format = json.path("format").asInt();
-    if (format != BackupManifest.FORMAT) {
+    if (format < 1 || format > BackupManifest.FORMAT) {
       throw new IOException(
-          "the backup has format %d, and this release reads %d"
+          "the backup has format %d, and this release reads up to %d"
               .formatted(format, BackupManifest.FORMAT));
     }
-    return Optional.of(JSON.treeToValue(json, BackupManifest.class));
+    BackupManifest manifest = JSON.treeToValue(json, BackupManifest.class);
+    return Optional.of(format == 1 ? manifest.fromFormat1() : manifest);
   }
 
   /** A mistyped path must not fill a folder that has another use. */

@@ -1,6 +1,8 @@
 package io.tallyhall.cli.backup;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.node.NodeSettings;
+import io.tallyhall.storage.records.RecordStore;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -11,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id random, and new with every backup into the folder
  * @param beganAtMs all that was acknowledged before this is in the parts that are {@code WHOLE}
+ * @param retentionMs how long the cluster kept keys; 0 if the backup is of format 1
+ * @param forgottenThroughMs records that ended at or before this may have expired; 0 if none has
  * @param parts tile the keyspace, in order
  * @param tokens by name, as the cluster stores them
  */
@@ -19,10 +23,12 @@ record BackupManifest(
     long id,
     long cluster,
     long beganAtMs,
+    long retentionMs,
+    long forgottenThroughMs,
     List<Part> parts,
     List<RecordsFile> records,
     Map<String, String> tokens) {
-  static final int FORMAT = 1;
+  static final int FORMAT = 2;
 
   /** Where a part came from. */
   enum Source {
@@ -50,6 +56,13 @@ record BackupManifest(
 
   /** No record in it ended after {@code throughMs}. */
   record RecordsFile(String file, long throughMs, long bytes) {}
+
+  /** Format 1 does not say what it dropped, but kept every record for the shortest retention. */
+  BackupManifest fromFormat1() {
+    long keptMs = NodeSettings.MIN_RETENTION_MS + RecordStore.MARGIN_MS;
+    return new BackupManifest(
+        format, id, cluster, beganAtMs, 0, Math.max(0, beganAtMs - keptMs), parts, records, tokens);
+  }
 
   List<String> files() {
     Stream<String> images =

@@ -12,7 +12,12 @@ import java.util.List;
 /** Copies replicas into a backup's folder, one at a time and at a bounded rate. */
 final class ReplicaCopier {
   /** What was written of one replica. */
-  record Copy(Image image, long timeMs, long nextSinceMs, List<RecordsFile> records) {}
+  record Copy(
+      Image image,
+      long timeMs,
+      long nextSinceMs,
+      long forgottenThroughMs,
+      List<RecordsFile> records) {}
 
   private static final int FILE_BYTES = 16 << 20;
 
@@ -65,10 +70,14 @@ final class ReplicaCopier {
     List<byte[]> chunks = new ArrayList<>();
     List<RecordsFile> files = new ArrayList<>();
     long chunkBytes = 0;
+    long forgottenThroughMs = 0;
     for (long number = 0; ; number++) {
       BackupReply.Page page = read(node, new BackupRequest.Read(export, number));
       List<byte[]> records =
           page.records().stream().filter(chunk -> !ExportedRecords.isEmpty(chunk)).toList();
+      for (byte[] chunk : page.records()) {
+        forgottenThroughMs = ExportedRecords.forgottenThroughMs(chunk, opened.timeMs());
+      }
       image.addAll(page.image());
       chunks.addAll(records);
       chunkBytes += sizeOf(records);
@@ -83,6 +92,7 @@ final class ReplicaCopier {
             new Image(folder.write(backup, "image", image), opened.bounds()),
             opened.timeMs(),
             opened.nextSinceMs(),
+            forgottenThroughMs,
             files);
       }
       pace(sizeOf(page.image()) + sizeOf(records));

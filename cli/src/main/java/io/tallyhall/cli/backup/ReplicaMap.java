@@ -50,6 +50,14 @@ final class ReplicaMap {
         inventories.values(), Comparator.comparingLong(BackupReply.Inventory::settingsVersion));
   }
 
+  /** The longest that any node knows of. */
+  synchronized long retentionMs() {
+    return inventories.values().stream()
+        .mapToLong(BackupReply.Inventory::retentionMs)
+        .max()
+        .orElseThrow();
+  }
+
   synchronized int ranges() {
     return byFirst.size();
   }

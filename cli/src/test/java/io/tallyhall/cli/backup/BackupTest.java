@@ -208,9 +208,9 @@ class BackupTest {
     backUp();
     assertThatThrownBy(() -> Backup.take(newCluster(), folder, SLOWLY, source.random, _ -> {}))
         .hasMessageContaining("another cluster");
-    PieceFile.write(folder, "backup", "{\"format\":2}".getBytes(UTF_8));
+    PieceFile.write(folder, "backup", "{\"format\":3}".getBytes(UTF_8));
     assertThatThrownBy(() -> Restore.check(source, folder, _ -> {}))
-        .hasMessageContaining("format 2");
+        .hasMessageContaining("format 3");
     folder.rename("backup", "thesis");
     assertThatThrownBy(this::backUp).hasMessageContaining("holds thesis");
   }

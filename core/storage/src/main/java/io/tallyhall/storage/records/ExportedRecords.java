@@ -25,6 +25,14 @@ public final class ExportedRecords {
     return ExportChunk.decode(encoded).block().length == 0;
   }
 
+  /** The time of the newest record that the chunk's source may have forgotten by {@code nowMs}. */
+  public static long forgottenThroughMs(byte[] encoded, long nowMs) {
+    long throughMs = ExportChunk.decode(encoded).forgottenThroughMs();
+    return throughMs == Manifest.FORGOTTEN_UNRECORDED
+        ? nowMs - Manifest.VERSION_1_KEPT_MS
+        : throughMs;
+  }
+
   /** A chunk with this one record. */
   public static byte[] chunkOf(Position position, KeyRecords.Stored record) {
     Row row = new Row();
