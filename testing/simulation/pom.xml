@@ -20,16 +20,15 @@
     </dependency>
     <dependency>
       <groupId>io.tallyhall</groupId>
+      <artifactId>tallyhall-cli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.tallyhall</groupId>
       <artifactId>tallyhall-fakes</artifactId>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-simple</artifactId>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -25,7 +25,6 @@ record Scenario(int nodes, int replicas, long latencyNanos, int rounds, List<Fau
   }
 
   static Scenario draw(SeededRandom random, Set<Fault> allowed) {
-    int replicas = random.chance(0.2) ? 5 : 3;
     List<Fault> faults =
         new ArrayList<>(
             random.some(List.of(Fault.values()), random.pickInt(10, 25, 50, 100) / 100.0));
@@ -33,6 +32,18 @@ record Scenario(int nodes, int replicas, long latencyNanos, int rounds, List<Fau
       faults.add(Fault.SPLIT);
     }
     faults.retainAll(allowed);
+    return ofSomeSize(random, faults);
+  }
+
+  /** For the cluster that this one is restored into. */
+  Scenario ofAnotherSize(SeededRandom random) {
+    Scenario other = ofSomeSize(random, faults);
+    return other.nodes == nodes ? ofAnotherSize(random) : other;
+  }
+
+  private static Scenario ofSomeSize(SeededRandom random, List<Fault> wanted) {
+    List<Fault> faults = new ArrayList<>(wanted);
+    int replicas = random.chance(0.2) ? 5 : 3;
     int nodes = random.chance(0.04) ? 1 : replicas + random.pickInt(0, 1, 1, 2);
     if (nodes == 1) {
       // A single node has no peers to correct its clock or rebuild its disk.

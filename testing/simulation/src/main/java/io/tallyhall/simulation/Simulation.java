@@ -17,9 +17,7 @@ import io.tallyhall.simulation.world.World;
 import java.time.Instant;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +29,6 @@ final class Simulation {
   private static final long MAX_EVENTS = 20_000_000;
   private static final long HOUR = 3_600 * SECOND;
 
-  /** A healed cluster gets this long for a step before an operator looks, and four times in all. */
-  private static final long RECOVERY_STEP = 15 * SECOND;
-
-  private static final int MAX_WAITS = 4;
   private static final long LAST_HOLDS_MS = 2_000;
   private static final int OUTAGE_KEYS = 40;
   private static final int PROBES_PER_WORKSPACE = 6;
@@ -46,8 +40,10 @@ final class Simulation {
   private final SimulatedCluster cluster;
   private final RandomWorkload workload;
   private final Nemesis nemesis;
+  private final Progress progress;
+  private final Backups backups;
 
-  private Simulation(World world, Set<Fault> allowed) {
+  private Simulation(World world, Set<Fault> allowed, double backupShare) {
     this.world = world;
     random = world.newRandom();
     scenario = Scenario.draw(random, allowed);
@@ -62,14 +58,17 @@ final class Simulation {
                 world.newRandom(), scenario, new ReplicaWatch(world, history.periods())));
     workload = new RandomWorkload(world, cluster, history);
     nemesis = new Nemesis(world, cluster, scenario.faults(), workload.workspaces());
+    progress = new Progress(world, cluster, nemesis, workload::describe);
+    backups = new Backups(world, cluster, progress, backupShare);
   }
 
-  static SeedResult run(long seed, Set<Fault> allowed, @Nullable Consumer<String> trace) {
+  static SeedResult run(
+      long seed, Set<Fault> allowed, double backupShare, @Nullable Consumer<String> trace) {
     long startMs = START_MS + new SplittableRandom(seed).nextLong(24 * HOUR / MILLI);
     World world = new World(seed, startMs, MAX_EVENTS, trace);
     Violation found = null;
     try {
-      new Simulation(world, allowed).run();
+      new Simulation(world, allowed, backupShare).run();
     } catch (Violation violation) {
       found = violation;
     } catch (RuntimeException | AssertionError e) {
@@ -85,12 +84,12 @@ final class Simulation {
       world.runFor(2 * SECOND);
       nemesis.heal();
     }
-    demand("founding", cluster::isReady);
+    progress.demand("founding", cluster::isReady);
     complete("putting limits", workload::putMissingLimits);
     for (int round = 1; round <= scenario.rounds(); round++) {
       runRound(round);
     }
-    demand("restoring every replica", cluster::isWhole);
+    progress.demand("restoring every replica", cluster::isWhole);
     long lastingMs = world.epochMillis();
     nemesis
         .beginLastingFault(nanos -> workload.start(OUTAGE_KEYS, nanos))
@@ -98,18 +97,40 @@ final class Simulation {
     long outageMs = world.epochMillis();
     if (nemesis.runOutage(nanos -> workload.start(OUTAGE_KEYS, nanos))) {
       healAndAudit(outageMs);
-      demand("restoring every replica after an outage", cluster::isWhole);
+      progress.demand("restoring every replica after an outage", cluster::isWhole);
     }
     complete("asking for every key again", workload::askForEveryKey);
     nemesis.restartEverything();
     complete("asking for every key after a restart", workload::askForEveryKey);
+    if (backups.endsInSalvage()) {
+      loseAMajorityUnderLoad();
+    } else {
+      spendTheRestAndStop();
+    }
+    backups.restoreOne(scenario, history);
+  }
+
+  private void spendTheRestAndStop() {
     if (random.chance(0.25)) {
       letHoldsExpireInAFreeze();
     }
     complete("spending the rest", workload::spendTheRest);
-    demand("answering every attempt", workload::nothingIsUnanswered);
+    progress.demand("answering every attempt", workload::nothingIsUnanswered);
     cluster.machines().forEach(Machine::kill);
     history.check();
+  }
+
+  /** The history is judged first, since the last calls can never be followed to their outcome. */
+  private void loseAMajorityUnderLoad() {
+    progress.demand("answering every attempt", workload::nothingIsUnanswered);
+    history.check();
+    long duration = random.between(SECOND, 4 * SECOND);
+    nemesis.start((int) random.scaleBetween(1, 10), duration);
+    workload.start((int) random.scaleBetween(60, 300), duration);
+    backups.runAmidFaults(random.between(duration / 2, duration));
+    nemesis.heal();
+    backups.loseMachinesAndSalvage();
+    cluster.machines().forEach(Machine::kill);
   }
 
   private void runRound(int round) {
@@ -130,8 +151,9 @@ final class Simulation {
     if (random.chance(0.3)) {
       workload.abandonHolds(random.between(0, duration / 2));
     }
-    world.runFor(duration);
+    backups.runAmidFaults(duration);
     healAndAudit(startMs);
+    backups.runOnceHealed();
   }
 
   private void demandProgressDuring(LastingFault.Demand fault, long startMs) {
@@ -139,59 +161,37 @@ final class Simulation {
     workload.stop();
     // A leader that has lost its quorum takes a moment to notice.
     world.runFor(2 * SECOND);
-    demandUnaided("electing during " + fault.name(), () -> cluster.unserved(fault.groups()));
+    progress.demandUnaided(
+        "electing during " + fault.name(), () -> cluster.unserved(fault.groups()));
     if (fault.allDecide()) {
-      demandUnaided("deciding during " + fault.name(), workload.voidNewKeys(PROBES_PER_WORKSPACE));
+      progress.demandUnaided(
+          "deciding during " + fault.name(), workload.voidNewKeys(PROBES_PER_WORKSPACE));
     }
     fault.end().run();
     healAndAudit(startMs);
-    demand("restoring every replica after a lasting fault", cluster::isWhole);
-  }
-
-  /** Over a slow link snapshots queue up, so the time allowed is for each step towards 0. */
-  private void demandUnaided(String step, LongSupplier left) {
-    for (long now = left.getAsLong(); now > 0; now = left.getAsLong()) {
-      long before = now;
-      if (!world.runUntil(() -> left.getAsLong() < before, MAX_WAITS * RECOVERY_STEP)) {
-        throw stuckAt(step);
-      }
-    }
-  }
-
-  private Violation stuckAt(String step) {
-    return new Violation("progress", "stuck at " + step + workload.describe() + cluster.describe());
+    progress.demand("restoring every replica after a lasting fault", cluster::isWhole);
   }
 
   private void healAndAudit(long startMs) {
     workload.stop();
     world.trace(() -> "HEALING");
     nemesis.heal();
-    demand("ending the calls under way", workload::isIdle);
+    progress.demand("ending the calls under way", workload::isIdle);
     complete("putting limits", workload::putMissingLimits);
     complete("settling keys", workload::settleKeys);
     complete("reading usage", () -> workload.auditSince(startMs));
-    demand("getting ready", cluster::isReady);
+    progress.demand("getting ready", cluster::isReady);
   }
 
   private void letHoldsExpireInAFreeze() {
     Runnable spend = workload.holdTheRest(LAST_HOLDS_MS);
-    demand("holding the rest", workload::isIdle);
+    progress.demand("holding the rest", workload::isIdle);
     cluster.skipTime((LAST_HOLDS_MS + random.between(1_500, 5_000)) * MILLI);
     complete("spending what expired holds had", spend);
   }
 
   private void complete(String step, Runnable calls) {
     calls.run();
-    demand(step, workload::isIdle);
-  }
-
-  private void demand(String step, BooleanSupplier done) {
-    for (int waits = 1; !world.runUntil(done, RECOVERY_STEP); waits++) {
-      if (waits == MAX_WAITS) {
-        throw stuckAt(step);
-      }
-      nemesis.callOperator();
-    }
-    nemesis.dismissOperator();
+    progress.demand(step, workload::isIdle);
   }
 }

@@ -4,14 +4,14 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The puts and deletes of a limit, or of all limits with one name, in the order they were sent. */
-final class SentChanges {
+public final class SentChanges {
   final List<SentChange> all = new CopyOnWriteArrayList<>();
 
-  boolean mayExist(long from, long to) {
+  public boolean mayExist(long from, long to) {
     return anyInForce(false, from, to);
   }
 
-  boolean mustExist(long from, long to) {
+  public boolean mustExist(long from, long to) {
     return wasPutBy(from) && !anyInForce(true, from, to);
   }
 
@@ -29,7 +29,19 @@ final class SentChanges {
     return change.sentAt <= to;
   }
 
-  void delete(long sentAt, long acknowledgedAt) {
+  public boolean mayHaveSize(long size, long from, long to) {
+    return all.stream().anyMatch(c -> !c.deletes && c.amount == size && mayBeInForce(c, from, to));
+  }
+
+  public long largestSize() {
+    return all.stream().mapToLong(change -> change.amount).max().orElse(0);
+  }
+
+  public void put(long size, long sentAt, long acknowledgedAt) {
+    all.add(SentChange.of(size, false, sentAt, acknowledgedAt));
+  }
+
+  public void delete(long sentAt, long acknowledgedAt) {
     if (!all.getLast().deletes) {
       all.add(SentChange.of(all.getLast().amount, true, sentAt, acknowledgedAt));
     }

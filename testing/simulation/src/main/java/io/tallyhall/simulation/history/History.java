@@ -41,6 +41,14 @@ public final class History {
     return periods;
   }
 
+  /** All that has been recorded so far. */
+  public List<WorkspaceHistory> workspaces() {
+    sortAttempts();
+    return attemptsByWorkspace.entrySet().stream()
+        .map(each -> new WorkspaceHistory(each.getKey(), each.getValue(), SETTINGS))
+        .toList();
+  }
+
   /** An attempt that was made for {@code call}. */
   public void addAttempt(Exchange attempt, Exchange call) {
     addAttempt(attempt);
@@ -84,9 +92,7 @@ public final class History {
    */
   public void check() {
     callsByAttempt.forEach((attempt, call) -> CallCheck.check(call, attempt));
-    attemptsByWorkspace
-        .values()
-        .forEach(all -> all.sort(Comparator.comparingLong(Exchange::start)));
+    sortAttempts();
     CompleteHistory audit = new CompleteHistory(SETTINGS, periods::calendar);
     attemptsByWorkspace.forEach(
         (workspace, attempts) ->
@@ -101,5 +107,11 @@ public final class History {
       Finding first = found.getFirst();
       throw new Violation(first.promise().name(), first.workspace() + ": " + first.detail());
     }
+  }
+
+  private void sortAttempts() {
+    attemptsByWorkspace
+        .values()
+        .forEach(all -> all.sort(Comparator.comparingLong(Exchange::start)));
   }
 }

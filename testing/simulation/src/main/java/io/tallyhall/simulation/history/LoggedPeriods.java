@@ -47,7 +47,7 @@ public final class LoggedPeriods {
     periods.put(period.startMs(), period);
   }
 
-  LongFunction<AuditedPeriod> calendar(String workspace, String limit, LimitSpec spec) {
+  public LongFunction<AuditedPeriod> calendar(String workspace, String limit, LimitSpec spec) {
     return ZoneTable.isDisputed(spec.timeZone())
         ? atMs -> at(workspace, limit, spec, atMs)
         : AuditedPeriod.calendar(spec);

@@ -8,6 +8,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,20 @@ public final class World {
     this.startEpochNanos = startEpochMs * MILLI;
     this.maxEvents = maxEvents;
     this.trace = trace;
+  }
+
+  /**
+   * Runs another world, which begins at a time of its own while this one stands still. Its digest
+   * and the paths that are {@code reported} count here.
+   */
+  public void branch(long startEpochMs, Predicate<String> reported, Consumer<World> run) {
+    World other = new World(random.nextLong(), startEpochMs, maxEvents, trace);
+    try {
+      run.accept(other);
+    } finally {
+      digest = digest * 31 + other.digest;
+      other.paths.forEach((path, times) -> reached(path, reported.test(path) ? times : 0));
+    }
   }
 
   /** An independent generator, so that one part's draws do not shift another's. */

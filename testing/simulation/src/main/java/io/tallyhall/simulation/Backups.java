@@ -1,0 +1,91 @@
+package io.tallyhall.simulation;
+
+import static io.tallyhall.simulation.world.World.SECOND;
+
+import io.tallyhall.simulation.backup.BackupJob;
+import io.tallyhall.simulation.backup.SavedBackup;
+import io.tallyhall.simulation.history.History;
+import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The backups of one seed, if it takes any. One of them is restored at the end. */
+final class Backups {
+  private static final double SALVAGE_CHANCE = 0.3;
+
+  private final World world;
+  private final SimulatedCluster cluster;
+  private final Progress progress;
+  private final SeededRandom random;
+  private final BackupJob job;
+  private final boolean taken;
+  private final boolean endsInSalvage;
+  private @Nullable SavedBackup chosen;
+
+  /**
+   * @param share of the seeds that take backups
+   */
+  Backups(World world, SimulatedCluster cluster, Progress progress, double share) {
+    this.world = world;
+    this.cluster = cluster;
+    this.progress = progress;
+    random = world.newRandom();
+    job = new BackupJob(world, cluster);
+    taken = random.chance(share);
+    endsInSalvage = taken && cluster.machines().size() > 1 && random.chance(SALVAGE_CHANCE);
+  }
+
+  boolean endsInSalvage() {
+    return endsInSalvage;
+  }
+
+  /** Runs the world for that long. */
+  void runAmidFaults(long nanos) {
+    if (taken) {
+      job.runAmidFaults(nanos, this::offer);
+    } else {
+      world.runFor(nanos);
+    }
+  }
+
+  /** On a healed cluster a backup must finish, whatever earlier runs left in the folder. */
+  void runOnceHealed() {
+    if (taken && (job.save().isEmpty() || random.chance(0.4))) {
+      progress.demandCommand(job::run, job::failure, true);
+      job.save().ifPresent(this::offer);
+    }
+  }
+
+  /** Destroys so many machines that most ranges lose their majority. */
+  void loseMachinesAndSalvage() {
+    List<Machine> candidates = new ArrayList<>(cluster.machinesInService());
+    Machine survivor =
+        random.pick(candidates.stream().filter(m -> !m.replicas().isEmpty()).toList());
+    candidates.remove(survivor);
+    long least = Math.min(candidates.size(), cluster.replicas() / 2 + 1);
+    for (long left = random.between(least, candidates.size()); left > 0; left--) {
+      candidates.remove((int) random.between(0, candidates.size() - 1)).retire();
+    }
+    world.runFor(random.between(0, 3 * SECOND));
+    progress.demandCommand(job::salvage, job::failure, false);
+    chosen = job.save().orElseThrow();
+  }
+
+  /** Once the cluster has stopped. */
+  void restoreOne(Scenario scenario, History history) {
+    if (chosen != null) {
+      Restoration.run(world, scenario, history, chosen);
+    }
+  }
+
+  /** Later ones are likelier to be chosen, since they rest on more runs. */
+  private void offer(SavedBackup backup) {
+    if (chosen == null || random.chance(0.6)) {
+      chosen = backup;
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package io.tallyhall.simulation.backup;
+
+import static io.tallyhall.simulation.world.World.MILLI;
+import static io.tallyhall.simulation.world.World.SECOND;
+
+import io.tallyhall.cli.backup.Backup;
+import io.tallyhall.cli.backup.BackupSummary;
+import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.simulation.world.Alarm;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.World;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Backs one cluster up into one folder, again and again, from a machine with faults of its own. */
+public final class BackupJob {
+  private static final int MOST_RUNS_IN_A_ROUND = 4;
+
+  private final World world;
+  private final SimulatedCluster cluster;
+  private final SeededRandom random;
+  private MemoryDisk folder;
+  private long beganAt = SavedBackup.NO_EARLIER_BACKUP;
+  private long earlierBeganAt = SavedBackup.NO_EARLIER_BACKUP;
+  private List<BackupSummary.Salvaged> salvaged = List.of();
+  private String failure = "";
+
+  public BackupJob(World world, SimulatedCluster cluster) {
+    this.world = world;
+    this.cluster = cluster;
+    this.random = world.newRandom();
+    this.folder = new MemoryDisk(random.random().split());
+  }
+
+  /**
+   * Runs the world for that long, with some backups. One that is under way at the end is killed.
+   */
+  public void runAmidFaults(long nanos, Consumer<SavedBackup> afterEach) {
+    Alarm end = new Alarm(world, nanos);
+    for (long left = random.between(1, MOST_RUNS_IN_A_ROUND); left > 0; left--) {
+      new Alarm(world, random.between(0, nanos / left)).await(end::hasRung);
+      if (!end.hasRung()) {
+        runUnreliably(new SimulatedAccess(world, cluster).killedAt(end));
+        save().ifPresent(afterEach);
+      }
+    }
+    end.await(() -> false);
+  }
+
+  /** A run that may be killed, lose its power, fill its disk or find a damaged file. */
+  public void runUnreliably(SimulatedAccess access) {
+    access.waitingFor(random.scaleBetween(30 * MILLI, 3 * SECOND));
+    if (random.chance(0.1)) {
+      access.killedAtCall(random.scaleBetween(1, 100));
+    } else if (random.chance(0.1)) {
+      folder.crashAfter(random.scaleBetween(1, 200));
+    } else if (random.chance(0.05)) {
+      folder.setCapacity(folder.usedBytes() + random.scaleBetween(1, 10_000));
+    } else if (holdsABackup() && random.chance(0.05)) {
+      rot();
+    }
+    run(access, false);
+  }
+
+  /** Returns whether it finished. */
+  public boolean run() {
+    return run(new SimulatedAccess(world, cluster), false);
+  }
+
+  /** Into the folder, or an empty one. Returns whether it finished. */
+  public boolean salvage() {
+    if (!holdsABackup() || random.chance(0.3)) {
+      folder = new MemoryDisk(random.random().split());
+      beganAt = SavedBackup.NO_EARLIER_BACKUP;
+    }
+    return run(new SimulatedAccess(world, cluster), true);
+  }
+
+  /** The folder as it is now; empty unless it must hold a backup. */
+  public Optional<SavedBackup> save() {
+    return holdsABackup()
+        ? Optional.of(
+            new SavedBackup(folder.copy(), beganAt, earlierBeganAt, world.stamp(), salvaged))
+        : Optional.empty();
+  }
+
+  /** Why the last run did not finish, if it did not. */
+  public String failure() {
+    return failure;
+  }
+
+  private boolean holdsABackup() {
+    return beganAt != SavedBackup.NO_EARLIER_BACKUP;
+  }
+
+  private void rot() {
+    folder.rot(random.chance(0.3) ? "backup" : "");
+    beganAt = SavedBackup.NO_EARLIER_BACKUP;
+    world.reached("backup found a damaged file");
+  }
+
+  private boolean run(SimulatedAccess access, boolean salvage) {
+    long start = world.stamp();
+    var options = new Backup.Options(random.scaleBetween(4 << 20, 256 << 20), salvage);
+    Optional<Backup.Result> result =
+        access.run(
+            salvage ? "salvage" : holdsABackup() ? "backup (later run)" : "backup",
+            nodes ->
+                Backup.take(
+                    nodes,
+                    folder,
+                    options,
+                    random.random().split(),
+                    line -> world.trace(() -> line)));
+    failure = access.failure();
+    if (random.chance(0.5)) {
+      folder.powerCut();
+    } else {
+      folder.kill();
+    }
+    folder.setCapacity(Long.MAX_VALUE);
+    if (result.isPresent()) {
+      earlierBeganAt = beganAt;
+      beganAt = start;
+      salvaged = result.get().backup().salvaged();
+      salvaged.forEach(stretch -> world.reached("salvage took " + stretch.source()));
+    }
+    return result.isPresent();
+  }
+}

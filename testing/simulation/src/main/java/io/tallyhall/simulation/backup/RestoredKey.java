@@ -1,0 +1,243 @@
+package io.tallyhall.simulation.backup;
+
+import static io.tallyhall.simulation.world.World.MILLI;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.HoldState;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.audit.history.Exchange;
+import io.tallyhall.audit.keys.KeyOutcome;
+import io.tallyhall.simulation.load.Inquiry;
+import io.tallyhall.simulation.world.Violation;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One key of the old cluster's history, and what the restored cluster says of it. */
+final class RestoredKey {
+  /** The least retention, less the time that a restore and its check may take. */
+  static final long REMEMBERED_MS = Duration.ofMinutes(23 * 60 + 30).toMillis();
+
+  /** A stamp and a sweep may each be off by a second. */
+  private static final long EXPIRY_SLACK_MS = 2_000;
+
+  final KeyOutcome old;
+  private final Request.Decide admission;
+  private final SavedBackup backup;
+  private final boolean salvaged;
+  private final long completeUntil;
+  private final boolean remembered;
+  private Answer.@Nullable Found found;
+
+  RestoredKey(KeyOutcome old, Request.Decide admission, SavedBackup backup, long nowMs) {
+    this.old = old;
+    this.admission = admission;
+    this.backup = backup;
+    Bounds position = SavedBackup.only(admission.position());
+    salvaged = backup.isSalvaged(position);
+    completeUntil = backup.completeUntil(position);
+    remembered = admission.firstSentAtMs() > nowMs - REMEMBERED_MS;
+  }
+
+  /** A resend must not be decided anew, whenever it comes. */
+  void resendEarly(Inquiry inquiry) {
+    inquiry.tryOnce(
+        resend(),
+        answer -> require(!isNewDecision(answer), "was decided again during a restore: " + answer));
+  }
+
+  /**
+   * @param holdsWereEnded whether the restore said that some holds no longer fitted
+   */
+  void check(Inquiry inquiry, boolean holdsWereEnded, long untilMs) {
+    inquiry.ask(
+        Request.Decide.lookup(admission.workspace(), admission.key()),
+        answer -> {
+          found = answer instanceof Answer.Found it ? it : null;
+          if (found == null) {
+            require(!remembered || !wasDecidedBy(completeUntil), "is missing: " + answer);
+          } else if (remembered && (!salvaged || wasDecidedBy(completeUntil))) {
+            checkDecision(found);
+            checkHold(found, holdsWereEnded, untilMs);
+          }
+          inquiry.ask(resend(), this::checkResend);
+        });
+  }
+
+  /** The instant whose periods it counts in, if it was allowed in either cluster. */
+  @Nullable Long timeMs() {
+    if (found != null && found.decision() == Status.ALLOWED) {
+      return found.decidedAtMs();
+    }
+    return old.decision == Status.ALLOWED ? old.decidedAtMs : null;
+  }
+
+  /** The work that the restored usage must count, unless part of its workspace was salvaged. */
+  Amounts leastWork() {
+    if (found != null && found.decision() == Status.ALLOWED) {
+      return workOf(found);
+    }
+    return !remembered && wasDoneBy(completeUntil) ? oldWork() : Amounts.NONE;
+  }
+
+  /** A key that is past the retention leaves its usage behind. */
+  Amounts mostWork() {
+    return remembered ? leastWork() : workEitherWay();
+  }
+
+  /** What the key can ever have cost, if it was charged once. */
+  Amounts workEitherWay() {
+    Map<String, Long> most = leastWork().toMap();
+    oldWork().toMap().forEach((meter, amount) -> most.merge(meter, amount, Math::max));
+    return Amounts.of(most);
+  }
+
+  /** What it held when it was looked up, if that hold lasts beyond the instant. */
+  Amounts heldAfter(long epochMs) {
+    Answer.HoldView hold = found == null ? null : found.hold();
+    return hold != null
+            && hold.state() == HoldState.OPEN
+            && hold.expiresAtMs() - EXPIRY_SLACK_MS > epochMs
+        ? admission.amounts()
+        : Amounts.NONE;
+  }
+
+  /** It was admitted between this and {@link #admittedBy}. */
+  long askedAt() {
+    return salvaged ? firstSentAt() : old.askedAt;
+  }
+
+  long admittedBy() {
+    return Math.min(old.decisionSeenAt, backup.copiedAt());
+  }
+
+  private long firstSentAt() {
+    return old.attempts.getFirst().start();
+  }
+
+  private boolean wasDecidedBy(long instant) {
+    return old.decision != null && old.decisionSeenAt < instant;
+  }
+
+  private boolean wasDoneBy(long instant) {
+    return wasDecidedBy(instant) && (!old.isHold() || old.endingSeenAt < instant);
+  }
+
+  /** Or what it may have been, if the old cluster never said. */
+  private Amounts oldWork() {
+    boolean allowed = old.decision == null || old.decision == Status.ALLOWED;
+    boolean unused = admission.op() == Op.RESERVE && (old.commit == null || old.wasGivenBack());
+    return allowed && !unused ? old.reported() : Amounts.NONE;
+  }
+
+  private static Amounts workOf(Answer.Found found) {
+    if (found.hold() == null) {
+      return found.amounts();
+    }
+    Map<String, Long> work = found.committed().toMap();
+    found.shortfall().toMap().forEach((meter, amount) -> work.merge(meter, amount, Long::sum));
+    return Amounts.of(work);
+  }
+
+  private void checkDecision(Answer.Found found) {
+    require(old.decision == null || old.decision == found.decision(), "has another decision");
+    require(old.decidedAtMs == null || old.decidedAtMs == found.decidedAtMs(), "has another time");
+    require(
+        found.decision() == Status.VOIDED || found.amounts().equals(admission.amounts()),
+        "has other amounts");
+  }
+
+  private void checkHold(Answer.Found found, boolean holdsWereEnded, long untilMs) {
+    Answer.HoldView hold = found.hold();
+    if (hold == null) {
+      require(!old.isHold(), "is no longer a hold");
+    } else if (old.endingSeenAt < completeUntil) {
+      boolean same =
+          old.ending == null
+              ? hold.state() == HoldState.RELEASED || hold.state() == HoldState.EXPIRED
+              : hold.state() == old.ending;
+      require(same, "has lost the end of its hold");
+    } else if (hold.state() == HoldState.OPEN) {
+      for (Exchange attempt : old.attempts) {
+        if (attempt.answer() instanceof Answer.Extended extended && attempt.end() < completeUntil) {
+          require(hold.expiresAtMs() >= extended.expiresAtMs(), "has lost an extension");
+        }
+      }
+    } else if (hold.state() == HoldState.EXPIRED && !holdsWereEnded) {
+      require(found.decidedAtMs() + admission.ttlMs() <= untilMs, "has expired early");
+    }
+    if (hold != null && hold.state() == HoldState.COMMITTED) {
+      require(old.commitAskedAt < backup.copiedAt(), "was committed by nobody");
+      require(salvaged || !old.wasGivenBack(), "was given back, and is committed");
+      require(workOf(found).equals(old.reported()), "was committed with other work");
+    }
+  }
+
+  private void checkResend(Answer answer) {
+    require(!isNewDecision(answer), "was decided again: " + answer);
+    if (!remembered) {
+      return;
+    }
+    boolean fits =
+        switch (answer) {
+          case Answer.Allowed allowed -> replays(Status.ALLOWED, allowed.decidedAtMs());
+          case Answer.Denied denied -> replays(Status.DENIED, denied.decidedAtMs());
+          case Answer.Committed committed -> replays(Status.ALLOWED, committed.decidedAtMs());
+          case Answer.Closed _ -> found != null && found.decision() == Status.VOIDED;
+          case Answer.Conflict _ ->
+              found != null && (!admission.owner().isEmpty() || admission.op() == Op.RECORD);
+          default ->
+              found == null
+                  && (answer.status() == Status.TOO_OLD || answer.status() == Status.NO_LIMIT);
+        };
+    require(fits, "was resent, and got " + answer);
+  }
+
+  private boolean replays(Status decision, @Nullable Long decidedAtMs) {
+    return found != null
+        && found.decision() == decision
+        && Objects.equals(decidedAtMs, found.decidedAtMs());
+  }
+
+  private static boolean isNewDecision(Answer answer) {
+    return switch (answer) {
+      case Answer.Allowed allowed -> !allowed.replayed();
+      case Answer.Denied denied -> !denied.replayed();
+      case Answer.Committed committed -> !committed.replayed();
+      default -> false;
+    };
+  }
+
+  /** Never finish-only, which could not charge anyway. */
+  private Request.Decide resend() {
+    return new Request.Decide(
+        admission.op(),
+        admission.workspace(),
+        admission.key(),
+        admission.amounts(),
+        admission.ttlMs(),
+        false,
+        admission.firstSentAtMs(),
+        admission.owner());
+  }
+
+  private void require(boolean condition, String complaint) {
+    if (!condition) {
+      throw new Violation(
+          "restore",
+          "key %s of %s %s\n  restored: %s\n  the backup began at %d ms; before that:%s"
+              .formatted(
+                  admission.key(),
+                  admission.workspace(),
+                  complaint,
+                  found,
+                  completeUntil / MILLI,
+                  old));
+    }
+  }
+}

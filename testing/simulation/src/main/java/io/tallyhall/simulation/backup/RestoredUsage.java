@@ -1,0 +1,182 @@
+package io.tallyhall.simulation.backup;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Request;
+import io.tallyhall.audit.history.Exchange;
+import io.tallyhall.audit.limits.AuditedPeriod;
+import io.tallyhall.audit.limits.SentChanges;
+import io.tallyhall.simulation.history.LoggedPeriods;
+import io.tallyhall.simulation.history.WorkspaceHistory;
+import io.tallyhall.simulation.history.WorkspaceHistory.Limit;
+import io.tallyhall.simulation.load.Inquiry;
+import io.tallyhall.simulation.world.Violation;
+import io.tallyhall.simulation.world.World;
+import io.tallyhall.simulation.world.ZoneTable;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares one workspace's restored usage with its restored keys. The two must be equal, except for
+ * keys that raced a change of their limit: those may count or not.
+ */
+final class RestoredUsage {
+  /** Fewer than a cluster keeps, since time passes during the check. */
+  private static final int PERIODS_KEPT = 38;
+
+  private final World world;
+  private final WorkspaceHistory old;
+  private final List<RestoredKey> keys;
+  private final LoggedPeriods oldPeriods;
+  private final boolean salvaged;
+  private final Map<Limit, LongFunction<AuditedPeriod>> calendars = new HashMap<>();
+
+  /**
+   * @param salvaged whether part of the workspace was, so that usage and keys may be of different
+   *     times
+   */
+  RestoredUsage(
+      World world,
+      WorkspaceHistory old,
+      List<RestoredKey> keys,
+      LoggedPeriods oldPeriods,
+      boolean salvaged) {
+    this.world = world;
+    this.old = old;
+    this.keys = keys;
+    this.oldPeriods = oldPeriods;
+    this.salvaged = salvaged;
+  }
+
+  /** Reads the present, and every period that has a key. The keys must have been checked. */
+  void check(Inquiry inquiry) {
+    TreeSet<Long> instants = new TreeSet<>(List.of(world.epochMillis() - 1_000));
+    for (Limit limit : old.limits().keySet()) {
+      Map<AuditedPeriod, Long> byPeriod = new HashMap<>();
+      for (RestoredKey key : keys) {
+        Long timeMs = key.timeMs();
+        if (timeMs != null) {
+          byPeriod.putIfAbsent(periodAt(limit, timeMs), timeMs);
+        }
+      }
+      instants.addAll(byPeriod.values());
+    }
+    for (long atMs : instants) {
+      inquiry.ask(
+          new Request.ReadUsage(old.name(), atMs, true),
+          answer -> {
+            List<LimitUsage> rows =
+                answer instanceof Answer.Usage usage ? usage.limits() : List.of();
+            old.limits().keySet().forEach(limit -> check(limit, atMs, rowOf(limit, atMs, rows)));
+          });
+    }
+  }
+
+  private AuditedPeriod periodAt(Limit limit, long atMs) {
+    return calendars
+        .computeIfAbsent(limit, _ -> oldPeriods.calendar(old.name(), limit.name(), limit.spec()))
+        .apply(atMs);
+  }
+
+  /** A name has two specs at most. Their periods never start together, and only one is disputed. */
+  private @Nullable LimitUsage rowOf(Limit limit, long atMs, List<LimitUsage> rows) {
+    return rows.stream()
+        .filter(row -> row.name().equals(limit.name()))
+        .filter(
+            row ->
+                isDisputed(limit)
+                    ? old.limits().keySet().stream().noneMatch(other -> isRowOf(other, atMs, row))
+                    : isRowOf(limit, atMs, row))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean isRowOf(Limit limit, long atMs, LimitUsage row) {
+    return !isDisputed(limit)
+        && limit.name().equals(row.name())
+        && periodAt(limit, atMs).equals(periodOf(row));
+  }
+
+  private static boolean isDisputed(Limit limit) {
+    return ZoneTable.isDisputed(limit.spec().timeZone());
+  }
+
+  private static AuditedPeriod periodOf(LimitUsage row) {
+    return new AuditedPeriod(row.periodStartMs(), row.periodEndMs());
+  }
+
+  private void check(Limit limit, long atMs, @Nullable LimitUsage row) {
+    AuditedPeriod period = row == null ? periodAt(limit, atMs) : periodOf(row);
+    long lengthMs = period.endMs() - period.startMs();
+    if (row == null && (world.epochMillis() - period.startMs()) / lengthMs >= PERIODS_KEPT) {
+      return;
+    }
+    long work = row == null ? 0 : row.used() + row.overage();
+    long held = row == null ? 0 : row.held();
+    long least = salvaged ? 0 : sum(limit, period, true, RestoredKey::leastWork);
+    long most =
+        sum(limit, period, false, salvaged ? RestoredKey::workEitherWay : RestoredKey::mostWork);
+    String where = "%s of %s in %s".formatted(limit, old.name(), period);
+    require(least <= work && work <= most, where, "its keys' work is", least, most, row);
+    if (most > 0) {
+      world.reached("restored usage checked " + (least == most ? "exactly" : "within bounds"));
+    }
+    long leastHeld = sum(limit, period, true, key -> key.heldAfter(world.epochMillis()));
+    long mostHeld = sum(limit, period, false, key -> key.heldAfter(0));
+    require(
+        leastHeld <= held && held <= mostHeld, where, "its holds are", leastHeld, mostHeld, row);
+    if (row != null) {
+      long allowed = Math.min(row.limit(), largestEver(limit));
+      require(row.used() + held <= allowed, where, "the limit allows", 0, allowed, row);
+    }
+  }
+
+  /** Over the period's keys that surely, or possibly, were admitted under the limit. */
+  private long sum(
+      Limit limit, AuditedPeriod period, boolean surely, Function<RestoredKey, Amounts> figure) {
+    SentChanges changes = old.changesOf(limit);
+    long sum = 0;
+    for (RestoredKey key : keys) {
+      Long timeMs = key.timeMs();
+      boolean within =
+          timeMs == null ? !surely : period.startMs() <= timeMs && timeMs < period.endMs();
+      if (within
+          && (surely
+              ? changes.mustExist(key.askedAt(), key.admittedBy())
+              : changes.mayExist(key.askedAt(), key.admittedBy()))) {
+        sum += figure.apply(key).get(limit.spec().meter());
+      }
+    }
+    return sum;
+  }
+
+  private long largestEver(Limit limit) {
+    return old.changesOf(limit).largestSize()
+        + old.grants().stream()
+            .map(Exchange::request)
+            .distinct()
+            .map(Request.Grant.class::cast)
+            .filter(grant -> grant.name().equals(limit.name()))
+            .mapToLong(Request.Grant::amount)
+            .sum();
+  }
+
+  private static void require(
+      boolean condition,
+      String where,
+      String what,
+      long least,
+      long most,
+      @Nullable LimitUsage row) {
+    if (!condition) {
+      throw new Violation(
+          "restore", "%s %d to %d, but it reads %s\n  %s".formatted(what, least, most, row, where));
+    }
+  }
+}

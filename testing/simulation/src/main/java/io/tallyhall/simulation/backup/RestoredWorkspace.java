@@ -1,0 +1,149 @@
+package io.tallyhall.simulation.backup;
+
+import static io.tallyhall.simulation.world.World.MILLI;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.audit.history.Exchange;
+import io.tallyhall.audit.keys.KeyOutcome;
+import io.tallyhall.audit.limits.SentChanges;
+import io.tallyhall.cli.backup.Restore;
+import io.tallyhall.simulation.history.LoggedPeriods;
+import io.tallyhall.simulation.history.WorkspaceHistory;
+import io.tallyhall.simulation.load.Inquiry;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.Violation;
+import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Judges one workspace of a restored cluster by the old cluster's history. */
+public final class RestoredWorkspace {
+  /** A check takes less, and a hold that ends within it may be found either way. */
+  private static final long CHECK_MS = 120_000;
+
+  private final World world;
+  private final Inquiry inquiry;
+  private final WorkspaceHistory old;
+  private final SavedBackup backup;
+  private final Bounds bounds;
+  private final List<RestoredKey> keys = new ArrayList<>();
+  private final RestoredUsage usage;
+
+  /** {@code world} is the restored cluster's, and knows nothing of what is sent after it begins. */
+  public RestoredWorkspace(
+      World world,
+      Inquiry inquiry,
+      WorkspaceHistory old,
+      LoggedPeriods oldPeriods,
+      SavedBackup backup) {
+    this.world = world;
+    this.inquiry = inquiry;
+    this.old = old;
+    this.backup = backup;
+    bounds = Bounds.ofWorkspace(Position.home(old.name()));
+    for (KeyOutcome key : old.keys()) {
+      if (key.admission != null && key.attempts.getFirst().start() < backup.copiedAt()) {
+        keys.add(new RestoredKey(key, key.admission, backup, world.epochMillis()));
+      }
+    }
+    usage = new RestoredUsage(world, old, keys, oldPeriods, backup.isSalvaged(bounds));
+  }
+
+  /** For while the restore runs, or after it was interrupted. */
+  public void resendAKey(SeededRandom random) {
+    if (!keys.isEmpty()) {
+      random.pick(keys).resendEarly(inquiry);
+    }
+  }
+
+  public void checkKeysAndLimits(Restore.Result restore) {
+    keys.forEach(
+        key -> key.check(inquiry, restore.endedHolds() > 0, world.epochMillis() + CHECK_MS));
+    inquiry.ask(new Request.ListLimits(old.name()), this::checkLimits);
+    checkGrants();
+  }
+
+  /** Once the keys have answered. */
+  public void checkUsage() {
+    usage.check(inquiry);
+  }
+
+  /** What remains must be spendable, and no more. */
+  public void spendTheRest() {
+    inquiry.ask(
+        new Request.ReadUsage(old.name(), null),
+        read -> {
+          if (read instanceof Answer.Usage now && !now.limits().isEmpty()) {
+            spend(now);
+          }
+        });
+  }
+
+  private void spend(Answer.Usage now) {
+    Map<String, Long> rest = new TreeMap<>();
+    now.limits().forEach(row -> rest.merge(row.meter(), row.remaining(), Math::min));
+    inquiry.ask(
+        Request.Decide.charge(old.name(), "the rest", Amounts.of(rest)),
+        answer -> {
+          boolean periodEnded =
+              answer instanceof Answer.Denied denied
+                  && now.limits().stream().anyMatch(u -> u.periodEndMs() <= denied.decidedAtMs());
+          require(
+              answer.status() == Status.ALLOWED || periodEnded,
+              "charging what remained of " + now + " gave " + answer);
+        });
+  }
+
+  private void checkLimits(Answer answer) {
+    List<Answer.Limit> listed = answer instanceof Answer.Limits all ? all.limits() : List.of();
+    long from = backup.completeUntil(bounds);
+    for (Answer.Limit limit : listed) {
+      SentChanges changes = old.changesOf(new WorkspaceHistory.Limit(limit.name(), limit.spec()));
+      require(
+          changes.mayHaveSize(limit.size(), from, backup.copiedAt()),
+          limit + " was not in force during the backup");
+    }
+    old.limits()
+        .forEach(
+            (limit, changes) ->
+                require(
+                    !changes.mustExist(from, backup.copiedAt())
+                        || listed.stream().anyMatch(it -> it.name().equals(limit.name())),
+                    limit + " is missing from " + answer));
+  }
+
+  private void checkGrants() {
+    Set<Request> asked = new HashSet<>();
+    for (Exchange attempt : old.grants()) {
+      if (attempt.request() instanceof Request.Grant grant
+          && attempt.answer() instanceof Answer.Granted granted
+          && attempt.end() < backup.completeUntil(bounds)
+          && asked.add(grant)
+          && attempt.start() / MILLI > world.epochMillis() - RestoredKey.REMEMBERED_MS) {
+        var wanted =
+            new Answer.Grant(grant.name(), grant.key(), grant.amount(), granted.periodStartMs());
+        inquiry.ask(
+            new Request.FindGrants(old.name(), grant.key()),
+            answer ->
+                require(
+                    answer instanceof Answer.Grants found && found.grants().contains(wanted),
+                    wanted + " is missing from " + answer));
+      }
+    }
+  }
+
+  private void require(boolean condition, String complaint) {
+    if (!condition) {
+      throw new Violation("restore", old.name() + ": " + complaint);
+    }
+  }
+}

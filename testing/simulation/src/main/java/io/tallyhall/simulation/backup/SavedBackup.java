@@ -1,0 +1,45 @@
+package io.tallyhall.simulation.backup;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.cli.backup.BackupSummary;
+import io.tallyhall.platform.fake.MemoryDisk;
+import java.util.List;
+
+/**
+ * A copy of a backup's folder, and what it owes its user. Instants are those of the history.
+ *
+ * @param beganAt what was acknowledged before this must be in it, unless it was salvaged
+ * @param earlierBeganAt the same for what was salvaged: the start of the backup beneath it
+ * @param copiedAt nothing that was sent after this can be in it
+ */
+public record SavedBackup(
+    MemoryDisk folder,
+    long beganAt,
+    long earlierBeganAt,
+    long copiedAt,
+    List<BackupSummary.Salvaged> salvaged) {
+  static final long NO_EARLIER_BACKUP = 0;
+
+  /** Another folder, which must hold what this one does. */
+  public SavedBackup movedTo(MemoryDisk other) {
+    return new SavedBackup(other, beganAt, earlierBeganAt, copiedAt, salvaged);
+  }
+
+  long completeUntil(Bounds bounds) {
+    return isSalvaged(bounds) ? earlierBeganAt : beganAt;
+  }
+
+  /** Positions sort as their text does. */
+  boolean isSalvaged(Bounds bounds) {
+    return salvaged.stream()
+        .anyMatch(
+            stretch ->
+                stretch.first().compareTo(bounds.last().toString()) <= 0
+                    && bounds.first().toString().compareTo(stretch.last()) <= 0);
+  }
+
+  static Bounds only(Position position) {
+    return new Bounds(position, position);
+  }
+}

@@ -1,0 +1,35 @@
+package io.tallyhall.simulation.load;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Request;
+import io.tallyhall.simulation.history.History;
+import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.World;
+import java.util.function.Consumer;
+
+/** Callers whose answers are judged by whoever asks, and by no audit. */
+public final class Inquiry {
+  private final Callers callers;
+
+  public Inquiry(World world, SimulatedCluster cluster) {
+    callers = new Callers(world, cluster, new History());
+  }
+
+  /** Resends until the answer is more than "try again". */
+  public void ask(Request request, Consumer<Answer> done) {
+    callers.askUntilDecided(request, done);
+  }
+
+  /** Gives up after a while. */
+  public void tryOnce(Request request, Consumer<Answer> done) {
+    callers.call(request, done);
+  }
+
+  public boolean isIdle() {
+    return callers.areIdle();
+  }
+
+  public String describe() {
+    return callers.describe();
+  }
+}
