@@ -145,6 +145,25 @@ test("tells a mistyped workspace, a stray space, a grant and a denial from an un
   }
 });
 
+test("leads with all the work that was billed, and names the limit that it passed", async () => {
+  for (const [name, limit, period] of [
+    ["monthly", 10_000_000, "month"],
+    ["rate", 1_000, "hour"],
+  ]) {
+    await api("PUT", `workspaces/burst/limits/${name}`, { limit, period, meter: "tokens" });
+  }
+  const send = (op, key, tokens) =>
+    api("POST", op, { workspace: "burst", key, amounts: { tokens } });
+  await send("reserve", "stream", 100);
+  await send("record", "job", 2_500);
+  await send("commit", "stream", 400);
+
+  await open("key?workspace=burst&key=job");
+  await see(/^Charged once: 2,500 tokens\. That passed .* by 1,[56]00 tokens\.$/);
+  await open("key?workspace=burst&key=stream");
+  await see(/^Charged once: 400 tokens, on a hold of 100 tokens\. That passed .* by 300 tokens\.$/);
+});
+
 test("keeps the selection, the focus and a slow click through refreshes", async () => {
   const hold = (key) =>
     api("POST", "reserve", { workspace: "desk", key, amounts: { tokens: 1 }, ttl_ms: 3_600_000 });

@@ -82,7 +82,12 @@ def _judge_live(ledgers: Ledgers, attempt: Attempt, report: Report) -> None:
         right = "put" in ledger.limit.states(span)
         report.expect(promise, right, f"{ledger.limit.name} is listed, but gone", attempt)
     for name in {limit.name for limit in ledgers.limits} - names:
-        right = any("delete" in it.states(span) for it in ledgers.limits if it.name == name)
+        right = any(
+            "delete" in it.states(span)
+            or ledgers.at(it, _moments(attempt)[0]).end < it.changes[0].span.latest + CLOCK_SECONDS
+            for it in ledgers.limits
+            if it.name == name
+        )
         report.expect(promise, right, f"{name} is left out", attempt)
 
 
@@ -114,6 +119,8 @@ def _moments(attempt: Attempt) -> tuple[float, float]:
 
 def _judge_period(read: Read) -> None:
     ledger, attempt = read.ledger, read.attempt
+    made = ledger.limit.changes[0].span.earliest - CLOCK_SECONDS < ledger.end
+    read.report.expect("periods", made, f"{ledger.limit.name} was not made yet", attempt)
     if ledger.end < FOREVER and "ended_from" not in attempt.request:
         zone = ledger.limit.calendar.zone.key
         read.report.count("periods", None if zone == "UTC" else "in other zones")

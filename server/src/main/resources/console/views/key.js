@@ -89,12 +89,11 @@ function verdict(text) {
 /** @param {any} found */
 function outcome(found) {
   const asked = amounts(found.amounts ?? {});
-  const overage = found.shortfall ? ` Over a limit by ${amounts(found.shortfall)}.` : "";
   switch (found.hold ?? found.decision) {
     case "allowed":
-      return `Charged once: ${amounts(found.committed ?? found.amounts)}.${overage}`;
+      return `Charged once: ${asked}.${excess(found)}`;
     case "committed":
-      return `Charged once: ${amounts(found.committed)}, of a hold of ${asked}.${overage}`;
+      return `Charged once: ${amounts(billed(found))}, on a hold of ${asked}.${excess(found)}`;
     case "open":
       return `Not charged yet: ${asked} are held.`;
     case "released":
@@ -108,6 +107,27 @@ function outcome(found) {
     default:
       return `Recorded as ${found.hold ?? found.decision}.`;
   }
+}
+
+/**
+ * All the work of a commit. `committed` is only the part that fitted the tightest limit.
+ * @param {any} found
+ */
+function billed({ committed, shortfall = {} }) {
+  return Object.fromEntries(
+    Object.entries(committed).map(([meter, fitted]) => [meter, fitted + (shortfall[meter] ?? 0)]),
+  );
+}
+
+/** @param {any} found */
+function excess({ shortfall, limit }) {
+  if (!shortfall) {
+    return "";
+  }
+  const passed = limit ? `the limit “${limit}”` : "a limit";
+  return Object.keys(shortfall).length === 1
+    ? ` That passed ${passed} by ${amounts(shortfall)}.`
+    : ` That passed ${passed} and at least one more, by ${amounts(shortfall)}.`;
 }
 
 /** @param {any} found */

@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,7 +35,8 @@ class BillingCommandsTest {
   void workBeyondTheLimitIsExportedAsOverage() {
     run("limits set over work 100 --period lifetime").ok();
     assertThat(run("record over job work=130").ok())
-        .containsPattern("committed +work=100 +work=30");
+        .containsPattern("committed +work=130 +work=30");
+    assertThat(run("lookup over job").ok()).containsPattern("BILLED.*\\R+allowed +work=130 ");
     assertThat(run("record over job work=130").ok()).contains("REPLAYED");
     assertThat(run("record over job work=1 work=2").err()).contains("each meter once");
 
@@ -84,18 +87,14 @@ class BillingCommandsTest {
   }
 
   @Test
-  void aWindowIsExportedOnlyIfItIsKeptAndFinal() throws IOException {
+  void aWindowIsExportedOnlyIfItIsKeptAndFinal() throws Exception {
     run("limits set london tokens 5 --period month --time-zone Europe/London").ok();
     run("limits set london rpm 5 --period minute").ok();
     LocalDate end = LocalDate.now(ZoneOffset.UTC).minusMonths(1).withDayOfMonth(15);
     String year = "export --json --ended-between " + end.minusYears(1) + " " + end;
 
-    JsonNode rows = run(year + " --name tokens").json().path("usage");
-    assertThat(rows).hasSize(12);
-    for (int i = 1; i < rows.size(); i++) {
-      assertThat(rows.get(i).path("period_start")).isEqualTo(rows.get(i - 1).path("period_end"));
-    }
-    assertFails(year, "--name picks");
+    assertThat(run(year).json().path("usage")).as("rows before any limit was made").isEmpty();
+    assertFails("export --ended-between " + end + " " + end.plusYears(1), "--name picks");
     assertFails(year + " --name tokns", "no workspace has a limit named");
     assertFails(
         "export --name tokens --ended-between " + end + " " + end.plusYears(1), "not begun");
@@ -106,6 +105,32 @@ class BillingCommandsTest {
     assertFails(
         "export --name support --ended-between " + today + " " + today.plusDays(20),
         "not final yet: 1");
+  }
+
+  @Test
+  void aNewLimitIsInvoicedFromThePeriodInWhichItWasMade() throws Exception {
+    Instant reset = putLimitThatSoonResets();
+    String export = "export --json --name pages ";
+    String invoice = export + "--ended-between 2020-01-01 " + reset.plusSeconds(1);
+    TestCluster.await("the first period is final", () -> run(invoice).code() == 0);
+
+    JsonNode rows = run(invoice).json().path("usage");
+    assertThat(rows.findValuesAsText("period_end")).containsExactly(reset.toString());
+    String at = export + "--require-final --at ";
+    assertThat(run(at + reset.minusSeconds(1)).json().path("usage")).isEqualTo(rows);
+    assertThat(run(at + reset.minus(2, ChronoUnit.DAYS)).json().path("usage")).isEmpty();
+    assertFails("export --name pgaes --at " + reset.minusSeconds(60), "--name");
+  }
+
+  /** On a slow machine the first reset may pass before the limit is made. */
+  private static Instant putLimitThatSoonResets() {
+    for (int seconds = 2; ; seconds *= 2) {
+      Instant reset = Instant.now().plusSeconds(seconds).truncatedTo(ChronoUnit.SECONDS);
+      run("limits set newcomer pages 5 --period day --replace --anchor " + reset).ok();
+      if (Instant.now().plusMillis(500).isBefore(reset)) {
+        return reset;
+      }
+    }
   }
 
   private static void assertFails(String line, String cause) {

@@ -77,9 +77,9 @@ class RemoteCommandsTest {
     assertThat(run("limits import " + file).ok()).contains("1,101");
     assertThat(run("workspaces").ok()).contains("=Zoë/0\n", "=Zoë/1099\n");
 
-    String past =
-        "export --name seats --require-final --at " + LocalDate.now(ZoneOffset.UTC).minusMonths(2);
-    assertThat(run(past).ok().lines().skip(1))
+    String past = "export --require-final --at " + LocalDate.now(ZoneOffset.UTC).minusMonths(2);
+    assertThat(run(past + " --name seats").ok().lines().skip(1)).isEmpty();
+    assertThat(run("export --name seats").ok().lines().skip(1))
         .hasSize(1_100)
         .allMatch(row -> row.startsWith("\"'=Zoë/"));
     assertThat(run("export --name seats --require-final"))
@@ -111,7 +111,7 @@ class RemoteCommandsTest {
         run(
             "export --name calls --require-final --at "
                 + LocalDate.now(ZoneOffset.UTC).minusMonths(2));
-    assertThat(invoice.ok().lines().skip(1)).singleElement().asString().contains(",900,");
+    assertThat(invoice.ok().lines().skip(1)).isEmpty();
     assertThat(invoice.err()).contains("deleted lifetime limits left out: 1");
   }
 

@@ -113,7 +113,7 @@ public final class ExportCommand extends RemoteCommand {
       rows.removeIf(row -> row.path("deleted").asBoolean() && row.path("period_end").isNull());
     }
     int neverFinal = selected - rows.size();
-    if (name != null && selected == 0) {
+    if (name != null && selected == 0 && !isNameKnownSinceAt(api, workspaces, name)) {
       throw new IOException("--name: no workspace has usage under a limit named " + name);
     }
     long open = rows.valueStream().filter(ExportCommand::isOpen).count();
@@ -132,6 +132,17 @@ public final class ExportCommand extends RemoteCommand {
     }
     err().println(summary);
     return Api.body().set("usage", rows);
+  }
+
+  /** Tells limits that were made after {@code --at} from a mistyped name or a forgotten period. */
+  private boolean isNameKnownSinceAt(Api api, List<String> workspaces, String limit)
+      throws IOException {
+    long nowMs = Instant.now().toEpochMilli();
+    if (at == null || at.toEpochMilli() + 1 >= nowMs) {
+      return false;
+    }
+    UsageWindow since = new UsageWindow(at.toEpochMilli() + 1, nowMs, limit);
+    return !Bulk.readEach(workspaces, err(), each -> readWindow(api, each, since)).isEmpty();
   }
 
   /** Null if none of its limits reaches back that far, as with rate limits. */

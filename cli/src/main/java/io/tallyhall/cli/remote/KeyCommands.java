@@ -43,7 +43,27 @@ public final class KeyCommands {
     @Override
     void show(JsonNode answer, PrintWriter out) {
       TextTable.print(
-          out, List.of(answer), "status", "amounts", "shortfall", "hold", "expires_at", "replayed");
+          out,
+          List.of(withBilled(answer, "amounts")),
+          "status",
+          "billed",
+          "shortfall",
+          "hold",
+          "expires_at",
+          "replayed");
+    }
+
+    /** Adds all the work reported. {@code fitted} names the part that fitted the tightest limit. */
+    static ObjectNode withBilled(JsonNode answer, String fitted) {
+      ObjectNode row = answer.deepCopy();
+      ObjectNode billed = row.putObject("billed");
+      answer
+          .path(fitted)
+          .forEachEntry(
+              (meter, amount) ->
+                  billed.put(
+                      meter, amount.asLong() + answer.path("shortfall").path(meter).asLong()));
+      return row;
     }
   }
 
@@ -104,15 +124,15 @@ public final class KeyCommands {
       }
       TextTable.print(
           out,
-          List.of(answer),
+          List.of(withBilled(answer, "committed")),
           "decision",
+          "billed",
           "amounts",
           "limit",
+          "shortfall",
           "decided_at",
           "hold",
-          "expires_at",
-          "committed",
-          "shortfall");
+          "expires_at");
     }
   }
 

@@ -221,11 +221,9 @@ class AcrossPeriodsTest {
     }
     Counter c = limit.at(startMs);
     long endMs = startMs + limit.lengthMs;
-    if (limit.equals(live) || c.used + c.held + c.overage > 0) {
+    if ((limit.equals(live) && limit.createdAtMs < endMs) || c.used + c.held + c.overage > 0) {
       boolean closed = endMs <= rig.millis() && c.held == 0;
-      rows.add(
-          List.of(
-              startMs, endMs, size(startMs, endMs, c.limit), c.used, c.held, c.overage, closed));
+      rows.add(List.of(startMs, endMs, c.limit, c.used, c.held, c.overage, closed));
     }
   }
 
@@ -236,17 +234,12 @@ class AcrossPeriodsTest {
                 List.<Object>of(
                     u.periodStartMs(),
                     u.periodEndMs(),
-                    size(u.periodStartMs(), u.periodEndMs(), u.limit()),
+                    u.limit(),
                     u.used(),
                     u.held(),
                     u.overage(),
                     u.closed()))
         .containsExactlyInAnyOrderElementsOf(expected);
-  }
-
-  /** Of a period that ended before the limit was first put, the size means nothing. */
-  private long size(long startMs, long endMs, long size) {
-    return limits.get(endMs - startMs == MINUTE_MS ? 0 : 1).createdAtMs < endMs ? size : 0;
   }
 
   private Counter now() {

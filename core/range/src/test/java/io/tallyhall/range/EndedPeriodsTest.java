@@ -39,7 +39,7 @@ class EndedPeriodsTest {
     assertThat(billed)
         .allMatch(LimitUsage::closed)
         .extracting(LimitUsage::used)
-        .containsExactly(0L, 1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L, 10L, 11L, 12L);
+        .containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L, 9L, 10L, 11L, 12L);
     rig.assertSound();
   }
 
@@ -80,14 +80,46 @@ class EndedPeriodsTest {
   void aWindowBeyondTheKeptOrBegunPeriodsIsRefusedForThatLimit() {
     Rig rig = rigWith(PeriodKind.DAY, "UTC", 1);
     rig.put("seats", 5);
-    assertThat(rows(rig, "2026-12-07", "2027-01-17", "tokens"))
+    rig.skipTo(ms("2027-03-15"));
+    assertThat(rows(rig, "2027-02-04", "2027-03-17", "tokens"))
         .hasSize(41)
         .last()
         .matches(today -> !today.closed());
-    assertThat(read(rig, "2026-12-06", "2027-01-10", "").status()).isEqualTo(Status.INVALID);
-    assertThat(read(rig, "2027-01-10", "2027-01-18", "").status()).isEqualTo(Status.INVALID);
-    assertThat(rows(rig, "2026-12-06", "2027-01-18", "seats")).hasSize(1);
+    assertThat(read(rig, "2027-02-03", "2027-03-10", "").status()).isEqualTo(Status.INVALID);
+    assertThat(read(rig, "2027-03-10", "2027-03-18", "").status()).isEqualTo(Status.INVALID);
+    assertThat(rows(rig, "2027-01-20", "2027-03-18", "seats")).hasSize(2);
     assertThat(read(rig, "2027-01-01", "2027-01-10", "seets").status()).isEqualTo(Status.NO_LIMIT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aLimitHasNoRowInAPeriodThatEndedBeforeItWasMade(int ways) {
+    Rig rig = rigWith(PeriodKind.MONTH, "UTC", ways);
+    rig.charge(rig.keyIn(ways - 1), 3);
+
+    assertThat(rows(rig, "2026-01-01", "2027-01-10")).isEmpty();
+    assertThat(rowsAt(rig, "2026-12-31")).isEmpty();
+    assertThat(rowsAt(rig, "2027-01-01")).extracting(LimitUsage::used).containsExactly(3L);
+
+    rig.skipTo(ms("2027-02-10"));
+    rig.put("seats", 5);
+    assertThat(rows(rig, "2026-01-01", "2027-02-03"))
+        .isEqualTo(rowsAt(rig, "2027-01-20"))
+        .extracting(LimitUsage::name, LimitUsage::used, LimitUsage::closed)
+        .containsExactly(tuple("tokens", 3L, true));
+  }
+
+  @Test
+  void aNewRateLimitDoesNotFailAnEarlierWindow() {
+    Rig rig = rigWith(PeriodKind.MINUTE, "UTC", 1);
+    rig.skipTo(ms("2027-01-20"));
+
+    assertThat(rows(rig, "2026-12-03", "2027-01-03")).isEmpty();
+    assertThat(read(rig, "2026-12-03", "2027-01-18", "").status()).isEqualTo(Status.INVALID);
+  }
+
+  private static List<LimitUsage> rowsAt(Rig rig, String date) {
+    return ((Answer.Usage) rig.ask(new Request.ReadUsage(SHOP, ms(date), true))).limits();
   }
 
   private static Rig rigWith(PeriodKind period, String zone, int ways) {

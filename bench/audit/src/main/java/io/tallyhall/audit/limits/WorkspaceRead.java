@@ -27,8 +27,12 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
         case Answer.Usage usage -> {
           // A limit that no longer keeps the period is left out, but only beside one that does.
           boolean leftOut = rows(name).isEmpty() && !usage.limits().isEmpty();
-          if (!leftOut || !mayAskOutsideKeptPeriods(name, settings)) {
-            checkCount(name, rows(name).stream().filter(row -> !row.deleted()).count(), findings);
+          long live = rows(name).stream().filter(row -> !row.deleted()).count();
+          boolean excused =
+              (leftOut && mayAskOutsideKeptPeriods(name, settings))
+                  || (live == 0 && mayAskBeforeFirstPut(name, settings));
+          if (!excused) {
+            checkCount(name, live, findings);
           }
           rows(name).forEach(row -> checkRow(row, settings, findings));
         }
@@ -94,6 +98,17 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
     return false;
   }
 
+  private boolean mayAskBeforeFirstPut(String name, AuditSettings settings) {
+    Long atMs = request().atMs();
+    return atMs != null
+        && workspace.named(name).stream()
+            .filter(limit -> limit.changes().mayExist(read.start(), read.end()))
+            .filter(limit -> !limit.periodAt(atMs).isLifetime())
+            .anyMatch(
+                limit ->
+                    !limit.changes().wasPutBy(settings.earliestAt(limit.periodAt(atMs).endMs())));
+  }
+
   private boolean mayBeAsPut(Answer.Limit listed) {
     for (AuditedLimit limit : workspace.named(listed.name())) {
       for (SentChange change : limit.changes().all) {
@@ -135,6 +150,13 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
             && row.periodEndMs() == period.endMs(),
         Promise.P9,
         "the figures are of another period",
+        findings);
+    require(
+        row.used() + row.held() + row.overage() > 0
+            || limit.changes().all.stream()
+                .anyMatch(change -> change.sentAt <= settings.latestAt(period.endMs())),
+        Promise.P9,
+        "a period that ended before its limit was put has a row",
         findings);
     require(
         !row.closed() || settings.earliestAt(period.endMs()) < to,

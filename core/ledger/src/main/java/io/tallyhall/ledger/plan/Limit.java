@@ -30,6 +30,11 @@ public record Limit(
         : null;
   }
 
+  /** Whether it is live, and was first put before that period ended. */
+  public boolean isLiveIn(Period period) {
+    return live && createdAtMs < period.endMs();
+  }
+
   /** The next version. */
   public Limit changed(long newSize, boolean nowLive) {
     return new Limit(id, name, meter, spec, createdAtMs, newSize, version + 1, nowLive);

@@ -60,7 +60,10 @@ final class EndedPeriods {
   }
 
   private void addLive(Limit limit) {
-    long firstMs = window.fromMs() - 1;
+    // Work can be stamped before the limit was made, by a holder whose time lags or by a restore.
+    addStored(
+        limit, storedPeriods(limit).stream().filter(period -> !limit.isLiveIn(period)).toList());
+    long firstMs = Math.max(window.fromMs() - 1, limit.createdAtMs());
     for (long timeMs = firstMs; ; ) {
       Period period = periods.find(account, limit.id(), timeMs);
       if (period == null) {
@@ -87,14 +90,21 @@ final class EndedPeriods {
    * so a limit that was deleted long ago does not get in the way of later windows.
    */
   private void addDeleted(Limit limit) {
-    List<Period> stored =
-        account.periods(limit.id()).all().stream().map(Allotment::period).toList();
+    List<Period> stored = storedPeriods(limit);
     if (stored.size() > KEPT
         && stored.get(stored.size() - KEPT).startMs() >= window.fromMs()
         && limit.createdAtMs() < window.beforeMs()) {
       refuseAsForgotten(limit);
       return;
     }
+    addStored(limit, stored);
+  }
+
+  private List<Period> storedPeriods(Limit limit) {
+    return account.periods(limit.id()).all().stream().map(Allotment::period).toList();
+  }
+
+  private void addStored(Limit limit, List<Period> stored) {
     for (Period period : stored) {
       if (!period.isEndless() && window.holds(period.endMs())) {
         periodRefs.add(new PeriodRef(limit.id(), period.startMs()));

@@ -38,8 +38,8 @@ final class UsageReader extends CensusWaiter {
   }
 
   /**
-   * A deleted limit has no usage outside its stored periods, and storing more would push out those
-   * that have some.
+   * Where a limit is not live, it has no usage outside its stored periods, and storing more would
+   * push out those that have some.
    */
   @Override
   protected List<PeriodRef> periodRefs(Account account, long timeMs) {
@@ -48,7 +48,9 @@ final class UsageReader extends CensusWaiter {
     }
     long instantMs = atMs == null ? timeMs : atMs;
     return readable(account, timeMs)
-        .filter(limit -> limit.live() || account.hasPeriod(limit.id(), instantMs))
+        .filter(
+            limit ->
+                account.hasPeriod(limit.id(), instantMs) || isLiveAt(account, limit, instantMs))
         .map(limit -> new PeriodRef(limit.id(), instantMs))
         .toList();
   }
@@ -68,7 +70,7 @@ final class UsageReader extends CensusWaiter {
       }
       Census.Total total = requireNonNull(census.total(budget));
       Limit limit = account.plan().limit(budget.limit());
-      if (!limit.live()
+      if (!limit.isLiveIn(pool.period())
           && total.sum().used() == 0
           && total.sum().overage() == 0
           && total.sum().openHolds() == 0) {
@@ -91,6 +93,12 @@ final class UsageReader extends CensusWaiter {
               total.sum().overage()));
     }
     return new Answer.Usage(usage);
+  }
+
+  /** If the zone is unknown here, opening the period refuses the call as busy. */
+  private boolean isLiveAt(Account account, Limit limit, long instantMs) {
+    Period period = pipeline.periods().find(account, limit.id(), instantMs);
+    return period == null ? limit.live() : limit.isLiveIn(period);
   }
 
   private @Nullable Answer refusal(Account account, long timeMs) {
