@@ -144,7 +144,9 @@ public final class Accounts {
     for (Account account : sharingHash(first)) {
       // Home counts as one more whole workspace, and so keeps half of the budget as the pool.
       double claims = keyShare(account.holder(), bounds.last()) + (account.isHome() ? 1 : 0);
-      child.put(edit(account).divide(first, keyShare(first, upper.last()) / claims, nowMs));
+      Account parent = edit(account);
+      child.put(parent.divide(first, keyShare(first, upper.last()) / claims, nowMs));
+      measure(parent);
     }
     return child;
   }

@@ -25,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -68,6 +69,10 @@ final class MemoryCluster {
   void start(String name, MemoryDisk disk) throws IOException {
     cluster.start(name, disk, random.split());
     disks.put(name, disk);
+  }
+
+  Node node(String name) {
+    return cluster.node(name);
   }
 
   MemoryDisk disk(String name) {
@@ -140,6 +145,11 @@ final class MemoryCluster {
 
   /** Sends each request to one node after the other, until it is decided. */
   private List<Answer> ask(List<? extends Request> requests) {
+    return ask(requests, _ -> false);
+  }
+
+  /** The same, but a refusal that is {@code lasting} is taken for the answer. */
+  List<Answer> ask(List<? extends Request> requests, Predicate<Answer.Retry> lasting) {
     TreeMap<Integer, Answer> answers = new TreeMap<>();
     Queue<Integer> unsent = new ArrayDeque<>(IntStream.range(0, requests.size()).boxed().toList());
     await(
@@ -151,7 +161,7 @@ final class MemoryCluster {
             Request request = requests.get(index);
             Consumer<Answer> note =
                 answer -> {
-                  if (answer instanceof Answer.Retry) {
+                  if (answer instanceof Answer.Retry retry && !lasting.test(retry)) {
                     unsent.add(index);
                   } else {
                     answers.put(index, answer);
@@ -166,7 +176,7 @@ final class MemoryCluster {
     return List.copyOf(answers.values());
   }
 
-  private AdminReply admin(String name, AdminRequest request) {
+  AdminReply admin(String name, AdminRequest request) {
     List<AdminReply> replies = new ArrayList<>();
     cluster.node(name).admin(request, replies::add);
     await("a reply to " + request, () -> !replies.isEmpty());

@@ -98,6 +98,20 @@ public final class RangeMachine implements StateMachine {
     return ledger.heapBytes();
   }
 
+  @Override
+  public long heapBytesOf(Position position) {
+    return ledger.holds().heapBytesOf(position)
+        + ledger.accounts().sharingHash(position).stream()
+            .mapToLong(account -> account.footprint().bytes())
+            .sum();
+  }
+
+  @Override
+  public long copyBytes(Position position) {
+    return (leader == null ? 0 : leader.pipeline().unappliedLimitBytes(position))
+        + ledger.accounts().sharingHash(position).stream().mapToLong(Account::copyBytes).sum();
+  }
+
   /** For reading. */
   public Ledger ledger() {
     return ledger;

@@ -18,6 +18,7 @@ import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Zones;
 import io.tallyhall.range.leader.RangeCall;
 import io.tallyhall.replication.Replica;
+import io.tallyhall.replication.Spread;
 import io.tallyhall.replication.StateBudget;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.storage.KeyRecords;
@@ -302,11 +303,22 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   }
 
   @Override
-  public long bytesOfSlices(Position position) {
-    return ranges.stream()
-        .filter(range -> Bounds.ofWorkspace(position).covers(range.bounds))
-        .mapToLong(range -> range.machine.heapBytes())
-        .sum();
+  public long workspaceBytes(long group, Position position, long inRange) {
+    return inRange
+        + ranges.stream()
+            .filter(range -> range.id != group && Bounds.ofWorkspace(position).covers(range.bounds))
+            .mapToLong(range -> range.machine.heapBytes())
+            .sum();
+  }
+
+  @Override
+  public Spread spread(long group, Position position) {
+    List<Range> own =
+        ranges.stream()
+            .filter(range -> Bounds.ofWorkspace(position).overlaps(range.bounds))
+            .toList();
+    long copies = own.stream().mapToLong(range -> range.machine.copyBytes(position)).sum();
+    return new Spread(own.size(), own.size(), copies, freeBytes(group, 1));
   }
 
   @Override

@@ -10,6 +10,19 @@ public interface StateBudget {
    */
   long freeBytes(long group, double share);
 
-  /** What this node's replicas take whose ranges lie wholly inside the position's workspace. */
-  long bytesOfSlices(Position position);
+  /**
+   * What the position's workspace takes, over all of its ranges, on the one of the group's nodes
+   * where that is most.
+   *
+   * @param inRange what it takes in the group's own state
+   */
+  long workspaceBytes(long group, Position position, long inRange);
+
+  /** The ranges of the position's workspace, of which the group is one. It visits each replica. */
+  Spread spread(long group, Position position);
+
+  /** A workspace may grow for as long as it then takes no more than is then free. */
+  static boolean fitsShare(long takenBytes, long addedBytes, long freeBytes) {
+    return takenBytes + addedBytes <= freeBytes - addedBytes;
+  }
 }

@@ -1,6 +1,7 @@
 package io.tallyhall.replication;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -64,6 +65,21 @@ public interface StateMachine {
   /** An estimate of the heap that callers have made this state take. Asked in most turns. */
   default long heapBytes() {
     return 0;
+  }
+
+  /** The part of {@link #heapBytes} that is of the position's workspace. */
+  default long heapBytesOf(Position position) {
+    return 0;
+  }
+
+  /** What each child would be given of the position's workspace, however a split cuts it. */
+  default long copyBytes(Position position) {
+    return 0;
+  }
+
+  /** The machine itself, if this only wraps one. */
+  default StateMachine unwrapped() {
+    return this;
   }
 
   /** This replica leads, and has applied everything from earlier terms. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.platform.Network;
 import io.tallyhall.replication.local.StateMemory;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LargeStateTest {
@@ -43,9 +44,9 @@ class LargeStateTest {
   void aLeaderHasTheRoomOfItsFullestFollower() {
     StateMemory memory = a.host().memory();
     memory.setBudget(1_000 * KEY);
-    memory.hear(2, new StateMemory.Use(70 * KEY, 100 * KEY));
-    memory.hear(3, new StateMemory.Use(70 * KEY, 200 * KEY));
-    memory.hear(d.id, new StateMemory.Use(KEY, KEY));
+    memory.hear(2, new StateMemory.Use(70 * KEY, 100 * KEY), Map.of());
+    memory.hear(3, new StateMemory.Use(70 * KEY, 200 * KEY), Map.of());
+    memory.hear(d.id, new StateMemory.Use(KEY, KEY), Map.of());
     assertThat(memory.freeBytes(RANGE, 1)).isEqualTo(30 * KEY);
     assertThat(memory.freeBytes(RANGE, 0.5)).isEqualTo(-20 * KEY);
 
@@ -55,9 +56,9 @@ class LargeStateTest {
 
   @Test
   void aRangeIsNotSplitWhileAFollowerHasNoRoomForTheChild() {
-    a.host().memory().hear(3, new StateMemory.Use(KEY, KEY));
+    a.host().memory().hear(3, new StateMemory.Use(KEY, KEY), Map.of());
     assertThat(a.host().split(RANGE, List.of(Tally.position(5)))).isFalse();
-    a.host().memory().hear(3, new StateMemory.Use(KEY, KEY + StateMemory.REPLICA_BYTES));
+    a.host().memory().hear(3, new StateMemory.Use(KEY, KEY + Spread.REPLICA_BYTES), Map.of());
     assertThat(a.host().split(RANGE, List.of(Tally.position(5)))).isTrue();
   }
 }

@@ -37,6 +37,7 @@ public final class Heartbeats {
       long latestStampMillis,
       Load load,
       StateMemory.Use memory,
+      Map<Long, Long> largestSlices,
       List<RangeLoad> led,
       long settingsVersion) {}
 
@@ -167,13 +168,14 @@ public final class Heartbeats {
         agreedClock.latestStampMillis(),
         meter.expected(),
         memory.use(),
+        memory.largestSlices(),
         shared,
         sharedSettings.current().version());
   }
 
   private void hear(long from, Heartbeat heartbeat) {
     peerLoads.hear(from, heartbeat.load());
-    memory.hear(from, heartbeat.memory());
+    memory.hear(from, heartbeat.memory(), heartbeat.largestSlices());
     meter.hear(heartbeat.led());
     agreedClock.hearStamp(heartbeat.latestStampMillis());
     if (heartbeat.clockTrusted()) {

@@ -110,7 +110,8 @@ public final class SplitCommand {
                         Status.BUSY,
                         "a node of range "
                             + range.group()
-                            + " has no memory for that many more ranges"));
+                            + " has no memory for that many more ranges within the workspace's share;"
+                            + " each has a copy of its limits"));
             return;
           } else if (answer != null) {
             routes.learn(answer.page());

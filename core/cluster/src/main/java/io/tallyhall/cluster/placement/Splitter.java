@@ -29,7 +29,7 @@ public final class Splitter {
   public record SplitRequest(
       long group, Bounds bounds, List<Position> points, Position stalled, long stallMillis) {}
 
-  /** The answer to an order; {@code noMemory} if the range's nodes cannot take more replicas. */
+  /** The answer to an order; {@code noMemory} if the new ranges would not fit. */
   public record SplitReply(RangePage page, boolean noMemory) {}
 
   public static final RpcMethod<SplitRequest, SplitReply> SPLIT =
@@ -65,7 +65,11 @@ public final class Splitter {
     rpc.serve(
         SPLIT,
         order -> {
-          boolean noMemory = !propose(order) && lacksMemory(order);
+          // Judged whole, so that an order of more cuts than one entry has is not left half done.
+          boolean noMemory = lacksMemory(order);
+          if (!noMemory) {
+            propose(order);
+          }
           return new SplitReply(
               routes.page(routes.within(order.bounds(), 2 * Groups.MAX_SPLIT_CHILDREN)), noMemory);
         });
@@ -128,8 +132,9 @@ public final class Splitter {
   private boolean lacksMemory(SplitRequest order) {
     ReplicaView view = host.view(order.group());
     Bounds bounds = view == null || !view.serving() ? null : view.bounds();
-    int children = bounds == null ? 0 : SplitPoints.inside(bounds, order.points()).size();
-    return children > 0 && !host.memory().fitsSplit(order.group(), children);
+    return bounds != null
+        && !SplitPoints.inside(bounds, order.points()).isEmpty()
+        && !host.memory().fitsSplit(order.group(), order.points());
   }
 
   private boolean propose(SplitRequest order) {

@@ -111,9 +111,23 @@ public final class Account {
   public Footprint measure() {
     footprint = Footprint.ofAccount(name, changes.size());
     for (Limit limit : plan.limits()) {
-      footprint = footprint.plus(periods(limit.id()).footprint(limit.lifetime() != null));
+      footprint = footprint.plus(periods(limit.id()).footprint(historyBytes(limit, shared)));
     }
     return footprint;
+  }
+
+  /** What each range of the workspace takes for these limits, once it is split. */
+  public long copyBytes() {
+    long bytes = Footprint.ofAccount(name, 0).bytes();
+    for (Limit limit : plan.limits()) {
+      bytes += Footprint.LIMIT_BYTES + historyBytes(limit, true);
+    }
+    return bytes;
+  }
+
+  /** A deleted limit begins no more periods. */
+  private static long historyBytes(Limit limit, boolean shared) {
+    return limit.live() ? Footprint.historyBytes(limit.spec().period(), shared) : 0;
   }
 
   public Periods periods(int limit) {

@@ -1,5 +1,7 @@
 package io.tallyhall.ledger.budget;
 
+import io.tallyhall.api.PeriodKind;
+
 /**
  * What accounts hold, and an estimate from above of the heap that it takes. No command's outcome
  * depends on it, so the estimate may change from release to release.
@@ -17,15 +19,29 @@ public record Footprint(
   public static final int CHANGE_BYTES = 400;
 
   private static final int ACCOUNT_BYTES = 560;
-  private static final int LIMIT_BYTES = 640;
+  static final int LIMIT_BYTES = 640;
   private static final int PERIOD_BYTES = 300;
   private static final int LINK_BYTES = 260;
+  private static final int PACKED_PERIOD_BYTES = 44;
+  private static final int PACKED_LINK_BYTES = 40;
+  private static final long MINUTE_MS = 60_000;
+
+  /** What a new limit takes in one range; {@code shared} if the workspace has others. */
+  public static long limitBytes(PeriodKind kind, boolean shared) {
+    return LIMIT_BYTES + historyBytes(kind, shared);
+  }
 
   /** Counted with the limit, since a charge or read that opens a period is never refused. */
-  private static final int HISTORY_BYTES = 2 * PERIOD_BYTES + (Periods.READABLE - 1) * 44;
-
-  /** The most that a PUT adds. */
-  public static final int PUT_BYTES = LIMIT_BYTES + HISTORY_BYTES + CHANGE_BYTES;
+  static long historyBytes(PeriodKind kind, boolean shared) {
+    long open = shared ? PERIOD_BYTES + LINK_BYTES : PERIOD_BYTES;
+    long past =
+        shared && kind == PeriodKind.MINUTE
+            ? Periods.SETTLING_MS / MINUTE_MS
+            : Periods.READABLE - 1;
+    return kind == PeriodKind.LIFETIME
+        ? open
+        : 2 * open + past * (PACKED_PERIOD_BYTES + (shared ? PACKED_LINK_BYTES : 0));
+  }
 
   /** An account without its limits. */
   public static Footprint ofAccount(String name, int changes) {
@@ -34,10 +50,9 @@ public record Footprint(
   }
 
   static Footprint ofLimit(
-      boolean endless, int unpacked, int packed, long packedBytes, long links, long grants) {
+      long historyBytes, int unpacked, int packed, long packedBytes, long links, long grants) {
     long periodBytes = (long) unpacked * PERIOD_BYTES + links * LINK_BYTES + packedBytes;
-    long bytes =
-        LIMIT_BYTES + Math.max(periodBytes, endless ? 0 : HISTORY_BYTES) + grants * GRANT_BYTES;
+    long bytes = LIMIT_BYTES + Math.max(periodBytes, historyBytes) + grants * GRANT_BYTES;
     return new Footprint(bytes, 0, 1, (long) unpacked + packed, grants, 0);
   }
 

@@ -30,7 +30,7 @@ public final class Periods {
   public static final int READABLE = 41;
 
   /** Longer than any hold lives or a grant may be resent. */
-  private static final long SETTLING_MS = Rules.MAX_TTL_MS + 3_600_000;
+  static final long SETTLING_MS = Rules.MAX_TTL_MS + 3_600_000;
 
   private final TreeMap<Long, Allotment> byStart = new TreeMap<>();
 
@@ -181,7 +181,7 @@ public final class Periods {
     return copy;
   }
 
-  Footprint footprint(boolean endless) {
+  Footprint footprint(long historyBytes) {
     long links = 0;
     long grants = 0;
     for (Allotment allotment : unpacked()) {
@@ -189,7 +189,7 @@ public final class Periods {
       grants += allotment.pool().grants().size();
     }
     return Footprint.ofLimit(
-        endless, byStart.size(), packed.size(), packed.heapBytes(), links, grants);
+        historyBytes, byStart.size(), packed.size(), packed.heapBytes(), links, grants);
   }
 
   /** Each period may begin a new piece, so that no piece is much larger than one period. */

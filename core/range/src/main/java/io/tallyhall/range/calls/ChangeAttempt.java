@@ -156,12 +156,11 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
   private @Nullable Answer admit(@Nullable Account account) {
     MemoryGuard memory = pipeline.node().memory();
     if (request instanceof Request.PutLimit put) {
-      if (account == null) {
-        return memory.admitWorkspace(pipeline, put.workspace());
+      Limit live = account == null ? null : account.plan().live(put.name());
+      if (account == null || live == null || !live.spec().equals(put.spec())) {
+        return memory.admitLimit(pipeline, account, put);
       }
-      Limit live = account.plan().live(put.name());
-      boolean same = live != null && live.spec().equals(put.spec()) && live.size() == put.size();
-      return same ? null : memory.admitLimit(pipeline, account);
+      return live.size() == put.size() ? null : memory.admitResize(pipeline, account);
     }
     return account != null && request instanceof Request.Grant
         ? memory.admitGrant(pipeline, account)

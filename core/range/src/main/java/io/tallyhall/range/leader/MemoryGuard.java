@@ -2,10 +2,11 @@ package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
-import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Footprint;
+import io.tallyhall.replication.Spread;
 import io.tallyhall.replication.StateBudget;
 import java.util.EnumMap;
 import java.util.Map;
@@ -69,33 +70,48 @@ public final class MemoryGuard {
     }
   }
 
-  /** Null if the workspace may be made, and otherwise the refusal. */
-  public @Nullable Answer admitWorkspace(ProposalPipeline pipeline, String name) {
-    long bytes = Footprint.ofAccount(name, 0).bytes() + Footprint.PUT_BYTES;
-    long free = budget.freeBytes(pipeline.range(), SHARE_FOR_NEW_WORKSPACES) - promisedBytes;
-    return decide(pipeline, Growth.WORKSPACE, bytes, bytes <= free);
+  /** Null if the limit may be made, and otherwise the refusal. Every range will get a copy. */
+  public @Nullable Answer admitLimit(
+      ProposalPipeline pipeline, @Nullable Account account, Request.PutLimit put) {
+    Position home = put.position();
+    Spread spread = budget.spread(pipeline.range(), home);
+    boolean shared = spread.ranges() > 1;
+    long newAccount = Footprint.ofAccount(put.workspace(), 0).bytes();
+    long inEach =
+        Footprint.limitBytes(put.spec().period(), shared) + (account == null ? newAccount : 0);
+    long bytes = spread.ranges() * inEach + Footprint.CHANGE_BYTES;
+    long copy = inEach + (account == null ? 0 : account.copyBytes());
+    long toCome = shared ? spread.bytesToCome(spread.ranges(), copy) : bytes;
+    long taken = takenBytes(pipeline, account, home);
+    if (account == null && !fitsBudget(pipeline, SHARE_FOR_NEW_WORKSPACES, bytes)) {
+      return refuse(pipeline, Growth.WORKSPACE);
+    } else if ((account != null || shared) && !fits(pipeline, taken, toCome, spread.freeBytes())) {
+      return refuse(pipeline, Growth.LIMIT);
+    }
+    pipeline.promiseLimit(home, Footprint.limitBytes(put.spec().period(), true));
+    return promise(pipeline, bytes);
   }
 
-  /** The same for a PUT. Holds do not count here, so that a leaking workspace can be cut. */
-  public @Nullable Answer admitLimit(ProposalPipeline pipeline, Account account) {
-    return admit(pipeline, Growth.LIMIT, account.footprint().bytes(), Footprint.PUT_BYTES);
+  /** Only home's account counts here, so that a workspace that has used its share can be cut. */
+  public @Nullable Answer admitResize(ProposalPipeline pipeline, Account account) {
+    return admit(pipeline, Growth.LIMIT, account.footprint().bytes(), Footprint.CHANGE_BYTES);
   }
 
   public @Nullable Answer admitGrant(ProposalPipeline pipeline, Account account) {
-    return admit(pipeline, Growth.GRANT, account.footprint().bytes(), Footprint.GRANT_BYTES);
+    return admit(
+        pipeline,
+        Growth.GRANT,
+        takenBytes(pipeline, account, account.slot()),
+        Footprint.GRANT_BYTES);
   }
 
   public @Nullable Answer admitHold(ProposalPipeline pipeline, Account account, long bytes) {
-    Position home = account.slot();
-    Holds holds = pipeline.ledger().holds();
-    long inSlices = budget.bytesOfSlices(home);
     // If it would fit were all the range's holds its own, they need not be searched for.
-    long most = Math.max(account.footprint().bytes() + holds.heapBytes(), inSlices);
-    if (fitsShare(pipeline, most, bytes)) {
-      return decide(pipeline, Growth.HOLD, bytes, true);
-    }
-    long inRange = account.footprint().bytes() + holds.heapBytesOf(home);
-    return admit(pipeline, Growth.HOLD, Math.max(inRange, inSlices), bytes);
+    long most =
+        takenBytes(pipeline, account, account.slot(), pipeline.ledger().holds().heapBytes());
+    return fitsShare(most, bytes, budget.freeBytes(pipeline.range(), 1))
+        ? promise(pipeline, bytes)
+        : admit(pipeline, Growth.HOLD, takenBytes(pipeline, account, account.slot()), bytes);
   }
 
   public Map<Growth, Long> refusals() {
@@ -106,31 +122,48 @@ public final class MemoryGuard {
     promisedBytes -= bytes;
   }
 
+  private long takenBytes(ProposalPipeline pipeline, @Nullable Account account, Position home) {
+    return takenBytes(pipeline, account, home, pipeline.ledger().holds().heapBytesOf(home));
+  }
+
+  private long takenBytes(
+      ProposalPipeline pipeline, @Nullable Account account, Position home, long holdsBytes) {
+    long inRange = holdsBytes + (account == null ? 0 : account.footprint().bytes());
+    return budget.workspaceBytes(pipeline.range(), home, inRange);
+  }
+
   private @Nullable Answer admit(
       ProposalPipeline pipeline, Growth growth, long takenBytes, long bytes) {
-    if (takenBytes <= SMALL_BYTES) {
-      long free = budget.freeBytes(pipeline.range(), SHARE_FOR_SMALL_WORKSPACES) - promisedBytes;
-      return decide(pipeline, growth, bytes, bytes <= free);
-    }
-    return decide(pipeline, growth, bytes, fitsShare(pipeline, takenBytes, bytes));
+    return fits(pipeline, takenBytes, bytes, budget.freeBytes(pipeline.range(), 1))
+        ? promise(pipeline, bytes)
+        : refuse(pipeline, growth);
   }
 
-  private boolean fitsShare(ProposalPipeline pipeline, long takenBytes, long bytes) {
-    long free = budget.freeBytes(pipeline.range(), 1) - promisedBytes;
-    // All that is not yet applied may be this workspace's own.
-    return takenBytes + promisedBytes + bytes <= free;
+  private boolean fits(ProposalPipeline pipeline, long takenBytes, long bytes, long freeBytes) {
+    return takenBytes + bytes <= SMALL_BYTES
+        ? fitsBudget(pipeline, SHARE_FOR_SMALL_WORKSPACES, bytes)
+        : fitsShare(takenBytes, bytes, freeBytes);
   }
 
-  private @Nullable Answer decide(
-      ProposalPipeline pipeline, Growth growth, long bytes, boolean fits) {
-    if (!fits) {
-      refusals.merge(growth, 1L, Long::sum);
-      // Not from the range's return times, which would put its neighbours' further off.
-      long waitMs = pipeline.node().random().nextLong(growth.retryAfterMs, 2 * growth.retryAfterMs);
-      return new Answer.Retry(Status.BUSY, growth.message, waitMs, null);
-    }
+  private boolean fitsBudget(ProposalPipeline pipeline, double share, long bytes) {
+    return promisedBytes + bytes <= budget.freeBytes(pipeline.range(), share);
+  }
+
+  /** All that is not yet applied may be this workspace's own. */
+  private boolean fitsShare(long takenBytes, long bytes, long freeBytes) {
+    return StateBudget.fitsShare(takenBytes, promisedBytes + bytes, freeBytes);
+  }
+
+  private @Nullable Answer promise(ProposalPipeline pipeline, long bytes) {
     promisedBytes += bytes;
     pipeline.promise(bytes);
     return null;
+  }
+
+  private Answer refuse(ProposalPipeline pipeline, Growth growth) {
+    refusals.merge(growth, 1L, Long::sum);
+    // Not from the range's return times, which would put its neighbours' further off.
+    long waitMs = pipeline.node().random().nextLong(growth.retryAfterMs, 2 * growth.retryAfterMs);
+    return new Answer.Retry(Status.BUSY, growth.message, waitMs, null);
   }
 }

@@ -11,6 +11,8 @@ import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.replication.Replica;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,9 @@ public final class ProposalPipeline {
 
   /** Heap set aside for commands that are in no entry yet. */
   private long promisedBytes;
+
+  /** By workspace: what a split logged now would copy beyond what the ledger shows. */
+  private final Map<Long, Long> unappliedLimitBytes = new HashMap<>();
 
   /** Escrow waits for the next entry, and other ranges' requests wait for escrow. */
   private boolean urgent;
@@ -154,6 +159,20 @@ public final class ProposalPipeline {
 
   void promise(long bytes) {
     promisedBytes += bytes;
+  }
+
+  /** For a new limit that is about to be submitted. */
+  void promiseLimit(Position home, long bytes) {
+    unappliedLimitBytes.merge(home.workspace(), bytes, Long::sum);
+    submit(
+        null,
+        _ ->
+            unappliedLimitBytes.computeIfPresent(
+                home.workspace(), (_, sum) -> sum == bytes ? null : sum - bytes));
+  }
+
+  public long unappliedLimitBytes(Position position) {
+    return unappliedLimitBytes.getOrDefault(position.workspace(), 0L);
   }
 
   /** Whether a call started now would go into one of the next two entries. */

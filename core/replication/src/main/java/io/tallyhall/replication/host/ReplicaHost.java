@@ -217,7 +217,7 @@ public final class ReplicaHost {
   public @Nullable StateMachine machine(long group) {
     LocalReplica replica = replicas.get(group);
     AppliedState state = replica == null ? null : replica.state();
-    return state == null ? null : state.machine();
+    return state == null ? null : state.machine().unwrapped();
   }
 
   /** Only for a group that has a replica here. */
@@ -252,14 +252,13 @@ public final class ReplicaHost {
   /**
    * Proposes a split before each point, in ascending order and each with a {@code keyLow} of 0. The
    * children get the parent's voters, and this node leads them all at first. False if one of those
-   * has no memory for them.
+   * has no memory for them, or a workspace would pass its share.
    *
    * <p>This and the next four calls return false and do nothing unless this node serves the group
    * and no other split or membership change is under way. True means proposed: watch the views.
    */
   public boolean split(long group, List<Position> points) {
-    return memory.fitsSplit(group, points.size())
-        && ifServing(group, replica -> replica.proposeSplit(points));
+    return ifServing(group, replica -> memory.proposeSplit(replica, points));
   }
 
   public boolean addLearner(long group, long node) {

@@ -125,6 +125,11 @@ public final class LocalReplica implements Replica, RaftHost {
     return leadingTerm != 0 && leadingTerm == raft.servingTerm();
   }
 
+  /** Whether this leader has logged a split or a change of members, and not yet applied it. */
+  boolean isReshaping() {
+    return isServing() && lastReshapingIndex > raft.applied().index();
+  }
+
   public boolean isRetired() {
     return retired;
   }

@@ -3,11 +3,13 @@ package io.tallyhall.replication.local;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.raft.Membership;
+import io.tallyhall.replication.Spread;
 import io.tallyhall.replication.StateBudget;
 import io.tallyhall.replication.state.AppliedState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * The heap that the replicas on this node and on its peers take, against each node's budget. Only
@@ -17,8 +19,8 @@ public final class StateMemory implements StateBudget {
   /** One node's figures. */
   public record Use(long usedBytes, long budgetBytes) {}
 
-  /** Consensus, routes and a leader's queues, which a replica has beside its state. */
-  public static final long REPLICA_BYTES = 16 << 10;
+  /** Keeps a report small. The workspaces that it leaves out take a 32nd of the use at most. */
+  private static final int REPORTED_WORKSPACES = 32;
 
   /** Large enough to be no bound, and small enough to calculate with. */
   private static final long UNBOUNDED = 1L << 60;
@@ -29,9 +31,10 @@ public final class StateMemory implements StateBudget {
   /** A move that only evens out load leaves the workspaces here room to grow. */
   private static final double MOST_FOR_BALANCE = 0.75;
 
-  private record Heard(Use use, long ownUsedBytes) {}
+  private record Heard(Use use, Map<Long, Long> slices, long ownUsedBytes) {}
 
   private final ReplicaRegistry replicas;
+  private final WorkspaceRanges workspaces;
   private final Map<Long, Heard> peers = new HashMap<>();
   private final Map<Long, Long> slicesByWorkspace = new HashMap<>();
   private long budgetBytes = UNBOUNDED;
@@ -40,6 +43,7 @@ public final class StateMemory implements StateBudget {
 
   public StateMemory(ReplicaRegistry replicas) {
     this.replicas = replicas;
+    workspaces = new WorkspaceRanges(replicas, this);
   }
 
   public void setBudget(long bytes) {
@@ -51,9 +55,18 @@ public final class StateMemory implements StateBudget {
     return new Use(usedBytes, budgetBytes);
   }
 
-  public void hear(long node, Use use) {
+  /** By workspace, for the largest: what the replicas take that lie wholly inside it. */
+  public Map<Long, Long> largestSlices() {
     measure();
-    peers.put(node, new Heard(use, usedBytes));
+    return slicesByWorkspace.entrySet().stream()
+        .sorted(Map.Entry.<Long, Long>comparingByValue().reversed())
+        .limit(REPORTED_WORKSPACES)
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  public void hear(long node, Use use, Map<Long, Long> largestSlices) {
+    measure();
+    peers.put(node, new Heard(use, largestSlices, usedBytes));
   }
 
   @Override
@@ -70,14 +83,44 @@ public final class StateMemory implements StateBudget {
   }
 
   @Override
-  public long bytesOfSlices(Position position) {
+  public long workspaceBytes(long group, Position position, long inRange) {
+    LocalReplica replica = replicas.get(group);
+    Bounds bounds = replica == null ? null : replica.positions();
+    if (replica == null || bounds == null || isInterior(bounds, position)) {
+      return inRange;
+    }
     measure();
-    return slicesByWorkspace.getOrDefault(position.workspace(), 0L);
+    Long workspace = position.workspace();
+    Membership members = replica.raft().membership();
+    long inSlices =
+        Math.max(
+            slicesByWorkspace.getOrDefault(workspace, 0L),
+            Math.max(
+                mostInSlices(members.voters(), workspace),
+                mostInSlices(members.learners(), workspace)));
+    return isSlice(bounds) ? Math.max(inSlices, inRange) : inSlices + inRange;
   }
 
-  /** Whether the group's nodes have room for that many more replicas. */
-  public boolean fitsSplit(long group, int children) {
-    return children * REPLICA_BYTES <= freeBytes(group, 1);
+  @Override
+  public Spread spread(long group, Position position) {
+    LocalReplica replica = replicas.get(group);
+    Bounds bounds = replica == null ? null : replica.positions();
+    return replica == null
+            || bounds == null
+            || (isInterior(bounds, position) && !replica.isReshaping())
+        ? new Spread(1, 1, 0, freeBytes(group, 1))
+        : workspaces.spread(group, position);
+  }
+
+  /** Whether the range's nodes have room for those cuts, and each workspace stays in its share. */
+  public boolean fitsSplit(long group, List<Position> points) {
+    LocalReplica replica = replicas.get(group);
+    return replica != null && workspaces.fitsSplit(replica, points);
+  }
+
+  /** Proposes the split unless it does not {@link #fitsSplit fit}. */
+  public boolean proposeSplit(LocalReplica replica, List<Position> points) {
+    return workspaces.split(replica, points);
   }
 
   /** What this node's replica of the group takes; 0 if it has none. */
@@ -94,7 +137,7 @@ public final class StateMemory implements StateBudget {
 
   /** Whether a state of that size may take the place of the replica's own. */
   public boolean fitsSnapshot(LocalReplica replica, long heapBytes) {
-    long growth = REPLICA_BYTES + heapBytes - bytesOf(replica);
+    long growth = Spread.REPLICA_BYTES + heapBytes - bytesOf(replica);
     return growth <= 0 || fitsReplica(growth, true);
   }
 
@@ -116,6 +159,17 @@ public final class StateMemory implements StateBudget {
     return least;
   }
 
+  private long mostInSlices(List<Long> nodes, Long workspace) {
+    long most = 0;
+    for (int i = 0; i < nodes.size(); i++) {
+      Heard heard = peers.get(nodes.get(i));
+      if (heard != null) {
+        most = Math.max(most, heard.slices().getOrDefault(workspace, 0L));
+      }
+    }
+    return most;
+  }
+
   private void measure() {
     if (measured) {
       return;
@@ -127,14 +181,24 @@ public final class StateMemory implements StateBudget {
       long bytes = bytesOf(replica);
       usedBytes += bytes;
       Bounds bounds = replica.positions();
-      if (bounds != null && bounds.first().workspace() == bounds.last().workspace()) {
+      if (bounds != null && isSlice(bounds)) {
         slicesByWorkspace.merge(bounds.first().workspace(), bytes, Long::sum);
       }
     }
   }
 
+  /** Only the workspaces at a range's two ends can have other ranges. */
+  private static boolean isInterior(Bounds bounds, Position position) {
+    return bounds.first().workspace() != position.workspace()
+        && bounds.last().workspace() != position.workspace();
+  }
+
+  private static boolean isSlice(Bounds bounds) {
+    return bounds.first().workspace() == bounds.last().workspace();
+  }
+
   private static long bytesOf(LocalReplica replica) {
     AppliedState state = replica.state();
-    return REPLICA_BYTES + (state == null ? 0 : state.machine().heapBytes());
+    return Spread.REPLICA_BYTES + (state == null ? 0 : state.machine().heapBytes());
   }
 }

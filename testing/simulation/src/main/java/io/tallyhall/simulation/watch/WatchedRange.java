@@ -1,6 +1,7 @@
 package io.tallyhall.simulation.watch;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.range.RangeMachine;
 import io.tallyhall.range.RangeMachine.Balance;
@@ -88,6 +89,21 @@ final class WatchedRange implements StateMachine {
   @Override
   public long heapBytes() {
     return range.heapBytes();
+  }
+
+  @Override
+  public long heapBytesOf(Position position) {
+    return range.heapBytesOf(position);
+  }
+
+  @Override
+  public long copyBytes(Position position) {
+    return range.copyBytes(position);
+  }
+
+  @Override
+  public StateMachine unwrapped() {
+    return range;
   }
 
   @Override
