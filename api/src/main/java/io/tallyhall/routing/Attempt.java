@@ -33,14 +33,18 @@ final class Attempt {
   /** The cached route when it began to wait for a window. */
   @Nullable Route queuedBy;
 
+  /** The id of the router's last request when this attempt began. */
+  long beganAfterId;
+
   State state = State.UNSENT;
+  long sentId;
   int sweepsSinceSent;
   boolean overdue;
 
   /** Identical attempts that wait for this one's answer. */
   List<Attempt> joined = List.of();
 
-  /** It joined an attempt that had left already, whose answer may be older than itself. */
+  /** It joined an attempt that left before it began, whose answer may be older than itself. */
   boolean joinedLate;
 
   Attempt(
@@ -57,7 +61,7 @@ final class Attempt {
   }
 
   void join(Attempt original) {
-    joinedLate = original.state != State.UNSENT;
+    joinedLate = original.state != State.UNSENT && original.sentId <= beganAfterId;
     if (original.joined.isEmpty()) {
       original.joined = new ArrayList<>(2);
     }

@@ -2,9 +2,13 @@ package io.tallyhall.routing;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import org.jspecify.annotations.Nullable;
 
-/** When a resend may wait for an identical attempt's answer instead of travelling itself. */
+/**
+ * When a resend may wait for an identical attempt's answer instead of travelling itself. The cases
+ * that every client must pass are in {@code clients/conformance/joins.csv}.
+ */
 final class Joins {
   private Joins() {}
 
@@ -13,13 +17,20 @@ final class Joins {
     return request instanceof Request.Decide decide
         && !decide.finishOnly()
         && switch (decide.op()) {
-          case CHARGE, RESERVE, COMMIT, RELEASE, RECORD -> true;
-          case EXTEND, CHECK, LOOKUP -> false;
+          case CHARGE, RESERVE, COMMIT, RECORD -> true;
+          case RELEASE, EXTEND, CHECK, LOOKUP -> false;
         };
   }
 
+  /** Equal, apart from when each was first sent. */
+  static boolean areIdentical(Request original, Request resend) {
+    return original instanceof Request.Decide first
+        && resend instanceof Request.Decide second
+        && first.equals(second.firstSentAt(first.firstSentAtMs()));
+  }
+
   /** What the node would have told the attempt that joined; null if only asking it can tell. */
-  static @Nullable Answer share(Answer answer, Attempt joined) {
+  static @Nullable Answer share(Answer answer, Attempt original, Attempt joined) {
     if (answer instanceof Answer.Allowed a) {
       // A hold's state is current, so it may have changed before a late attempt began.
       return a.hold() != null && joined.joinedLate
@@ -29,7 +40,13 @@ final class Joins {
       return new Answer.Denied(a.decidedAtMs(), a.limit(), a.resetsAtMs(), true);
     } else if (answer instanceof Answer.Committed a) {
       return new Answer.Committed(a.amounts(), a.shortfall(), true, a.decidedAtMs());
+    } else if (answer instanceof Answer.Closed a) {
+      return new Answer.Closed(a.status(), true);
+    } else if (answer instanceof Answer.Retry) {
+      return answer;
     }
-    return answer instanceof Answer.Retry ? answer : null;
+    boolean isAboutAnotherAge =
+        answer.status() == Status.TOO_OLD && !original.request.equals(joined.request);
+    return joined.joinedLate || isAboutAnotherAge ? null : answer;
   }
 }

@@ -87,6 +87,7 @@ public final class Router {
     inFlight++;
     long deadline = scheduler.nanos() + MILLISECONDS.toNanos(timeoutMs);
     Attempt attempt = new Attempt(request, position, deadline, listener, false);
+    attempt.beganAfterId = lastId;
     Route route = routes.get(position);
     if (route == null && !(request instanceof Request.FindRoutes)) {
       awaitingRoutes.add(attempt);
@@ -324,7 +325,7 @@ public final class Router {
     List<Attempt> joined = attempt.takeJoined();
     attempt.listener.answered(answer);
     for (int i = 0; i < joined.size(); i++) {
-      Answer shared = Joins.share(answer, joined.get(i));
+      Answer shared = Joins.share(answer, attempt, joined.get(i));
       if (shared == null) {
         aimAgain(joined.get(i));
       } else {

@@ -50,7 +50,7 @@ final class SendWindow {
     }
     Attempt original = joinable.put(attempt.position, attempt);
     if (original == null
-        || !original.request.equals(attempt.request)
+        || !Joins.areIdentical(original.request, attempt.request)
         || (original.state == State.UNSENT && attempt.deadlineNanos - original.deadlineNanos < 0)) {
       return false;
     }
@@ -107,6 +107,7 @@ final class SendWindow {
 
   void sent(long id, Attempt attempt) {
     unanswered.put(id, attempt);
+    attempt.sentId = id;
     attempt.sweepsSinceSent = 0;
     attempt.state = attempt.direct ? State.LAPSED : State.SENT;
     if (!attempt.direct) {
