@@ -107,8 +107,10 @@ final class RestoredUsage {
     return ZoneTable.isDisputed(limit.spec().timeZone());
   }
 
+  /** A lifetime's row starts when its limit was put. */
   private static AuditedPeriod periodOf(LimitUsage row) {
-    return new AuditedPeriod(row.periodStartMs(), row.periodEndMs());
+    boolean lifetime = row.periodEndMs() == Answer.NEVER;
+    return new AuditedPeriod(lifetime ? 0 : row.periodStartMs(), row.periodEndMs());
   }
 
   private void check(Limit limit, long atMs, @Nullable LimitUsage row) {
