@@ -62,10 +62,9 @@ final class Backups {
 
   /** Destroys so many machines that most ranges lose their majority. */
   void loseMachinesAndSalvage() {
+    progress.demand("starting before the loss", () -> !machinesWithData().isEmpty());
     List<Machine> candidates = new ArrayList<>(cluster.machinesInService());
-    Machine survivor =
-        random.pick(candidates.stream().filter(m -> !m.replicas().isEmpty()).toList());
-    candidates.remove(survivor);
+    candidates.remove(random.pick(machinesWithData()));
     long least = Math.min(candidates.size(), cluster.replicas() / 2 + 1);
     for (long left = random.between(least, candidates.size()); left > 0; left--) {
       candidates.remove((int) random.between(0, candidates.size() - 1)).retire();
@@ -80,6 +79,10 @@ final class Backups {
     if (chosen != null) {
       Restoration.run(world, scenario, history, chosen);
     }
+  }
+
+  private List<Machine> machinesWithData() {
+    return cluster.machinesInService().stream().filter(m -> !m.replicas().isEmpty()).toList();
   }
 
   /** Later ones are likelier to be chosen, since they rest on more runs. */
