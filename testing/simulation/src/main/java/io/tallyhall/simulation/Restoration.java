@@ -9,6 +9,7 @@ import io.tallyhall.simulation.backup.BackupJob;
 import io.tallyhall.simulation.backup.RestoredWorkspace;
 import io.tallyhall.simulation.backup.SavedBackup;
 import io.tallyhall.simulation.backup.SimulatedAccess;
+import io.tallyhall.simulation.faults.Fault;
 import io.tallyhall.simulation.faults.Nemesis;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.history.LoggedPeriods;
@@ -69,7 +70,10 @@ final class Restoration {
             new SmallSizes(
                 world.newRandom(), scenario, new ReplicaWatch(world, new LoggedPeriods())));
     List<String> names = source.workspaces().stream().map(WorkspaceHistory::name).toList();
-    nemesis = new Nemesis(world, cluster, scenario.faults(), names);
+    // A cluster believes any time until it has been used.
+    List<Fault> faults =
+        scenario.faults().stream().filter(f -> f != Fault.EVERY_CLOCK_AHEAD).toList();
+    nemesis = new Nemesis(world, cluster, faults, names);
     inquiry = new Inquiry(world, cluster);
     progress = new Progress(world, cluster, nemesis, inquiry::describe);
     workspaces =

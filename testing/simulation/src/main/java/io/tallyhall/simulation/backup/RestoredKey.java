@@ -189,8 +189,8 @@ final class RestoredKey {
           case Answer.Denied denied -> replays(Status.DENIED, denied.decidedAtMs());
           case Answer.Committed committed -> replays(Status.ALLOWED, committed.decidedAtMs());
           case Answer.Closed _ -> found != null && found.decision() == Status.VOIDED;
-          case Answer.Conflict _ ->
-              found != null && (!admission.owner().isEmpty() || admission.op() == Op.RECORD);
+          case Answer.Conflict conflict ->
+              found != null && (conflict.hold() == HoldState.OPEN || admission.op() == Op.RECORD);
           default ->
               found == null
                   && (answer.status() == Status.TOO_OLD || answer.status() == Status.NO_LIMIT);
