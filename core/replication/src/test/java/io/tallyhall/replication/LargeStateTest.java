@@ -3,6 +3,7 @@ package io.tallyhall.replication;
 import static io.tallyhall.replication.TestCluster.RANGE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Position;
 import io.tallyhall.platform.Network;
 import io.tallyhall.replication.local.StateMemory;
 import java.util.List;
@@ -52,6 +53,37 @@ class LargeStateTest {
 
     cluster.add(0, 10);
     assertThat(memory.freeBytes(RANGE, 1)).as("before its next report").isEqualTo(20 * KEY);
+  }
+
+  @Test
+  void aWorkspaceTakesWhatItDoesOnTheFollowerThatHasMostOfIt() {
+    Position workspace = Tally.position(5);
+    cluster.split(RANGE, 6);
+    long slice = cluster.split(RANGE, 5);
+    StateMemory memory = a.host().memory();
+    assertThat(memory.workspaceBytes(slice, workspace, 0)).isEqualTo(Spread.REPLICA_BYTES);
+
+    StateMemory.Use use = new StateMemory.Use(0, 1 << 30);
+    memory.hear(2, use, Map.of(workspace.workspace(), 9L << 20));
+    memory.hear(d.id, use, Map.of(workspace.workspace(), 20L << 20));
+    assertThat(memory.workspaceBytes(slice, workspace, 0)).isEqualTo(9L << 20);
+    assertThat(memory.largestSlices()).isEqualTo(Map.of(5L, Spread.REPLICA_BYTES));
+  }
+
+  @Test
+  void rangesOnOtherNodesAreCountedFromTheWidthOfThoseHere() {
+    Position workspace = Tally.position(5);
+    cluster.split(RANGE, 6);
+    long slice = cluster.split(RANGE, 5);
+    cluster.lead(slice, host -> host.split(slice, List.of(new Position(5, 1L << 60, 0))));
+    cluster.lead(slice, host -> host.addLearner(slice, d.id));
+    cluster.run(5_000);
+
+    assertThat(a.host().memory().spread(slice, workspace).ranges()).isEqualTo(2);
+    Spread fromOneSixteenth = d.host().memory().spread(slice, workspace);
+    assertThat(fromOneSixteenth.rangesHere()).isEqualTo(1);
+    assertThat(fromOneSixteenth.ranges()).isEqualTo(16);
+    assertThat(fromOneSixteenth.bytesToCome(16, 100)).isEqualTo(15 * Spread.REPLICA_BYTES + 1_600);
   }
 
   @Test
