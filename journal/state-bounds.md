@@ -43,8 +43,40 @@ Past periods are now kept encoded, in one array for each limit. Their format on 
 A refused change still writes a key record. Without it, a late copy of a DELETE that was answered `not_found` would
 delete a limit made since. Records expire, and have their own bound.
 
-Not done: placement refuses replicas that do not fit, but moves none to even out memory. A PUT on a split
-workspace is judged by home's nodes alone, though every holder takes the limit.
+Not done: placement refuses replicas that do not fit, but moves none to even out memory.
+
+## One figure for a split workspace
+
+0.2.0 had three. A hold counted the workspace's ranges on the leader's node, a PUT counted home's account, and a split counted
+16 KiB a child against the whole budget. 48 limits in 256 ranges come to 41 MiB by those sizes, on a budget of 20. Other tenants got `busy`,
+and an emptied node refused its snapshots.
+
+Now all go by what the workspace takes on the node that has most of it. Heartbeats carry each node's 32 largest split
+workspaces, because a leader with one of its ranges would otherwise fill a follower with thirty. A hold still costs one comparison with a figure
+that is summed once a turn, and a workspace at a range's end a hash look-up for each replica more.
+
+A new limit reaches ranges on nodes that home's leader may never hear from:
+
+| Option | Why not |
+|---|---|
+| A holder refuses to adopt the plan | The PUT is logged by then, and could never be acknowledged |
+| Home asks every holder first | A new message, a census before each PUT, and a repair undoes the answer |
+| Count the holders that home knows | Home is not told of a split, so a burst of PUTs after one passes |
+
+We chose to judge a limit or a split as if one node had every range, with their number taken from the width of the local ones.
+That is exact on three nodes, and cautious on more: it also covers a drain, and home's link to each holder. Holds count only where they are, so more
+nodes still carry more of them.
+
+Reading the rule again found more ways out than the report had:
+
+- The rule compared with what was free before the growth. That is the same for a hold, but let one split take the whole budget.
+- A PUT and a split that were both in the log each missed the other.
+- All of a workspace's ranges split at about one time, each of which fitted alone.
+- A split workspace keeps 25 hours of minutes in each range, with a link in each: 128 KB where the limit had paid 3.
+
+The costs: a workspace at its share is not split for its load, and a deleted limit had to stop paying for periods that it will never
+have, or nothing could make room. A change of size still goes by home's account alone, so that a leaking workspace can be cut.
+Not covered: a node with a smaller heap that shares none of the workspace's ranges with home's leader.
 
 ## Expired holds
 
