@@ -22,6 +22,7 @@ import io.tallyhall.cluster.operations.ClusterListings;
 import io.tallyhall.cluster.operations.DirectoryChanges;
 import io.tallyhall.cluster.operations.MoveCommand;
 import io.tallyhall.cluster.operations.SplitCommand;
+import io.tallyhall.cluster.operations.Stalls;
 import io.tallyhall.cluster.operations.VouchCommand;
 import io.tallyhall.cluster.operations.VouchService;
 import io.tallyhall.cluster.placement.Departure;
@@ -63,6 +64,7 @@ final class MemberServices {
   private final Readiness readiness;
   private final MembershipRecord membership;
   private final PlacementServices placing;
+  private final Stalls stalls;
   private final AdminService admin;
 
   MemberServices(
@@ -157,8 +159,19 @@ final class MemberServices {
             reporter,
             readiness,
             joined);
+    stalls =
+        new Stalls(
+            base.timers,
+            base.random,
+            base.book,
+            base.rpc,
+            base.routes,
+            base.directory,
+            ranges,
+            settings.testing());
     placing =
-        new PlacementServices(base, host, ranges, meter, peerLoads, settings.placement(), replicas);
+        new PlacementServices(
+            base, host, ranges, meter, peerLoads, settings.placement(), stalls, replicas);
     var listings =
         new ClusterListings(
             base.book,
@@ -224,7 +237,7 @@ final class MemberServices {
   }
 
   void admin(AdminRequest request, Consumer<AdminReply> reply) {
-    admin.handle(request, reply);
+    stalls.around(request, reply, done -> admin.handle(request, done));
   }
 
   Load load() {

@@ -5,6 +5,7 @@ import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.placement.Balancer;
 import io.tallyhall.cluster.placement.FailureDetector;
+import io.tallyhall.cluster.placement.HandoffHook;
 import io.tallyhall.cluster.placement.LeadershipRamp;
 import io.tallyhall.cluster.placement.LeadershipTransfer;
 import io.tallyhall.cluster.placement.MoveExecutor;
@@ -35,6 +36,7 @@ final class PlacementServices {
       NodeLoadMeter meter,
       PeerLoads peerLoads,
       PlacementSettings settings,
+      HandoffHook hook,
       int replicas) {
     handover = new LeadershipTransfer(base.timers, base.book, base.replicas, host, peerLoads);
     failureDetector =
@@ -43,7 +45,7 @@ final class PlacementServices {
     moveRequester =
         new MoveRequester(
             base.timers, base.random, base.book, base.rpc, base.routes, base.finder, replicas);
-    splitter = new Splitter(base.timers, base.rpc, base.routes, host, ranges, handover);
+    splitter = new Splitter(base.timers, base.rpc, base.routes, host, ranges, handover, hook);
     ramp = new LeadershipRamp(base.timers);
     var offers =
         new Offers(base.timers, base.rpc, base.replicas, meter, host.memory(), peerLoads, ramp);
@@ -58,6 +60,7 @@ final class PlacementServices {
             meter,
             failureDetector,
             handover,
+            hook,
             replicas);
     var relocations =
         new Relocations(base.book, meter, offers, moveRequester, moveExecutor, splitter);

@@ -62,6 +62,35 @@ class AdminServiceTest {
     assertThat(cluster.ranges("hot")).allMatch(range -> leader.name.equals(range.leader()));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStallHoldsUpItsMoveOnceAndNoLaterOne(boolean leaderOnly) {
+    TestCluster cluster = TestCluster.ready(leaderOnly ? 3 : 4);
+    TestNode asked = cluster.node("n1");
+    RangeInfo range = cluster.ranges("hot").getFirst();
+    TestNode source = cluster.node(requireNonNull(range.leader()));
+    String to =
+        cluster.nodes.stream()
+            .map(node -> node.name)
+            .filter(name -> !name.equals(source.name))
+            .filter(name -> range.replicas().contains(name) == leaderOnly)
+            .findFirst()
+            .orElseThrow();
+
+    List<AdminReply> replies =
+        cluster.ask(asked, new AdminRequest.Move(range.id(), source.name, to, 5_000, leaderOnly));
+    cluster.run(4_500);
+    assertThat(replies).isEmpty();
+    cluster.await("it has moved", 3_000, () -> !replies.isEmpty());
+    assertThat(((Ranges) replies.getFirst()).ranges().getFirst().leader()).isEqualTo(to);
+
+    for (List<String> way : List.of(List.of(to, source.name), List.of(source.name, to))) {
+      var move = new AdminRequest.Move(range.id(), way.get(0), way.get(1), 0, leaderOnly);
+      cluster.admin(asked, move, Ranges.class);
+    }
+    assertThat(source.ranges.stalls).hasSize(1);
+  }
+
   @Test
   void aMoveTakesTheReplicaAndItsLeadership() {
     TestCluster cluster = TestCluster.ready(5);

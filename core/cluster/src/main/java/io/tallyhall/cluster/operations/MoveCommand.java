@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /** Carries out an operator's move of a replica or of leadership. */
 public final class MoveCommand {
-  private static final long LONGEST_WAIT_MILLIS = 170_000;
+  static final long LONGEST_WAIT_MILLIS = 170_000;
   private static final long PUBLICATION_MILLIS = 50;
 
   private final Timers timers;
@@ -45,7 +45,6 @@ public final class MoveCommand {
   }
 
   void run(AdminRequest.Move move, Consumer<AdminReply> reply) {
-
     directory.call(
         DirectoryProtocol.FIND_GROUP,
         new DirectoryProtocol.Group(move.range()),
@@ -79,8 +78,7 @@ public final class MoveCommand {
             move.range(),
             move.leaderOnly() ? Peers.NOBODY : from.id(),
             to.id(),
-            move.leaderOnly() || (range != null && range.leader() == from.id()),
-            move.stallMs()),
+            move.leaderOnly() || (range != null && range.leader() == from.id())),
         state -> timers.after(PUBLICATION_MILLIS, () -> reply.accept(outcome(move, state))));
   }
 

@@ -95,12 +95,7 @@ public final class SplitCommand {
     rpc.call(
         range.contact(book, random),
         Splitter.SPLIT,
-        new Splitter.SplitRequest(
-            range.group(),
-            range.bounds(),
-            missing,
-            job.workspace().first(),
-            job.request().stallMs()),
+        new Splitter.SplitRequest(range.group(), range.bounds(), missing),
         CALL_TIMEOUT_MILLIS,
         answer -> {
           if (answer != null && answer.noMemory()) {

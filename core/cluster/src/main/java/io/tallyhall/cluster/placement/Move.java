@@ -13,11 +13,11 @@ import java.util.List;
  * @param to the node to make a voter, or nobody
  * @param lead whether {@code to} should end up leading
  */
-public record Move(long id, long group, long from, long to, boolean lead, long stallMillis) {
+public record Move(long id, long group, long from, long to, boolean lead) {
   /** How far a move has come. */
   public enum State {
     UNDER_WAY,
-    /** Another move has the group. */
+    /** Another move has the group, or the {@link HandoffHook} holds this one up. */
     BLOCKED,
     DONE,
     NO_REPLICA_TO_MOVE,

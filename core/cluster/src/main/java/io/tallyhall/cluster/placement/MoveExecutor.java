@@ -11,7 +11,6 @@ import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Timers;
-import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
 import java.util.HashMap;
@@ -40,7 +39,7 @@ public final class MoveExecutor {
     final long move;
     final long startedMillis;
     long renewedMillis;
-    long stalledUntilMillis = Long.MIN_VALUE;
+    boolean heldUp;
 
     Lease(long move, long nowMillis) {
       this.startedMillis = nowMillis;
@@ -56,6 +55,7 @@ public final class MoveExecutor {
   private final NodeLoadMeter meter;
   private final FailureDetector failureDetector;
   private final LeadershipTransfer handover;
+  private final HandoffHook hook;
   private final int configuredReplicas;
   private final Map<Long, Lease> leases = new HashMap<>();
 
@@ -69,6 +69,7 @@ public final class MoveExecutor {
       NodeLoadMeter meter,
       FailureDetector failureDetector,
       LeadershipTransfer handover,
+      HandoffHook hook,
       int configuredReplicas) {
     this.timers = timers;
     this.book = book;
@@ -78,6 +79,7 @@ public final class MoveExecutor {
     this.meter = meter;
     this.failureDetector = failureDetector;
     this.handover = handover;
+    this.hook = hook;
     this.configuredReplicas = configuredReplicas;
     rpc.serve(HAS_COPY, move -> new Copy(host.machine(move.group()) != null));
     rpc.serve(
@@ -112,6 +114,7 @@ public final class MoveExecutor {
       return Move.State.BLOCKED;
     }
     lease.renewedMillis = timers.nowMillis();
+    lease.heldUp = false;
     boolean spareVoter = view.voters().size() % 2 == 0 && view.voters().size() > votersToKeep;
     Move.State state =
         move.to() == Peers.NOBODY || view.voters().contains(move.to())
@@ -120,7 +123,7 @@ public final class MoveExecutor {
     if (state != Move.State.UNDER_WAY) {
       leases.remove(move.group());
     }
-    return state;
+    return lease.heldUp ? Move.State.BLOCKED : state;
   }
 
   private Move.State bringIn(Move move, ReplicaView view, Lease lease, boolean spareVoter) {
@@ -141,7 +144,7 @@ public final class MoveExecutor {
         || view.voters().stream().anyMatch(failureDetector::isDead)) {
       // A learner that was vouched for could be promoted first, but then no voter could be spared.
       removeDeadVoter(move, view);
-    } else if (callersHaveConnected(move, lease) && hasStalled(move, lease)) {
+    } else if (callersHaveConnected(move, lease) && mayHandOff(move, lease)) {
       host.swap(group, move.to(), move.from());
     }
     return Move.State.UNDER_WAY;
@@ -180,7 +183,7 @@ public final class MoveExecutor {
     } else if (move.lead()
         && move.to() != book.selfId()
         && (!leaving || host.hasCaughtUp(move.group(), move.to()))) {
-      if (move.from() != Peers.NOBODY || hasStalled(move, lease)) {
+      if (move.from() != Peers.NOBODY || mayHandOff(move, lease)) {
         host.transferLeadership(move.group(), move.to());
       }
     } else if (leaving) {
@@ -199,12 +202,8 @@ public final class MoveExecutor {
         || timers.nowMillis() - lease.startedMillis >= CONNECT_MILLIS;
   }
 
-  private boolean hasStalled(Move move, Lease lease) {
-    LedRange led = ranges.led(move.group());
-    if (move.stallMillis() > 0 && lease.stalledUntilMillis == Long.MIN_VALUE && led != null) {
-      led.stall(move.stallMillis());
-      lease.stalledUntilMillis = timers.nowMillis() + move.stallMillis();
-    }
-    return timers.nowMillis() >= lease.stalledUntilMillis;
+  private boolean mayHandOff(Move move, Lease lease) {
+    lease.heldUp = hook.holdsUp(move);
+    return !lease.heldUp;
   }
 }

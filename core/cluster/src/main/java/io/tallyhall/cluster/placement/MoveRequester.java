@@ -85,7 +85,7 @@ public final class MoveRequester {
 
   /** Placement's own move, which gives way to any other. */
   void start(long group, long from, long to, boolean lead, Consumer<Move.State> done) {
-    run(new Move(random.nextLong(), group, from, to, lead, 0), false, done);
+    run(new Move(random.nextLong(), group, from, to, lead), false, done);
   }
 
   /** A move that waits its turn does not count: it may be waiting for a repair. */
@@ -127,8 +127,7 @@ public final class MoveRequester {
         || range.voters().contains(move.from())
         || !range.voters().contains(move.to())) {
       job.unfinishedMillis = timers.nowMillis();
-    } else if (timers.nowMillis() - job.unfinishedMillis
-        > HANDOVER_TIMEOUT_MILLIS + move.stallMillis()) {
+    } else if (timers.nowMillis() - job.unfinishedMillis > HANDOVER_TIMEOUT_MILLIS) {
       end(job, move.from() == Peers.NOBODY ? Move.State.ABANDONED : Move.State.DONE);
       return;
     }

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.placement;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.load.LocalRanges;
@@ -23,11 +24,14 @@ import java.util.TreeMap;
 public final class Splitter {
   /**
    * Asks a range's leader to split it. The reply says what that node knows of the range's bounds.
-   *
-   * @param stalled the workspace whose new ranges answer {@code moving} for {@code stallMillis}
    */
-  public record SplitRequest(
-      long group, Bounds bounds, List<Position> points, Position stalled, long stallMillis) {}
+  public record SplitRequest(long group, Bounds bounds, List<Position> points) {
+    /** Nodes of cluster format 2 refuse a request without this field. */
+    @JsonProperty("stalled")
+    Position format2Field() {
+      return Position.MIN;
+    }
+  }
 
   /** The answer to an order; {@code noMemory} if the new ranges would not fit. */
   public record SplitReply(RangePage page, boolean noMemory) {}
@@ -44,11 +48,11 @@ public final class Splitter {
   private final ReplicaHost host;
   private final LocalRanges ranges;
   private final LeadershipTransfer handover;
+  private final HandoffHook hook;
 
   /** By the first position of each range that a proposed split will make or narrow. */
   private final Map<Position, Proposed> proposed = new TreeMap<>();
 
-  private final Set<Long> stalled = new HashSet<>();
   private final Set<Long> draining = new HashSet<>();
 
   public Splitter(
@@ -57,11 +61,13 @@ public final class Splitter {
       RouteCache routes,
       ReplicaHost host,
       LocalRanges ranges,
-      LeadershipTransfer handover) {
+      LeadershipTransfer handover,
+      HandoffHook hook) {
     this.timers = timers;
     this.host = host;
     this.ranges = ranges;
     this.handover = handover;
+    this.hook = hook;
     rpc.serve(
         SPLIT,
         order -> {
@@ -76,12 +82,12 @@ public final class Splitter {
   }
 
   boolean split(RangeDescriptor range, List<Position> points) {
-    return propose(new SplitRequest(range.group(), range.bounds(), points, Position.MIN, 0));
+    return propose(new SplitRequest(range.group(), range.bounds(), points));
   }
 
   boolean isSplitting(long group) {
     proposed.values().removeIf(split -> split.untilMillis() < timers.nowMillis());
-    return stalled.contains(group)
+    return hook.holdsUpSlice(group)
         || draining.contains(group)
         || proposed.values().stream().anyMatch(split -> split.order().group() == group);
   }
@@ -96,25 +102,12 @@ public final class Splitter {
       return;
     }
     proposed.remove(bounds.first());
-    SplitRequest order = split.order();
-    LedRange led = ranges.led(view.group());
-    if (!SplitPoints.isSlice(bounds) || led == null) {
+    if (!SplitPoints.isSlice(bounds) || ranges.led(view.group()) == null) {
       return;
     }
     boolean whole = bounds.equals(Bounds.ofWorkspace(bounds.first()));
     Runnable spread = whole ? () -> {} : () -> handover.assignChild(view);
-    if (order.stallMillis() > 0 && bounds.first().workspace() == order.stalled().workspace()) {
-      led.stall(order.stallMillis());
-      stalled.add(view.group());
-      timers.after(
-          order.stallMillis(),
-          () -> {
-            stalled.remove(view.group());
-            spread.run();
-          });
-    } else {
-      spread.run();
-    }
+    hook.beforeSpreading(view.group(), bounds, spread);
   }
 
   private void retryIfDraining(SplitRequest order) {
@@ -150,8 +143,7 @@ public final class Splitter {
     }
     Proposed split =
         new Proposed(
-            new SplitRequest(order.group(), bounds, points, order.stalled(), order.stallMillis()),
-            timers.nowMillis() + TIMEOUT_MILLIS);
+            new SplitRequest(order.group(), bounds, points), timers.nowMillis() + TIMEOUT_MILLIS);
     proposed.put(bounds.first(), split);
     points.forEach(point -> proposed.put(point, split));
     return true;
