@@ -10,6 +10,7 @@ const MAX_NAMED = 3;
 const STATES = {
   healthy: "Healthy",
   degraded: "Degraded, but every range decides",
+  restoring: "A restore is unfinished",
   partly_unavailable: "Unavailable in part",
   unavailable: "Unavailable: no range can decide",
 };

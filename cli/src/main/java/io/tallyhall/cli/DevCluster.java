@@ -2,9 +2,11 @@ package io.tallyhall.cli;
 
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.netty.handler.ssl.JdkSslContext;
+import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.security.Credentials;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.BindException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
@@ -190,7 +192,15 @@ final class DevCluster implements AutoCloseable {
       }
       probe.setReadTimeout(PROBE_TIMEOUT_MS);
       int code = probe.getResponseCode();
+      InputStream refusal = probe.getErrorStream();
+      String why =
+          refusal == null ? "" : new String(refusal.readAllBytes(), StandardCharsets.UTF_8);
       probe.disconnect();
+      if (why.contains(RestoreMark.UNFINISHED)) {
+        // Waiting would never end: the nodes are ready only for the rest of that restore.
+        System.err.println(member.name() + ": " + RestoreMark.UNFINISHED + "; run it again");
+        return true;
+      }
       return code == HttpURLConnection.HTTP_OK;
     } catch (IOException notListeningYet) {
       return false;

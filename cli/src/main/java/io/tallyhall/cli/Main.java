@@ -8,6 +8,7 @@ import io.tallyhall.cli.remote.ClusterCommands;
 import io.tallyhall.cli.remote.ExportCommand;
 import io.tallyhall.cli.remote.KeyCommands;
 import io.tallyhall.cli.remote.LimitsCommand;
+import io.tallyhall.cli.remote.RestoreCommand;
 import io.tallyhall.cli.remote.TokensCommand;
 import io.tallyhall.cli.remote.WorkspaceCommands;
 import java.io.IOException;
@@ -51,7 +52,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommands.Remove.class,
       ClusterCommands.Vouch.class,
       BackupCommands.TakeBackup.class,
-      BackupCommands.RestoreBackup.class,
+      RestoreCommand.class,
       TokensCommand.class,
       DemoCommand.class,
       BenchCommand.class,

@@ -1,19 +1,21 @@
 package io.tallyhall.cli.backup;
 
-import io.tallyhall.api.Position;
-import io.tallyhall.api.bytes.ByteReader;
-import io.tallyhall.ledger.Command.Restore.Step;
-import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
+import io.tallyhall.cli.billing.LimitRow;
+import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.ImageMerger;
+import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.node.backup.BackupReply;
+import io.tallyhall.node.backup.BackupService;
 import io.tallyhall.platform.Disk;
-import io.tallyhall.storage.DamagedException;
-import io.tallyhall.storage.KeyRecords;
-import io.tallyhall.storage.records.ExportedRecords;
+import io.tallyhall.platform.Zones;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -23,40 +25,68 @@ import java.util.function.Consumer;
  */
 public final class Restore {
   /**
-   * @param endedHolds how many holds were ended, because later usage left them no room
+   * @param work finished work, to be billed unless the backup has billed it
+   * @param limits to be put first, unless the backup has a limit of that name
+   * @param zones for the periods that the backup has not opened
    */
-  public record Result(BackupSummary backup, int endedHolds) {}
+  public record Options(
+      List<WorkLine> work, List<LimitRow> limits, boolean skipDamagedKeys, Zones zones) {
+    public static final Options ONLY_THE_BACKUP =
+        new Options(List.of(), List.of(), false, Zones.UTC_ONLY);
+  }
+
+  /**
+   * @param retentionHours how long the backup's cluster kept keys; 0 if the backup does not say
+   * @param endedHolds how many holds were ended, because later usage left them no room
+   * @param skippedFiles the damaged files of keys
+   */
+  public record Result(
+      BackupSummary backup,
+      long retentionHours,
+      int endedHolds,
+      WorkSummary work,
+      List<String> skippedFiles,
+      List<UnsureUsage> unsureUsage) {}
 
   private static final int RECORDS_AT_ONCE = 6_000;
 
   private final ClusterAccess cluster;
-  private final BackupFolder folder;
-  private final BackupManifest manifest;
+  private final Options options;
   private final ProgressLines progress;
+  private final BackupReader backup;
+  private final RestorePlan plan;
 
-  private Restore(ClusterAccess cluster, Disk disk, Consumer<String> out) throws IOException {
+  private Restore(ClusterAccess cluster, Disk disk, Options options, Consumer<String> out)
+      throws IOException {
     this.cluster = cluster;
-    folder = new BackupFolder(disk);
-    manifest =
-        folder.manifest().orElseThrow(() -> new IOException("the folder holds no finished backup"));
+    this.options = options;
     progress = new ProgressLines(cluster, out);
-    try {
-      folder.verify(manifest, progress);
-    } catch (DamagedException e) {
-      throw new IOException("the backup is damaged, and nothing was changed: " + e.getMessage(), e);
-    }
+    backup = new BackupReader(disk, options.skipDamagedKeys(), progress);
+    plan = RestorePlan.of(backup, options);
   }
 
   /** Checks every file, and calls no node. */
   public static BackupSummary check(ClusterAccess cluster, Disk disk, Consumer<String> out)
       throws IOException {
-    return BackupSummary.of(new Restore(cluster, disk, out).manifest);
+    return check(cluster, disk, Options.ONLY_THE_BACKUP, out).backup();
+  }
+
+  /** Says what {@link #run} would do, and calls no node. */
+  public static Result check(
+      ClusterAccess cluster, Disk disk, Options options, Consumer<String> out) throws IOException {
+    return new Restore(cluster, disk, options, out).result();
   }
 
   public static Result run(ClusterAccess cluster, Disk disk, Consumer<String> out)
       throws IOException {
+    return run(cluster, disk, Options.ONLY_THE_BACKUP, out);
+  }
+
+  /** Throws {@link IllegalArgumentException}, having changed nothing, if a line is wrong. */
+  public static Result run(ClusterAccess cluster, Disk disk, Options options, Consumer<String> out)
+      throws IOException {
     try {
-      return new Restore(cluster, disk, out).run();
+      return new Restore(cluster, disk, options, out).run();
     } catch (ClusterAccess.Unavailable e) {
       throw new IOException(e.getMessage() + ". The restore is not finished; run it again", e);
     }
@@ -64,74 +94,79 @@ public final class Restore {
 
   private Result run() throws IOException {
     ReplicaMap map = new ReplicaMap(cluster);
-    RestoreTarget target = new RestoreTarget(cluster, map, manifest);
-    ImageMerger merger = new ImageMerger();
-    if (!target.onEveryRange(Step.CHECK)) {
-      begin(target);
-      loadImages(target, merger);
+    checkRetention(map.overview());
+    checkWorkIsPast(map.overview());
+    RestoreTarget target = new RestoreTarget(cluster, map, plan.id(), plan.input().timeMs());
+    if (target.begin()) {
+      ImageMerger merger = new ImageMerger(plan.input());
+      backup.merge(merger, "loaded", target::load);
+      for (LostKeys keys : merger.lostKeys()) {
+        target.load(keys);
+      }
       loadRecords(target);
-      for (Map.Entry<String, String> token : manifest.tokens().entrySet()) {
+      for (Map.Entry<String, String> token : backup.manifest().tokens().entrySet()) {
         cluster.restoreToken(token.getKey(), token.getValue());
       }
     }
-    target.onEveryRange(Step.FINISH);
-    return new Result(BackupSummary.of(manifest), merger.endedHolds());
+    target.finish();
+    return result();
   }
 
-  private void begin(RestoreTarget target) throws IOException {
-    try {
-      target.onEveryRange(Step.BEGIN);
-    } catch (ClusterAccess.Unavailable e) {
-      throw e;
-    } catch (IOException refusal) {
-      // Someone began to use the cluster after the check.
-      target.onEveryRange(Step.CANCEL);
-      throw refusal;
+  private void checkRetention(BackupReply.Inventory now) throws IOException {
+    if (now.retentionMs() < backup.manifest().retentionMs()) {
+      throw new IOException(
+          "the backup's cluster kept keys for %d hours and this one keeps them for %d, so resends could be charged again. Nothing was changed; restart the nodes with retention-hours %1$d"
+              .formatted(retentionHours(), TimeUnit.MILLISECONDS.toHours(now.retentionMs())));
     }
   }
 
-  private void loadImages(RestoreTarget target, ImageMerger merger) throws IOException {
-    for (int i = 0; i < manifest.parts().size(); i++) {
-      BackupManifest.Part part = manifest.parts().get(i);
-      BackupManifest.Image image = part.image();
-      target.load(
-          image == null
-              ? merger.addLost(part.bounds())
-              : merger.add(image.bounds(), folder.read(image.file()), part.bounds()));
-      int done = i + 1;
-      progress.update(
-          () ->
-              "loaded the limits and holds of %d of %d ranges"
-                  .formatted(done, manifest.parts().size()));
-    }
+  private void checkWorkIsPast(BackupReply.Inventory now) {
+    RestorePlan.requireNone(
+        options.work().stream()
+            .filter(line -> line.timeMs() > now.timeMs() + BackupService.MAX_CLOCK_LAG_MS)
+            .map(
+                line ->
+                    "%s: its time, %s, is after the cluster's, %s"
+                        .formatted(
+                            line.place(),
+                            Instant.ofEpochMilli(line.timeMs()),
+                            Instant.ofEpochMilli(now.timeMs())))
+            .toList());
   }
 
   private void loadRecords(RestoreTarget target) throws IOException {
-    long total = BackupSummary.of(manifest).recordBytes();
+    List<RecordsFile> files = backup.soundKeyFiles();
     AtomicLong loaded = new AtomicLong();
     cluster.forEach(
-        manifest.records(),
+        files,
         file -> {
           List<RestoreItem> items = new ArrayList<>();
-          for (byte[] chunk : folder.read(file.file())) {
-            ExportedRecords.forEach(
-                chunk, (position, stored) -> items.add(itemOf(position, stored)));
-            if (items.size() >= RECORDS_AT_ONCE) {
-              target.load(items);
-              items.clear();
-            }
-            long done = loaded.addAndGet(chunk.length);
-            progress.update(
-                () ->
-                    "loaded %s of %s of keys"
-                        .formatted(ProgressLines.megabytes(done), ProgressLines.megabytes(total)));
-          }
+          backup.readKeys(
+              file,
+              records -> {
+                items.addAll(records);
+                if (items.size() >= RECORDS_AT_ONCE) {
+                  target.load(items);
+                  items.clear();
+                }
+                long done = loaded.addAndGet(records.size());
+                progress.update(() -> "loaded " + done + " keys");
+              });
           target.load(items);
         });
   }
 
-  private static RestoreItem itemOf(Position position, KeyRecords.Stored stored) {
-    KeyRecord record = KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload()));
-    return new RestoreItem.OfRecord(position, stored.endedAtMs(), record);
+  private Result result() {
+    return new Result(
+        BackupSummary.of(backup.manifest()),
+        retentionHours(),
+        plan.report().endedHolds(),
+        WorkSummary.of(plan.report()),
+        backup.damagedKeyFiles().stream().map(RecordsFile::file).toList(),
+        plan.report().unsure().stream().map(UnsureUsage::of).toList());
+  }
+
+  private long retentionHours() {
+    return Math.ceilDiv(backup.manifest().retentionMs(), TimeUnit.HOURS.toMillis(1));
   }
 }

@@ -3,8 +3,10 @@ package io.tallyhall.cli.backup;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Command.Restore.Step;
+import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
@@ -16,31 +18,58 @@ import java.util.List;
 /** Sends the steps of one restore to the leaders of a cluster, whose ranges may split meanwhile. */
 final class RestoreTarget {
   private static final int COMMAND_BYTES = 256 << 10;
+  private static final long SPREAD_MS = 5_000;
+  private static final long POLL_MS = 50;
 
   private record Sent(Bounds bounds, int items, boolean finished) {}
 
   private final ClusterAccess cluster;
   private final ReplicaMap map;
+  private final long id;
   private final long timeMs;
-  private final BackupManifest backup;
 
-  RestoreTarget(ClusterAccess cluster, ReplicaMap map, BackupManifest backup) {
+  RestoreTarget(ClusterAccess cluster, ReplicaMap map, long id, long timeMs) {
     this.cluster = cluster;
     this.map = map;
-    this.backup = backup;
-    timeMs = backup.newestMs();
+    this.id = id;
+    this.timeMs = timeMs;
   }
 
-  /** Takes the step on every range, and returns whether any has finished this restore. */
-  boolean onEveryRange(Step step) throws IOException {
-    boolean finished = false;
-    Position next = Position.MIN;
-    do {
-      Sent sent = send(step, next, List.of());
-      finished |= sent.finished();
-      next = sent.bounds().last().next();
-    } while (!next.equals(Position.MIN));
-    return finished;
+  /** Closes the cluster to callers. Returns false if an earlier run has loaded everything. */
+  boolean begin() throws IOException {
+    boolean marked = RestoreMark.BEGUN.isIn(map.overview().settings(), id);
+    try {
+      if (onEveryRange(Step.CHECK)) {
+        return false;
+      }
+      marked = true;
+      mark(RestoreMark.BEGUN);
+      onEveryRange(Step.BEGIN);
+      return true;
+    } catch (ClusterAccess.Unavailable e) {
+      throw e;
+    } catch (IOException refusal) {
+      if (marked) {
+        cancel();
+      }
+      throw refusal;
+    }
+  }
+
+  void finish() throws IOException {
+    onEveryRange(Step.FINISH);
+    mark(RestoreMark.FINISHED);
+  }
+
+  /** Tells each range that has some of those positions. */
+  void load(LostKeys keys) throws IOException {
+    Position next = keys.bounds().first();
+    for (boolean done = false; !done; ) {
+      LostKeys rest = keys.within(new Bounds(next, Position.MAX));
+      Bounds told = send(Step.LOAD, next, List.of(new RestoreItem.OfLostKeys(rest))).bounds();
+      done = told.contains(keys.bounds().last());
+      next = told.last().next();
+    }
   }
 
   /** Of items with one position, the earlier is loaded first. */
@@ -57,6 +86,54 @@ final class RestoreTarget {
       }
       done += sent.items();
     }
+  }
+
+  /** Someone began to use the cluster after the check. */
+  private void cancel() throws IOException {
+    onEveryRange(Step.CANCEL);
+    mark(RestoreMark.CANCELLED);
+  }
+
+  /** Returns once each node that answers knows of it, or soon will. */
+  private void mark(RestoreMark mark) throws IOException {
+    map.retrying(
+        attempt -> {
+          List<ReplicaMap.Replica> up = map.replicasAt(Position.MIN);
+          if (up.isEmpty()) {
+            throw new ClusterAccess.Unavailable("a range has no replica that answers");
+          }
+          String node = up.get(attempt % up.size()).node();
+          return cluster.call(node, new BackupRequest.Mark(id, mark), BackupReply.Done.class);
+        });
+    long deadlineMs = cluster.millis() + SPREAD_MS;
+    List<String> nodes = new ArrayList<>(cluster.nodes());
+    nodes.removeAll(map.silentNodes());
+    for (String node : nodes) {
+      while (cluster.millis() < deadlineMs && lacks(node, mark)) {
+        cluster.pause(POLL_MS);
+      }
+    }
+  }
+
+  private boolean lacks(String node, RestoreMark mark) throws IOException {
+    try {
+      var has = cluster.call(node, new BackupRequest.Inventory(), BackupReply.Inventory.class);
+      return !mark.isIn(has.settings(), id);
+    } catch (ClusterAccess.Unavailable _) {
+      return false;
+    }
+  }
+
+  /** Takes the step on every range, and returns whether any has finished this restore. */
+  private boolean onEveryRange(Step step) throws IOException {
+    boolean finished = false;
+    Position next = Position.MIN;
+    do {
+      Sent sent = send(step, next, List.of());
+      finished |= sent.finished();
+      next = sent.bounds().last().next();
+    } while (!next.equals(Position.MIN));
+    return finished;
   }
 
   /**
@@ -86,8 +163,7 @@ final class RestoreTarget {
             count++;
           }
           ByteWriter command = new ByteWriter(size.size());
-          new Command.Restore(bounds, backup.id(), timeMs, step, items.subList(0, count))
-              .write(command);
+          new Command.Restore(bounds, id, timeMs, step, items.subList(0, count)).write(command);
           var request = new BackupRequest.Restore(command.toArray());
           return new Sent(
               bounds,

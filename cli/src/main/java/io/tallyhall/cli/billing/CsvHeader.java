@@ -8,27 +8,26 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The row that names the columns of a file of limits, whatever its separator and title rows.
+ * The row that names the columns of a table, whatever its separator and title rows.
  *
  * @param line counted from 1
  * @param names empty for a column without one
  */
-record CsvHeader(int line, String separator, List<String> names) {
+record CsvHeader(CsvColumns columns, int line, String separator, List<String> names) {
   private static final List<String> SEPARATORS = List.of(",", ";", "\t", "|");
-  private static final Pattern COLUMN_WORD = Pattern.compile("(?i)workspace|name|limit|period");
   private static final Pattern SETTING =
       Pattern.compile("(?i)\\W*(time.?zone|anchor|meter)\"?\\h*[:=,;\t|]\\W*\\w.*");
 
-  static CsvHeader find(List<String> lines) {
+  static CsvHeader find(CsvColumns columns, List<String> lines) {
     @Nullable CsvHeader best = null;
-    long most = 1;
-    for (int i = 0; i < lines.size() && most < LimitRow.REQUIRED.size(); i++) {
-      if (COLUMN_WORD.matcher(lines.get(i)).find()) {
+    int most = 1;
+    for (int i = 0; i < lines.size() && most < columns.required().size(); i++) {
+      if (columns.required().stream().anyMatch(lines.get(i).toLowerCase(Locale.ROOT)::contains)) {
         for (String separator : SEPARATORS) {
-          List<String> names = columnNames(split(lines.get(i), separator));
-          long known = LimitRow.REQUIRED.stream().filter(names::contains).count();
+          List<String> names = columnNames(columns, split(lines.get(i), separator));
+          int known = columns.required().size() - columns.missingFrom(names).size();
           if (known > most) {
-            best = new CsvHeader(i + 1, separator, names);
+            best = new CsvHeader(columns, i + 1, separator, names);
             most = known;
           }
         }
@@ -36,8 +35,8 @@ record CsvHeader(int line, String separator, List<String> names) {
     }
     if (best == null) {
       throw new IllegalArgumentException(
-          "the file is not a JSON list of limits, and no header row names the columns "
-              + String.join(", ", LimitRow.REQUIRED));
+          "the file is not a JSON list of %ss, and no header row names the columns %s"
+              .formatted(columns.rowName(), String.join(", ", columns.required())));
     }
     best.checkNames();
     best.checkTitles(lines.subList(0, best.line - 1));
@@ -46,37 +45,24 @@ record CsvHeader(int line, String separator, List<String> names) {
 
   /** Whether a later row repeats this header, as when two files were joined. */
   boolean isRepeatedBy(List<String> cells) {
-    return columnNames(cells).equals(names);
-  }
-
-  /** By a quick split, so a quoted separator may shift the cells. */
-  boolean looksLikeLimit(String text) {
-    List<String> cells = split(text, separator).stream().filter(it -> !it.isEmpty()).toList();
-    return cells.size() >= LimitRow.REQUIRED.size() - 1
-        && (cells.stream().anyMatch(cell -> LimitRow.period(cell).isPresent())
-            || (cells.size() >= LimitRow.REQUIRED.size()
-                && cells.stream().anyMatch(cell -> cell.matches("\\d+"))));
+    return columnNames(columns, cells).equals(names);
   }
 
   private void checkNames() {
     for (String name : names) {
-      if (name.isEmpty() || LimitRow.NOTES.contains(name)) {
-        continue;
-      }
-      if (!LimitRow.FIELDS.contains(name)) {
-        throw problem(
-            line,
-            "the column %s is not one of %s; delete it, or name it notes"
-                .formatted(LimitRow.quoted(name), String.join(", ", LimitRow.FIELDS)));
-      }
-      if (Collections.frequency(names, name) > 1) {
-        throw problem(line, "two columns are named " + name);
+      if (columns.isRead(name, names)) {
+        String objection = columns.objectionTo(name);
+        if (objection != null) {
+          throw problem(line, "the column " + LimitRow.quoted(name) + " " + objection);
+        }
+        if (Collections.frequency(names, name) > 1) {
+          throw problem(line, "two columns are named " + name);
+        }
       }
     }
-    for (String required : LimitRow.REQUIRED) {
-      if (!names.contains(required)) {
-        throw problem(line, "the column " + required + " is missing");
-      }
+    List<String> missing = columns.missingFrom(names);
+    if (!missing.isEmpty()) {
+      throw problem(line, "the column " + missing.getFirst() + " is missing");
     }
   }
 
@@ -87,11 +73,13 @@ record CsvHeader(int line, String separator, List<String> names) {
       if (SETTING.matcher(title).matches()) {
         throw problem(i + 1, LimitRow.quoted(title) + " would apply to no row; make it a column");
       }
-      if (!LimitCsv.isComment(title) && looksLikeLimit(title)) {
+      // A quick split, so a quoted separator may shift the cells.
+      List<String> cells = split(title, separator).stream().filter(it -> !it.isEmpty()).toList();
+      if (!CsvRows.isComment(title) && columns.looksLikeRow(cells)) {
         throw problem(
             i + 1,
-            "%s looks like a limit, but is above the header on line %d; put the header first"
-                .formatted(LimitRow.quoted(title), line));
+            "%s looks like a %s, but is above the header on line %d; put the header first"
+                .formatted(LimitRow.quoted(title), columns.rowName(), line));
       }
     }
   }
@@ -106,10 +94,10 @@ record CsvHeader(int line, String separator, List<String> names) {
         .toList();
   }
 
-  private static List<String> columnNames(List<String> cells) {
+  private static List<String> columnNames(CsvColumns columns, List<String> cells) {
     return cells.stream()
         .map(cell -> Cells.trim(cell).toLowerCase(Locale.ROOT).replace("\"", ""))
-        .map(name -> name.replaceFirst("^time.?zone$", "time_zone"))
+        .map(columns::canonical)
         .toList();
   }
 }

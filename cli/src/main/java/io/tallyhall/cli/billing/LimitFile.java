@@ -7,16 +7,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** Reads a file of limits whole, or says what is wrong with it and where. */
 public final class LimitFile {
   private static final int MAX_MEBIBYTES = 64;
-  private static final int PROBLEMS_SHOWN = 10;
-
-  /** One limit's fields, still as text. Reading them may throw {@link InvalidRequestException}. */
-  record Entry(String place, Supplier<Map<String, String>> fields) {}
 
   private LimitFile() {}
 
@@ -28,7 +22,10 @@ public final class LimitFile {
   static List<LimitRow> parse(String text, String thousands) {
     Map<List<String>, LimitRow> rows = new LinkedHashMap<>();
     List<String> problems = new ArrayList<>();
-    for (Entry entry : LimitJson.isJson(text) ? LimitJson.entries(text) : LimitCsv.entries(text)) {
+    for (FileEntry entry :
+        LimitJson.isJson(text)
+            ? LimitJson.entries(text)
+            : CsvRows.entries(new LimitColumns(), text)) {
       try {
         LimitRow row = LimitRow.parse(entry.place(), entry.fields().get(), thousands);
         LimitRow earlier = rows.putIfAbsent(List.of(row.workspace(), row.name()), row);
@@ -40,12 +37,7 @@ public final class LimitFile {
       }
     }
     if (!problems.isEmpty()) {
-      throw new IllegalArgumentException(
-          problems.stream()
-              .limit(PROBLEMS_SHOWN)
-              .collect(
-                  Collectors.joining(
-                      "\n  ", "nothing was imported; bad rows: " + problems.size() + "\n  ", "")));
+      throw BadRows.of("nothing was imported", problems);
     }
     if (rows.isEmpty()) {
       throw new IllegalArgumentException("the file has no limits in it");

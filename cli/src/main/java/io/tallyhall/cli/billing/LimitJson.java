@@ -23,7 +23,7 @@ final class LimitJson {
   private static final Pattern START =
       Pattern.compile("(?:\\s++|//.*+|/\\*(?s:.*?)\\*/)*+(?:\\[\\s*+[{\\]/]|\\{\\s*+[\"'}/])");
 
-  private static final JsonMapper JSON =
+  static final JsonMapper JSON =
       JsonMapper.builder()
           .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS, JsonReadFeature.ALLOW_TRAILING_COMMA)
@@ -36,21 +36,25 @@ final class LimitJson {
     return START.matcher(text).lookingAt();
   }
 
-  static List<LimitFile.Entry> entries(String text) {
+  static List<FileEntry> entries(String text) {
     List<JsonNode> items = new ArrayList<>();
     try (JsonParser parser = JSON.createParser(text)) {
       while (parser.nextToken() != null) {
         items.addAll(items(JSON.readTree(parser)));
       }
     } catch (JsonProcessingException e) {
-      String place = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
-      throw new IllegalArgumentException("bad JSON" + place + ": " + e.getOriginalMessage(), e);
+      throw malformed(e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return IntStream.range(0, items.size())
-        .mapToObj(i -> new LimitFile.Entry("item " + (i + 1), () -> fields(items.get(i))))
+        .mapToObj(i -> new FileEntry("item " + (i + 1), () -> fields(items.get(i))))
         .toList();
+  }
+
+  static IllegalArgumentException malformed(JsonProcessingException e) {
+    String place = e.getLocation() == null ? "" : " at line " + e.getLocation().getLineNr();
+    return new IllegalArgumentException("bad JSON" + place + ": " + e.getOriginalMessage(), e);
   }
 
   private static List<JsonNode> items(JsonNode root) {

@@ -2,11 +2,15 @@ package io.tallyhall.cli.billing;
 
 import io.tallyhall.api.Rules;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Reads an amount as a person or a spreadsheet wrote it, in any locale's digits and groups. */
 public final class WrittenAmount {
+  public static final String THOUSANDS_HELP =
+      "The mark between thousands, a comma or a dot, for numbers such as 1,000.";
+
   private static final int MAX_LENGTH = 100;
 
   /** Three zeros after the mark could also be a group of thousands. */
@@ -20,6 +24,12 @@ public final class WrittenAmount {
               + "(?<decimals>(?!\\k<mark>)[.,]0+)?");
 
   private WrittenAmount() {}
+
+  public static void checkThousands(String mark) {
+    if (!List.of("", ",", ".").contains(mark)) {
+      throw new IllegalArgumentException("--thousands must be a comma or a dot");
+    }
+  }
 
   /**
    * Throws {@link io.tallyhall.api.InvalidRequestException}, naming the field.
@@ -57,7 +67,7 @@ public final class WrittenAmount {
       throw LimitRow.bad(
           field,
           text,
-          "could be thousands or a fraction; write digits only, or import with --thousands '%s'"
+          "could be thousands or a fraction; write digits only, or add --thousands '%s'"
               .formatted(mark));
     }
     return new BigInteger(grouped.group("digits").replace(mark, ""));

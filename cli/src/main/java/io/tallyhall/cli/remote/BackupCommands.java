@@ -5,20 +5,17 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.cli.backup.Backup;
-import io.tallyhall.cli.backup.ClusterAccess;
-import io.tallyhall.cli.backup.Restore;
 import io.tallyhall.server.runtime.FolderDisk;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Backing a cluster up, and restoring it. Each may safely be interrupted and run again. */
+/** Backing a cluster up, which may safely be interrupted and run again. */
 public final class BackupCommands {
   private BackupCommands() {}
 
@@ -71,48 +68,13 @@ public final class BackupCommands {
     }
   }
 
-  @Command(name = "restore", description = "Loads a backup into a new cluster of any size.")
-  public static final class RestoreBackup extends RemoteCommand {
-    @Parameters(paramLabel = "DIR", description = "Holds the backup, and is only read.")
-    private @Nullable Path folder;
-
-    @Option(names = "--check", description = "Only check the backup's files; needs no cluster.")
-    private boolean check;
-
-    @Override
-    JsonNode ask(Api api) throws IOException {
-      ClusterAccess cluster = new HttpClusterAccess(api);
-      try (FolderDisk disk = FolderDisk.readOnly(requireNonNull(folder))) {
-        return ok(
-            check
-                ? Map.of("backup", Restore.check(cluster, disk, err()::println))
-                : Restore.run(cluster, disk, err()::println));
-      }
-    }
-
-    @Override
-    void show(JsonNode answer, PrintWriter out) {
-      JsonNode backup = answer.path("backup");
-      String until = backup.path("complete_until").asText();
-      out.println(
-          check
-              ? "the backup as of " + until + " is sound"
-              : "restored; what was decided after " + until + " may be lost");
-      if (answer.path("ended_holds").asInt() > 0) {
-        out.println(
-            answer.path("ended_holds") + " holds no longer fitted their limits, and have expired");
-      }
-      showSalvaged(backup, out);
-    }
-  }
-
-  private static JsonNode ok(Object result) {
+  static JsonNode ok(Object result) {
     return Api.body()
         .put("status", "ok")
         .setAll(HttpClusterAccess.JSON.<ObjectNode>valueToTree(result));
   }
 
-  private static void showSalvaged(JsonNode backup, PrintWriter out) {
+  static void showSalvaged(JsonNode backup, PrintWriter out) {
     if (!backup.path("salvaged").isEmpty()) {
       out.println(
           "These positions had no majority, and may lack decisions after their last entry:");

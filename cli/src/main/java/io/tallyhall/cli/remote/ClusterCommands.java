@@ -2,6 +2,7 @@ package io.tallyhall.cli.remote;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.cluster.directory.RestoreMark;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ public final class ClusterCommands {
   @Command(
       name = "status",
       description =
-          "Says whether every range can decide, and what any other waits for. Exits 1 if one waits.")
+          "Says whether every range can decide, and what any other waits for. Exits 1 if one waits, or a restore is unfinished.")
   public static final class ShowStatus extends RemoteCommand {
     private static final int RANGES_NAMED = 4;
 
@@ -39,6 +40,7 @@ public final class ClusterCommands {
           switch (health.path("state").asText()) {
             case "healthy" -> "healthy";
             case "degraded" -> "degraded, but every range decides";
+            case "restoring" -> "restoring: " + RestoreMark.UNFINISHED + ", so no range decides";
             case "unavailable" -> "unavailable: no range can decide";
             default -> "unavailable in part";
           });
@@ -108,7 +110,8 @@ public final class ClusterCommands {
 
     @Override
     boolean succeeded(JsonNode health) {
-      return health.path("unavailable").isEmpty();
+      return health.path("unavailable").isEmpty()
+          && !health.path("state").asText().equals("restoring");
     }
   }
 

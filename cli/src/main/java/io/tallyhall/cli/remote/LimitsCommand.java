@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.cli.billing.CsvExport;
 import io.tallyhall.cli.billing.LimitFile;
 import io.tallyhall.cli.billing.LimitRow;
+import io.tallyhall.cli.billing.WrittenAmount;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -162,10 +163,7 @@ public final class LimitsCommand {
     @Option(names = "--dry-run", description = "Print what the file says, and change nothing.")
     boolean dryRun;
 
-    @Option(
-        names = "--thousands",
-        paramLabel = "MARK",
-        description = "The mark between thousands, a comma or a dot, for numbers such as 1,000.")
+    @Option(names = "--thousands", paramLabel = "MARK", description = WrittenAmount.THOUSANDS_HELP)
     String thousands = "";
 
     @Option(names = "--replace", description = REPLACE_HELP)
@@ -173,9 +171,7 @@ public final class LimitsCommand {
 
     @Override
     JsonNode ask(Api api) throws IOException {
-      if (!List.of("", ",", ".").contains(thousands)) {
-        throw new IllegalArgumentException("--thousands must be a comma or a dot");
-      }
+      WrittenAmount.checkThousands(thousands);
       List<LimitRow> rows =
           LimitFile.read(file, thousands).stream()
               .map(row -> replace ? row.replacing() : row)

@@ -6,6 +6,7 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.clock.JumpLimit;
 import io.tallyhall.cluster.clock.MajorityClock;
+import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
@@ -173,7 +174,13 @@ public final class Cluster implements ReplicaListener {
     if (member == null) {
       reply.accept(new AdminReply.Failed(Status.BUSY, "this node has not joined a cluster yet"));
     } else {
-      member.admin(request, reply);
+      member.admin(
+          request,
+          answer ->
+              reply.accept(
+                  answer instanceof AdminReply.Health health && isRestoring()
+                      ? health.restoring()
+                      : answer));
     }
   }
 
@@ -198,7 +205,11 @@ public final class Cluster implements ReplicaListener {
   }
 
   public boolean isReady() {
-    return member != null && member.isReady();
+    return member != null && member.isReady() && !isRestoring();
+  }
+
+  private boolean isRestoring() {
+    return RestoreMark.isUnfinished(sharedSettings().values());
   }
 
   public Load load() {

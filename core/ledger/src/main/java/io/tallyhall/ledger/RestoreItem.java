@@ -67,12 +67,21 @@ public sealed interface RestoreItem {
     }
   }
 
+  /** For each range that has some of those positions. Needs cluster format 3. */
+  record OfLostKeys(LostKeys keys) implements RestoreItem {
+    @Override
+    public Position position() {
+      return keys.bounds().first();
+    }
+  }
+
   /** The order is part of the disk format. */
   enum Kind {
     ACCOUNT,
     PERIOD,
     HOLD,
-    RECORD
+    RECORD,
+    LOST_KEYS
   }
 
   default void write(ByteWriter out) {
@@ -92,6 +101,7 @@ public sealed interface RestoreItem {
         item.position.write(out.u8(Kind.RECORD.ordinal()));
         item.record.write(item.endedAtMs, out.varint(item.endedAtMs));
       }
+      case OfLostKeys item -> item.keys.write(out.u8(Kind.LOST_KEYS.ordinal()));
     }
   }
 
@@ -109,6 +119,7 @@ public sealed interface RestoreItem {
               BudgetCounters.read(in));
       case HOLD -> new OfHold(in.string(), Hold.read(in));
       case RECORD -> readRecord(Position.read(in), in.varint(), in);
+      case LOST_KEYS -> new OfLostKeys(LostKeys.read(in));
     };
   }
 

@@ -2,14 +2,17 @@ package io.tallyhall.ledger;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Where a range stands towards a restore. The children of a split inherit it.
  *
- * @param backup the id of the backup that is or was loaded, or 0
+ * @param backup the id of the restore that is or was loaded, or 0
  * @param finishedAtMs keys first sent before this may have been decided, and lost
+ * @param lostKeys what the backup itself lacked; at most one for each of its files and parts
  */
-public record RestoreState(Phase phase, long backup, long finishedAtMs) {
+public record RestoreState(Phase phase, long backup, long finishedAtMs, List<LostKeys> lostKeys) {
   /** The order is part of the disk format. */
   public enum Phase {
     NONE,
@@ -20,18 +23,44 @@ public record RestoreState(Phase phase, long backup, long finishedAtMs) {
     FINISHED
   }
 
-  static final RestoreState NONE = new RestoreState(Phase.NONE, 0, 0);
-  static final RestoreState HAS_CLOSED_KEYS = new RestoreState(Phase.HAS_CLOSED_KEYS, 0, 0);
+  static final RestoreState NONE = new RestoreState(Phase.NONE, 0, 0, List.of());
+  static final RestoreState HAS_CLOSED_KEYS =
+      new RestoreState(Phase.HAS_CLOSED_KEYS, 0, 0, List.of());
+
+  static RestoreState loading(long backup) {
+    return new RestoreState(Phase.LOADING, backup, 0, List.of());
+  }
 
   public boolean isLoading() {
     return phase == Phase.LOADING;
   }
 
+  RestoreState finishedAt(long timeMs) {
+    return new RestoreState(Phase.FINISHED, backup, timeMs, lostKeys);
+  }
+
+  RestoreState with(LostKeys loss) {
+    if (lostKeys.stream().anyMatch(known -> known.covers(loss))) {
+      return this;
+    }
+    Stream<LostKeys> others = lostKeys.stream().filter(known -> !loss.covers(known));
+    return new RestoreState(
+        phase, backup, finishedAtMs, Stream.concat(others, Stream.of(loss)).toList());
+  }
+
+  /** It must end its piece. Lost keys exist only from cluster format 3 on. */
   void write(ByteWriter out) {
     out.u8(phase.ordinal()).fixed64(backup).varint(finishedAtMs);
+    if (!lostKeys.isEmpty()) {
+      out.list(lostKeys, LostKeys::write);
+    }
   }
 
   static RestoreState read(ByteReader in) {
-    return new RestoreState(in.oneOf(Phase.values()), in.fixed64(), in.varint());
+    return new RestoreState(
+        in.oneOf(Phase.values()),
+        in.fixed64(),
+        in.varint(),
+        in.remaining() > 0 ? in.list(LostKeys::read) : List.of());
   }
 }

@@ -25,10 +25,11 @@ final class RestoreSteps {
     }
     RestoreState state = ledger.restoreState();
     boolean begun = state.backup() == command.backup();
-    if (!begun && (!state.equals(RestoreState.NONE) || hasAccounts())) {
+    boolean cancel = command.step() == Command.Restore.Step.CANCEL;
+    if (!begun && !cancel && (!state.equals(RestoreState.NONE) || hasAccounts())) {
       return conflict(
           state.isLoading()
-              ? "the cluster holds part of another backup; restore into a new cluster"
+              ? "the cluster holds part of a restore of another backup or other work; repeat that one, or restore into a new cluster"
               : "the cluster has limits or keys already; restore into a new cluster");
     }
     boolean loading = begun && state.isLoading();
@@ -37,11 +38,13 @@ final class RestoreSteps {
       case BEGIN -> {
         if (!begun) {
           ledger.advanceTo(command.timeMs());
-          ledger.setRestoreState(new RestoreState(RestoreState.Phase.LOADING, command.backup(), 0));
+          ledger.setRestoreState(RestoreState.loading(command.backup()));
         }
       }
       case CANCEL -> {
-        if (loading && !hasAccounts()) {
+        if (loading && hasAccounts()) {
+          return conflict("this restore cannot be cancelled; run it again");
+        } else if (loading) {
           ledger.setRestoreState(RestoreState.NONE);
         }
       }
@@ -55,8 +58,7 @@ final class RestoreSteps {
         if (!begun) {
           return conflict("this restore has not begun");
         } else if (loading) {
-          ledger.setRestoreState(
-              new RestoreState(RestoreState.Phase.FINISHED, command.backup(), ledger.timeMs()));
+          ledger.setRestoreState(state.finishedAt(ledger.timeMs()));
         }
       }
     }
@@ -73,6 +75,8 @@ final class RestoreSteps {
       case RestoreItem.OfAccount account -> load(account);
       case RestoreItem.OfPeriod period -> load(period);
       case RestoreItem.OfHold hold -> load(hold);
+      case RestoreItem.OfLostKeys lost ->
+          ledger.setRestoreState(ledger.restoreState().with(lost.keys()));
       case RestoreItem.OfRecord record -> {
         if (record.endedAtMs() <= ledger.timeMs() && isReadable(record)) {
           records.put(record.position(), record.endedAtMs(), record.record());

@@ -2,6 +2,7 @@ package io.tallyhall.server.http;
 
 import io.netty.buffer.Unpooled;
 import io.tallyhall.api.Status;
+import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.security.Scope;
@@ -26,7 +27,9 @@ final class ProbeEndpoints {
                         state.ready()
                             ? Responses.ok(Map.of())
                             : Responses.busy(
-                                "this node is joining, catching up, stopping, or sees no leader")));
+                                node.isRestoring()
+                                    ? RestoreMark.UNFINISHED
+                                    : "this node is joining, catching up, stopping, or sees no leader")));
     // Unless told otherwise, HAProxy checks with OPTIONS, and asks for the root.
     for (String method : List.of("GET", "OPTIONS")) {
       routes.add(method + " /health/live", Routes.Guard.PUBLIC, live);

@@ -3,6 +3,7 @@ package io.tallyhall.server.runtime;
 import io.tallyhall.api.Route;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeStats;
 import io.tallyhall.node.backup.BackupReply;
@@ -21,6 +22,7 @@ public final class RunningNode {
   private final Node node;
   private final DecisionThread thread;
   private volatile boolean stopping;
+  private volatile boolean restoring;
 
   public RunningNode(Node node, DecisionThread thread) {
     this.node = node;
@@ -29,7 +31,13 @@ public final class RunningNode {
 
   /** {@code settingsListener} runs on the decision thread. */
   public void start(Consumer<Map<String, String>> settingsListener) {
-    thread.execute(() -> node.watchSettings(settingsListener::accept));
+    thread.execute(
+        () ->
+            node.watchSettings(
+                settings -> {
+                  restoring = RestoreMark.isUnfinished(settings);
+                  settingsListener.accept(settings);
+                }));
     // A census pays every delay many times over, so fuller frames are not worth waiting for then.
     thread.start(node::turn, () -> node.awaitsVerdicts() ? 0 : node.peers());
   }
@@ -93,6 +101,10 @@ public final class RunningNode {
 
   public boolean isStopping() {
     return stopping;
+  }
+
+  public boolean isRestoring() {
+    return restoring;
   }
 
   Node logic() {

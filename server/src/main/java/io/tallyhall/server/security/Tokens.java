@@ -2,6 +2,7 @@ package io.tallyhall.server.security;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Status;
+import io.tallyhall.cluster.directory.RestoreMark;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,10 +26,21 @@ public final class Tokens {
               200,
               null));
 
+  /** A final refusal would end the resends of a caller whose token is still to be restored. */
+  private static final Access NOT_RESTORED_YET =
+      new Access.None(
+          new Answer.Retry(
+              Status.BUSY,
+              Answer.Retry.nothingCharged("busy: " + RestoreMark.UNFINISHED),
+              1_000,
+              null));
+
+  private record Known(Map<String, StoredToken> byHash, Access others) {}
+
   private final @Nullable String adminHash;
   private final String forwardingToken;
   private final String forwardingHash;
-  private volatile @Nullable Map<String, StoredToken> byHash;
+  private volatile @Nullable Known known;
 
   /** Without credentials everyone has full access. */
   public Tokens(@Nullable Credentials credentials) {
@@ -48,13 +60,13 @@ public final class Tokens {
   public void update(Map<String, String> settings) {
     Map<String, StoredToken> tokens = new LinkedHashMap<>();
     StoredToken.allIn(settings).forEach(token -> tokens.put(token.hash(), token));
-    byHash = tokens;
+    known = new Known(tokens, RestoreMark.isUnfinished(settings) ? NOT_RESTORED_YET : WRONG);
   }
 
   /** In order of name. */
   public Collection<StoredToken> list() {
-    Map<String, StoredToken> tokens = byHash;
-    return tokens == null ? List.of() : tokens.values();
+    Known tokens = known;
+    return tokens == null ? List.of() : tokens.byHash.values();
   }
 
   /** Only hashes are compared, so the time taken tells nothing about any token. */
@@ -68,12 +80,12 @@ public final class Tokens {
     if (forwardingHash.equals(tokenHash)) {
       return FORWARDING;
     }
-    Map<String, StoredToken> tokens = byHash;
+    Known tokens = known;
     if (tokens == null) {
       return NOT_KNOWN_YET;
     }
-    StoredToken token = tokens.get(tokenHash);
-    return token == null ? WRONG : token.access();
+    StoredToken token = tokens.byHash.get(tokenHash);
+    return token == null ? tokens.others : token.access();
   }
 
   private static Access unauthorized(String message) {

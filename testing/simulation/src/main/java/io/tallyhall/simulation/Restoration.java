@@ -17,12 +17,16 @@ import io.tallyhall.simulation.history.WorkspaceHistory;
 import io.tallyhall.simulation.load.Inquiry;
 import io.tallyhall.simulation.watch.ReplicaWatch;
 import io.tallyhall.simulation.world.Alarm;
+import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +34,7 @@ import org.jspecify.annotations.Nullable;
  * has a world of its own, which begins soon after the backup, however long the old cluster went on.
  */
 final class Restoration {
+  private static final Pattern RETENTION_ADVICE = Pattern.compile("retention-hours (\\d+)");
   private static final double BACKED_UP_CHANCE = 0.3;
   private static final int EARLY_RESENDS = 20;
 
@@ -111,8 +116,7 @@ final class Restoration {
       restoreAmidFaults(random.between(SECOND, 4 * SECOND));
     }
     if (result == null || random.chance(0.2)) {
-      progress.demandCommand(
-          () -> restore(new SimulatedAccess(world, cluster)), () -> failure, true);
+      progress.demandCommand(this::restoreAsTold, () -> failure, true);
     }
     progress.demand("getting ready after the restore", cluster::isReady);
     if (random.chance(0.3)) {
@@ -161,6 +165,23 @@ final class Restoration {
     } else {
       backups.runUnreliably(backingUp.interruptedBy(() -> restore(restoring), call));
     }
+  }
+
+  /** A cluster that would forget keys too soon is refused, and its operator then does as told. */
+  private boolean restoreAsTold() {
+    if (restore(new SimulatedAccess(world, cluster))) {
+      return true;
+    }
+    Matcher advice = RETENTION_ADVICE.matcher(failure);
+    if (advice.find()) {
+      world.reached("restore refused a shorter retention");
+      for (Machine machine : cluster.machinesInService()) {
+        machine.kill();
+        machine.setRetention(Duration.ofHours(Long.parseLong(advice.group(1))));
+        machine.start();
+      }
+    }
+    return false;
   }
 
   private boolean restore(SimulatedAccess access) {

@@ -31,8 +31,8 @@ public sealed interface AdminReply {
   /**
    * The cluster at a glance.
    *
-   * @param state {@code healthy}, {@code degraded}, {@code partly_unavailable} or {@code
-   *     unavailable}
+   * @param state {@code healthy}, {@code degraded}, {@code restoring}, {@code partly_unavailable}
+   *     or {@code unavailable}
    * @param stale the directory has no leader, so only this node's own peers are known for certain
    * @param underReplicated ranges with fewer live replicas than they should have
    * @param unavailableRanges how many of the {@code ranges} cannot decide
@@ -72,6 +72,23 @@ public sealed interface AdminReply {
               !unavailable.isEmpty(),
               nodesUp < nodes || underReplicated > 0 || !slow.isEmpty()),
           directoryLeader == null,
+          nodes,
+          nodesUp,
+          ranges,
+          underReplicated,
+          moving,
+          unavailableRanges,
+          directoryLeader,
+          unavailable,
+          recovering,
+          slow);
+    }
+
+    /** While a restore is unfinished. A range that waits is the graver news, and stays. */
+    public Health restoring() {
+      return new Health(
+          unavailable.isEmpty() ? "restoring" : state,
+          stale,
           nodes,
           nodesUp,
           ranges,

@@ -6,40 +6,133 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.LedgerImage;
+import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.RestoreState;
 import io.tallyhall.ledger.Version1;
+import io.tallyhall.ledger.budget.Account;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** Merges the images of a backup, which must be added in order of position. */
 public final class ImageMerger {
-  private static final Ledger.RecordSink NO_RECORDS = (_, _, _) -> {};
-
   /** No backup has an image of version 1. */
   private static final Version1 NO_CALENDAR = new Version1((_, _, _) -> null, () -> {});
 
-  private final List<WorkspaceMerger> open = new ArrayList<>();
-  private int endedHolds;
+  /** The shortest retention, and the hour by which records outlive it. */
+  private static final long ALWAYS_KEPT_MS = 25 * 3_600_000L;
+
+  /** Positions whose image is from before a split, or lost and so from time 0. */
+  private record Behind(Bounds bounds, long timeMs) {
+    /** Within one image, keys and usage agree however old it is. */
+    boolean misleadsAbout(Bounds workspace) {
+      return bounds.overlaps(workspace) && (timeMs == 0 || !bounds.covers(workspace));
+    }
+  }
+
+  private final MergeInput input;
+  private final MergeReport report = new MergeReport();
+  private final Map<String, List<NewLimit>> newLimits = new HashMap<>();
+
+  /** The workspaces that have work or new limits, by home. The backup may lack them. */
+  private final NavigableMap<Position, Set<String>> named = new TreeMap<>();
+
+  private final Map<String, WorkspaceMerger> open = new LinkedHashMap<>();
+  private final Map<String, StoredVerdicts> verdicts = new HashMap<>();
+  private final List<RestoreItem.OfRecord> copied = new ArrayList<>();
+  private final List<Behind> behind = new ArrayList<>();
+  private final List<LostKeys> lostKeys;
+  private long forgottenThroughMs;
+
+  public ImageMerger(MergeInput input) {
+    this.input = input;
+    lostKeys = new ArrayList<>(input.lostKeys());
+    forgottenThroughMs = input.forgottenThroughMs();
+    for (NewLimit limit : input.limits()) {
+      newLimits.computeIfAbsent(limit.workspace(), _ -> new ArrayList<>()).add(limit);
+    }
+    for (Set<String> names : List.of(newLimits.keySet(), input.work().workspaces())) {
+      names.forEach(
+          name -> named.computeIfAbsent(Position.home(name), _ -> new TreeSet<>()).add(name));
+    }
+  }
 
   /**
    * Takes the part of a range's image that lies within {@code used}. Returns the items of the
    * workspaces that end there, each one's account first.
    */
   public List<RestoreItem> add(Bounds bounds, List<byte[]> pieces, Bounds used) {
-    return add(LedgerImage.restore(bounds, NO_RECORDS, NO_CALENDAR, pieces.iterator()), used);
+    Ledger.RecordSink sink =
+        (position, endedAtMs, record) ->
+            copied.add(new RestoreItem.OfRecord(position, endedAtMs, record));
+    Ledger image = LedgerImage.restore(bounds, sink, NO_CALENDAR, pieces.iterator());
+    if (!bounds.equals(used)) {
+      behind.add(new Behind(used, image.timeMs()));
+    }
+    if (!bounds.first().equals(used.first())) {
+      noteKeysCountedEarlier(used, image.timeMs());
+    }
+    noteEarlierRestore(image.restoreState(), used);
+    copyVerdicts(image, used);
+    addAccountsAndHolds(image, used);
+    return finishUpTo(used);
   }
 
   /** The same for positions of which nothing is left. */
   public List<RestoreItem> addLost(Bounds bounds) {
-    return add(new Ledger(bounds, NO_RECORDS), bounds);
+    behind.add(new Behind(bounds, 0));
+    noteKeysCountedEarlier(bounds, 0);
+    return finishUpTo(bounds);
   }
 
-  private List<RestoreItem> add(Ledger image, Bounds used) {
-    Map<String, WorkspaceMerger> byName = new LinkedHashMap<>();
-    open.forEach(workspace -> byName.put(workspace.name(), workspace));
+  /** Whole once every image has been added, as is {@link #report}. */
+  public List<LostKeys> lostKeys() {
+    return List.copyOf(lostKeys);
+  }
+
+  public MergeReport report() {
+    return report;
+  }
+
+  /** A split hands over keys, and leaves their usage with the parent, which is added earlier. */
+  private void noteKeysCountedEarlier(Bounds used, long imageTimeMs) {
+    for (WorkspaceMerger workspace : open.values()) {
+      if (workspace.countedThroughMs() > imageTimeMs) {
+        Bounds whole = Bounds.ofWorkspace(used.first());
+        lostKeys.add(new LostKeys(whole, workspace.countedThroughMs()).within(used));
+      }
+    }
+  }
+
+  /** A restored cluster has the usage of keys that it never had, and so never forgot. */
+  private void noteEarlierRestore(RestoreState restore, Bounds used) {
+    forgottenThroughMs = Math.max(forgottenThroughMs, restore.finishedAtMs() - ALWAYS_KEPT_MS);
+    for (LostKeys loss : restore.lostKeys()) {
+      if (loss.bounds().overlaps(used) && loss.throughMs() > input.forgottenThroughMs()) {
+        lostKeys.add(loss.within(used));
+      }
+    }
+  }
+
+  private void copyVerdicts(Ledger image, Bounds used) {
+    for (Account account : image.accounts().sharingHash(used.first())) {
+      StoredVerdicts homes = verdicts.get(account.name());
+      if (homes != null && used.contains(account.holder())) {
+        homes.copyInto(image, account);
+        copied.forEach(workspace(account.name())::add);
+        copied.clear();
+      }
+    }
+  }
+
+  private void addAccountsAndHolds(Ledger image, Bounds used) {
     Map<Position, WorkspaceMerger> bySlot = new HashMap<>();
     image
         .accounts()
@@ -48,11 +141,14 @@ public final class ImageMerger {
             account -> {
               boolean within = Bounds.ofWorkspace(account.slot()).overlaps(used);
               if (within && account.hasHadLimits()) {
-                WorkspaceMerger workspace =
-                    byName.computeIfAbsent(account.name(), WorkspaceMerger::new);
+                WorkspaceMerger workspace = workspace(account.name());
                 // An image from before a split may be used twice, but its counters count once.
-                workspace.add(account, used.contains(account.holder()), image.timeMs());
+                boolean counts = used.contains(account.holder());
+                workspace.add(account, counts, image.timeMs());
                 bySlot.put(account.slot(), workspace);
+                if (counts && account.isHome() && account.isShared()) {
+                  verdicts.put(account.name(), new StoredVerdicts(image, account));
+                }
               }
               return within;
             });
@@ -68,20 +164,34 @@ public final class ImageMerger {
               }
               return within;
             });
-    open.clear();
+  }
+
+  private List<RestoreItem> finishUpTo(Bounds used) {
+    for (Set<String> names : named.subMap(used.first(), true, used.last(), true).values()) {
+      names.forEach(this::workspace);
+    }
     List<RestoreItem> items = new ArrayList<>();
-    for (WorkspaceMerger workspace : byName.values()) {
-      if (Position.home(workspace.name()).lastOfWorkspace().compareTo(used.last()) <= 0) {
-        endedHolds += workspace.finish(items);
-      } else {
-        open.add(workspace);
+    for (WorkspaceMerger workspace : List.copyOf(open.values())) {
+      String name = workspace.name();
+      Bounds bounds = Bounds.ofWorkspace(Position.home(name));
+      if (bounds.last().compareTo(used.last()) <= 0) {
+        open.remove(name);
+        verdicts.remove(name);
+        items.addAll(
+            workspace.finish(
+                newLimits.getOrDefault(name, List.of()),
+                new KeyGaps(forgottenThroughMs, lostKeys),
+                behind.stream()
+                    .filter(part -> part.misleadsAbout(bounds))
+                    .mapToLong(Behind::timeMs)
+                    .min()
+                    .orElse(Long.MAX_VALUE)));
       }
     }
     return items;
   }
 
-  /** How many holds so far were ended, because later usage left them no room. */
-  public int endedHolds() {
-    return endedHolds;
+  private WorkspaceMerger workspace(String name) {
+    return open.computeIfAbsent(name, _ -> new WorkspaceMerger(name, input, report));
   }
 }

@@ -1,111 +1,142 @@
 package io.tallyhall.ledger.backup;
 
-import static java.util.Objects.requireNonNullElse;
-
 import io.tallyhall.api.HoldState;
+import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Position;
-import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.backup.MergeReport.Fate;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.budget.Allotment;
-import io.tallyhall.ledger.budget.BudgetCounters;
-import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.plan.Limit;
-import io.tallyhall.ledger.plan.LimitSet;
-import io.tallyhall.ledger.plan.Period;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Makes one account of all that a workspace's holders had. Budget moved between their instants, so
- * only usage and open holds are trusted, and what is free is worked out from them.
- */
+/** Makes one account of all that a workspace's holders had, and of its callers' logged work. */
 final class WorkspaceMerger {
-  /** Keeps an item far below the size of a log entry. */
-  private static final int GRANTS_PER_ITEM = 500;
+  private record ImagedHold(Hold hold, long imageTimeMs) {}
 
-  private static final class Totals {
-    final Period period;
-    long used;
-    long overage;
-    long held;
-    long holds;
-
-    Totals(Period period) {
-      this.period = period;
+  private record Judged(WorkLine line, @Nullable Hold hold, Fate fate) {
+    boolean getsRecord() {
+      return fate == Fate.BILLED || fate == Fate.IN_DOUBT;
     }
   }
 
-  private record ImagedHold(Hold hold, long imageTimeMs) {}
-
   private final String name;
-  private final Map<Integer, NavigableMap<Long, Totals>> periodsByLimit = new TreeMap<>();
-  private final List<ImagedHold> holds = new ArrayList<>();
-  private LimitSet plan = LimitSet.EMPTY;
-  private @Nullable Account home;
-  private long homeTimeMs = Long.MIN_VALUE;
+  private final MergeInput input;
+  private final MergeReport report;
+  private final MergedBudgets budgets;
+  private final Map<Position, ImagedHold> holds = new LinkedHashMap<>();
+  private final List<RestoreItem> keyItems = new ArrayList<>();
+  private long countedThroughMs = Long.MIN_VALUE;
 
-  WorkspaceMerger(String name) {
+  WorkspaceMerger(String name, MergeInput input, MergeReport report) {
     this.name = name;
+    this.input = input;
+    this.report = report;
+    budgets = new MergedBudgets(name, input.calendar());
   }
 
   String name() {
     return name;
   }
 
-  /** Home must come first, since its periods decide where holders' differ. */
+  /** The time of the latest image whose usage has been added. */
+  long countedThroughMs() {
+    return countedThroughMs;
+  }
+
   void add(Account account, boolean withCounters, long imageTimeMs) {
-    if (account.plan().version() > plan.version()) {
-      plan = account.plan();
-    }
-    if (!withCounters) {
-      return;
-    }
-    if (account.isHome()) {
-      home = account;
-      homeTimeMs = imageTimeMs;
-    }
-    for (Limit limit : account.plan().limits()) {
-      for (Allotment allotment : account.periods(limit.id()).all()) {
-        Totals totals = totalsAt(limit.id(), allotment.period(), allotment.period().middleMs());
-        totals.used += allotment.counters().used();
-        totals.overage =
-            Math.min(Rules.MAX_AMOUNT, totals.overage + allotment.counters().overage());
-      }
+    budgets.add(account, withCounters, imageTimeMs);
+    if (withCounters) {
+      countedThroughMs = Math.max(countedThroughMs, imageTimeMs);
     }
   }
 
   void add(Hold hold, long imageTimeMs) {
-    holds.add(new ImagedHold(hold, imageTimeMs));
+    holds.put(hold.position(), new ImagedHold(hold, imageTimeMs));
   }
 
-  /** Adds the workspace's items, and returns how many holds had to be ended. */
-  int finish(List<RestoreItem> items) {
-    List<RestoreItem> holdItems = new ArrayList<>();
-    int ended = 0;
-    holds.sort(Comparator.comparingLong(each -> each.hold().decidedAtMs()));
-    for (ImagedHold each : holds) {
-      if (countIfItFits(each.hold())) {
-        holdItems.add(new RestoreItem.OfHold(name, each.hold()));
-      } else {
-        holdItems.add(expired(each.hold(), each.imageTimeMs()));
-        ended++;
+  /** A record that no file of the backup has. */
+  void add(RestoreItem.OfRecord record) {
+    input.work().note(record);
+    keyItems.add(record);
+  }
+
+  /**
+   * Returns the workspace's items, its account first.
+   *
+   * @param unsureSinceMs usage since then may be missing though its keys are there, or the reverse
+   */
+  List<RestoreItem> finish(List<NewLimit> limits, KeyGaps gaps, long unsureSinceMs) {
+    List<WorkLine> lines = input.work().linesOf(name);
+    long firstMs = lines.isEmpty() ? input.timeMs() : lines.getFirst().timeMs();
+    limits.forEach(limit -> attempt(name, () -> budgets.putIfAbsent(limit, firstMs)));
+    WorkBiller biller = new WorkBiller(budgets, input.work(), gaps);
+    List<Judged> work = lines.stream().map(line -> judge(line, biller)).toList();
+    keepHolds();
+    for (Judged each : work) {
+      report.count(each.fate);
+      if (each.getsRecord()) {
+        attempt(
+            each.line.place(),
+            () -> keyItems.add(biller.bill(each.line, each.hold, each.fate == Fate.IN_DOUBT)));
       }
     }
-    items.add(
-        new RestoreItem.OfAccount(
-            Position.home(name), name, plan, home == null ? List.of() : home.changes()));
-    periodsByLimit.forEach(
-        (limit, periods) -> periods.values().forEach(totals -> addPeriod(limit, totals, items)));
-    items.addAll(holdItems);
-    return ended;
+    if (unsureSinceMs < Long.MAX_VALUE || work.stream().anyMatch(it -> it.fate == Fate.IN_DOUBT)) {
+      work.forEach(
+          each -> attempt(each.line.place(), () -> biller.noteLogged(each.line, each.hold)));
+      nameUnsurePeriods(unsureSinceMs);
+    }
+    List<RestoreItem> items = new ArrayList<>();
+    if (budgets.plan().version() > 0) {
+      budgets.addItemsTo(items);
+      items.addAll(keyItems);
+    }
+    return items;
+  }
+
+  private Judged judge(WorkLine line, WorkBiller biller) {
+    ImagedHold open = holds.get(line.position());
+    Hold hold = open == null ? null : open.hold;
+    Judged judged = new Judged(line, hold, biller.fateOf(line, hold));
+    if (judged.getsRecord()) {
+      holds.remove(line.position());
+    }
+    return judged;
+  }
+
+  private void nameUnsurePeriods(long sinceMs) {
+    if (sinceMs < Long.MAX_VALUE) {
+      // The lost part may have been the only one to use the last period.
+      for (Limit limit : budgets.plan().live()) {
+        attempt(name, () -> budgets.at(limit.id(), input.timeMs()));
+      }
+    }
+    for (MergedBudget budget : budgets.readable()) {
+      budget.unsure |= budget.period.endMs() > sinceMs;
+      if (budget.unsure) {
+        String limit = budgets.plan().limit(budget.limit).name();
+        report.unsure.add(new MergeReport.Unsure(name, limit, budget.period));
+      }
+    }
+  }
+
+  private void keepHolds() {
+    List<ImagedHold> oldestFirst = new ArrayList<>(holds.values());
+    oldestFirst.sort(Comparator.comparingLong(each -> each.hold.decidedAtMs()));
+    for (ImagedHold each : oldestFirst) {
+      if (countIfItFits(each.hold)) {
+        keyItems.add(new RestoreItem.OfHold(name, each.hold));
+      } else {
+        keyItems.add(expired(each.hold, each.imageTimeMs));
+        report.endedHolds++;
+      }
+    }
   }
 
   /**
@@ -114,20 +145,15 @@ final class WorkspaceMerger {
    */
   private boolean countIfItFits(Hold hold) {
     int[] limits = hold.limits();
-    Totals[] totals = new Totals[limits.length];
-    long[] amounts = new long[limits.length];
+    MergedBudget[] held = new MergedBudget[limits.length];
     for (int i = 0; i < limits.length; i++) {
-      totals[i] = totalsAt(limits[i], hold.periods().get(i), hold.decidedAtMs());
-      amounts[i] = hold.cost().on(plan.limit(limits[i]).meter());
-      Pool pool = homesPool(limits[i], totals[i].period);
-      long cap = Math.max(pool.cap(), wantedCap(limits[i], totals[i].period, pool));
-      if (amounts[i] > 0 && totals[i].used + totals[i].held + amounts[i] > cap) {
+      held[i] = budgets.at(limits[i], hold.periods().get(i), hold.decidedAtMs());
+      if (!budgets.hasRoomForHold(held[i], budgets.plan().amountOn(limits[i], hold.cost()))) {
         return false;
       }
     }
-    for (int i = 0; i < limits.length; i++) {
-      totals[i].held += amounts[i];
-      totals[i].holds++;
+    for (MergedBudget budget : held) {
+      budget.hold(budgets.plan().amountOn(budget.limit, hold.cost()));
     }
     return true;
   }
@@ -140,66 +166,11 @@ final class WorkspaceMerger {
         new KeyRecord.Unused(hold.decidedAtMs(), expiresAtMs, hold.cost(), HoldState.EXPIRED));
   }
 
-  private void addPeriod(int limit, Totals totals, List<RestoreItem> items) {
-    Pool pool = homesPool(limit, totals.period);
-    long taken = totals.used + totals.held;
-    long cap = Math.max(wantedCap(limit, totals.period, pool), taken);
-    // A period that opens later takes the size of the last one stored.
-    boolean isLast = periodsOf(limit).higherKey(totals.period.startMs()) == null;
-    long size =
-        isResized(limit) && (isLast || totals.period.endMs() > homeTimeMs)
-            ? plan.limit(limit).size()
-            : pool.size();
-    var counters =
-        new BudgetCounters(cap - taken, totals.used, totals.held, totals.holds, totals.overage);
-    List<String> keys = List.copyOf(pool.grants().keySet());
-    for (int from = 0; from == 0 || from < keys.size(); from += GRANTS_PER_ITEM) {
-      Map<String, Long> grants = new TreeMap<>();
-      keys.subList(from, Math.min(keys.size(), from + GRANTS_PER_ITEM))
-          .forEach(key -> grants.put(key, pool.grants().get(key)));
-      items.add(
-          new RestoreItem.OfPeriod(
-              name, limit, totals.period, new Pool(size, cap, 0, 0, grants), counters));
+  private void attempt(String place, Runnable step) {
+    try {
+      step.run();
+    } catch (InvalidRequestException e) {
+      report.problems.add(place + ": " + e.getMessage());
     }
-  }
-
-  /** The cap once a cut under way has ended, and a change that only holders have seen is made. */
-  private long wantedCap(int limit, Period period, Pool pool) {
-    return isResized(limit) && period.endMs() > homeTimeMs
-        ? pool.capFor(plan.limit(limit).size())
-        : pool.capOncePaid();
-  }
-
-  private boolean isResized(int limit) {
-    return home != null
-        && limit < home.plan().limits().size()
-        && home.plan().limit(limit).size() != plan.limit(limit).size();
-  }
-
-  private Pool homesPool(int limit, Period period) {
-    return home != null && limit < home.plan().limits().size()
-        ? home.preview(limit, period.middleMs()).pool()
-        : Pool.of(plan.limit(limit).size());
-  }
-
-  /** The totals for the instant; new ones get as much of {@code period} as no others have. */
-  private Totals totalsAt(int limit, Period period, long timeMs) {
-    NavigableMap<Long, Totals> periods = periodsOf(limit);
-    Map.Entry<Long, Totals> before = periods.floorEntry(timeMs);
-    Map.Entry<Long, Totals> nearest = before == null ? periods.firstEntry() : before;
-    if (nearest != null && nearest.getValue().period.contains(timeMs)) {
-      return nearest.getValue();
-    }
-    Period gap =
-        new Period(
-            before == null ? Period.ALL_TIME.startMs() : before.getValue().period.endMs(),
-            requireNonNullElse(periods.higherKey(timeMs), Period.ALL_TIME.endMs()));
-    Totals made = new Totals(period.within(gap));
-    periods.put(made.period.startMs(), made);
-    return made;
-  }
-
-  private NavigableMap<Long, Totals> periodsOf(int limit) {
-    return periodsByLimit.computeIfAbsent(limit, _ -> new TreeMap<>());
   }
 }

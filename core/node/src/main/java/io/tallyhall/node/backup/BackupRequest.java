@@ -2,6 +2,7 @@ package io.tallyhall.node.backup;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.ledger.Command;
 
 /**
@@ -41,4 +42,7 @@ public sealed interface BackupRequest {
    * @param command a {@link Command.Restore}, as it stands in the log
    */
   record Restore(byte[] command) implements BackupRequest {}
+
+  /** Tells the whole cluster how far a restore is; answered by {@link BackupReply.Done}. */
+  record Mark(long restore, RestoreMark step) implements BackupRequest {}
 }

@@ -9,6 +9,9 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.cluster.Cluster;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
@@ -40,9 +43,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers {@link BackupRequest}s from this node's replicas. */
 public final class BackupService {
+  /** How far the time of what is restored may be ahead of the cluster's. */
+  public static final long MAX_CLOCK_LAG_MS = 60_000;
+
+  private static final int LOST_KEYS_FORMAT = 3;
   private static final int MAX_EXPORTS = 4;
   private static final int MAX_COMMAND_BYTES = Replica.MAX_COMMAND_BYTES / 2;
-  private static final long MAX_CLOCK_LAG_MS = 60_000;
   private static final long IDLE_EXPORT_MS = 30_000;
 
   private final Environment environment;
@@ -78,6 +84,7 @@ public final class BackupService {
         reply.accept(new BackupReply.Done());
       }
       case BackupRequest.Restore restore -> restore(restore.command(), reply);
+      case BackupRequest.Mark mark -> mark(mark, reply);
     }
   }
 
@@ -218,6 +225,9 @@ public final class BackupService {
       reply.accept(
           new BackupReply.Failed(
               Status.CONFLICT, "the cluster's time is before the backup's; put the clocks right"));
+    } else if (cluster.transport().format().inUse() < LOST_KEYS_FORMAT
+        && command.items().stream().anyMatch(RestoreItem.OfLostKeys.class::isInstance)) {
+      reply.accept(busy("this restore needs every node to run release 0.3.0 or later"));
     } else if (!command.items().isEmpty() && !records.hasRoom()) {
       reply.accept(
           busy("no room for more key records; the cluster needs more disk or index memory"));
@@ -226,6 +236,17 @@ public final class BackupService {
     } else {
       log(leader, command, outcome -> replyTo(outcome, leader.ledger()), reply);
     }
+  }
+
+  private void mark(BackupRequest.Mark mark, Consumer<BackupReply> reply) {
+    String value = mark.step() == RestoreMark.CANCELLED ? null : "yes";
+    cluster.admin(
+        new AdminRequest.PutSetting(mark.step().keyFor(mark.restore()), value),
+        answer ->
+            reply.accept(
+                answer instanceof AdminReply.Failed failed
+                    ? new BackupReply.Failed(failed.status(), failed.message())
+                    : new BackupReply.Done()));
   }
 
   /** Refuses here what would stop every replica once it was logged. */

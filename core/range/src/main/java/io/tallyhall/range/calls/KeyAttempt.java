@@ -13,7 +13,9 @@ import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
+import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.Outcome;
+import io.tallyhall.ledger.RestoreState;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.plan.Cost;
@@ -230,7 +232,9 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
       reply(
           new Answer.Refused(
               Status.TOO_OLD,
-              "first_sent_at is older than keys are remembered, so this key may have been used"));
+              request.firstSentAtMs() == 0
+                  ? "a restore lost keys here, so this one may have been used; give its first_sent_at"
+                  : "first_sent_at is older than keys are remembered, so this key may have been used"));
     } else if (!call.takesBudget()) {
       reply(
           plan().limits().isEmpty()
@@ -298,11 +302,18 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
   }
 
   private boolean mayBeForgotten() {
-    return request.firstSentAtMs() != 0
-        && request.firstSentAtMs()
-            < Math.max(
-                pipeline.node().records().remembersSinceMs(pipeline.node().millis()),
-                pipeline.ledger().restoreState().finishedAtMs());
+    RestoreState restore = pipeline.ledger().restoreState();
+    if (request.firstSentAtMs() != 0) {
+      return request.firstSentAtMs() < Math.max(remembersSinceMs(), restore.finishedAtMs());
+    }
+    // Without its age, a new key cannot be told from one that the backup lost.
+    return !restore.lostKeys().isEmpty()
+        && (call.takesBudget() || request.finishOnly() || request.op() == Op.RELEASE)
+        && LostKeys.throughMsAt(restore.lostKeys(), call.position()) >= remembersSinceMs();
+  }
+
+  private long remembersSinceMs() {
+    return pipeline.node().records().remembersSinceMs(pipeline.node().millis());
   }
 
   /** A look-up is valid only while this leader still owns the position. */

@@ -6,14 +6,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
 
-/** Reads the rows of a table of limits that a spreadsheet or an editor saved. */
-final class LimitCsv {
+/** Reads the rows of a table that a spreadsheet or an editor saved. */
+final class CsvRows {
   /** Without the space, the mark could be the start of a workspace's name. */
   private static final Pattern COMMENT = Pattern.compile("\\h*(#+|//) .*");
 
@@ -22,24 +21,22 @@ final class LimitCsv {
   /** Empty rows, and the rules and fences of a table in Markdown. */
   private static final Pattern DECORATION = Pattern.compile("[-=+|:,;\"\\h]*|```\\w*");
 
-  private static final Set<String> FREE_TEXT = Set.of("workspace", "name", "meter", "time_zone");
-
   private final CsvHeader header;
 
-  private LimitCsv(CsvHeader header) {
+  private CsvRows(CsvHeader header) {
     this.header = header;
   }
 
-  static List<LimitFile.Entry> entries(String text) {
+  static List<FileEntry> entries(CsvColumns columns, String text) {
     List<String> lines = text.lines().toList();
-    return new LimitCsv(CsvHeader.find(lines)).rows(lines);
+    return new CsvRows(CsvHeader.find(columns, lines)).rows(lines);
   }
 
   static boolean isComment(String line) {
     return COMMENT.matcher(line).matches();
   }
 
-  private List<LimitFile.Entry> rows(List<String> lines) {
+  private List<FileEntry> rows(List<String> lines) {
     CSVFormat format =
         CSVFormat.DEFAULT
             .builder()
@@ -50,14 +47,14 @@ final class LimitCsv {
     // A quotation mark in a comment must not swallow the rows after it.
     List<String> body =
         lines.stream().skip(header.line()).map(line -> isComment(line) ? "" : line).toList();
-    List<LimitFile.Entry> entries = new ArrayList<>();
+    List<FileEntry> entries = new ArrayList<>();
     int index = 0;
     try (CSVParser parser = CSVParser.parse(String.join("\n", body), format)) {
       for (CSVRecord record : parser) {
         List<String> cells = record.toList();
         String line = body.get(index);
         if (!isSkipped(line, cells)) {
-          entries.add(new LimitFile.Entry(place(index), () -> fields(line, cells)));
+          entries.add(new FileEntry(place(index), () -> fields(line, cells)));
         }
         index = (int) parser.getCurrentLineNumber();
       }
@@ -82,16 +79,26 @@ final class LimitCsv {
   }
 
   private Map<String, String> fields(String line, List<String> cells) {
-    checkLimitIsOneCell(cells);
+    for (int i = 0; i + 1 < cells.size() && header.separator().equals(","); i++) {
+      if (header.columns().isAmount(column(i), header.names())) {
+        checkAmountIsOneCell(cells, i + 1);
+      }
+    }
     Map<String, String> fields = new HashMap<>();
     for (int i = 0; i < cells.size(); i++) {
       String column = column(i);
       String cell = Cells.trim(cells.get(i));
-      if (FREE_TEXT.contains(column) && cell.startsWith("'") && isPaddedOutsideQuotes(line, cell)) {
+      if (!column.isEmpty() && !header.columns().isRead(column, header.names())) {
+        continue;
+      }
+      if (header.columns().isFreeText(column)
+          && cell.startsWith("'")
+          && isPaddedOutsideQuotes(line, cell)) {
         throw LimitRow.bad(
             column, cell, "ends in a space; remove it, or quote the cell to keep it");
       } else if (!column.isEmpty()) {
-        fields.put(column, FREE_TEXT.contains(column) ? Cells.read(column, cells.get(i)) : cell);
+        fields.put(
+            column, header.columns().isFreeText(column) ? Cells.read(column, cells.get(i)) : cell);
       } else if (!cell.isEmpty()) {
         throw LimitRow.bad(
             "cell",
@@ -116,16 +123,14 @@ final class LimitCsv {
   }
 
   /** An unquoted 5,000 is two cells, and a meter or a note would accept the second. */
-  private void checkLimitIsOneCell(List<String> cells) {
-    int next = header.names().indexOf("limit") + 1;
-    if (!header.separator().equals(",") || next >= cells.size()) {
-      return;
-    }
+  private void checkAmountIsOneCell(List<String> cells, int next) {
     String joined = cells.get(next - 1) + "," + cells.get(next);
-    boolean optional = !LimitRow.REQUIRED.contains(column(next));
+    boolean optional =
+        !header.columns().required().contains(column(next))
+            && !header.columns().isAmount(column(next), header.names());
     if (joined.matches("[1-9]\\d{0,2},\\d{3}(\\.\\d+)?")
         && (optional || cells.size() > header.names().size() || cells.get(next).startsWith("0"))) {
-      throw LimitRow.bad("limit", joined, "was split at its comma; write digits only");
+      throw LimitRow.bad(column(next - 1), joined, "was split at its comma; write digits only");
     }
   }
 

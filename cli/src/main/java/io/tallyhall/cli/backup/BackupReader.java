@@ -1,0 +1,111 @@
+package io.tallyhall.cli.backup;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.cli.backup.BackupManifest.Part;
+import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
+import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.LostKeys;
+import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.backup.ImageMerger;
+import io.tallyhall.platform.Disk;
+import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.records.ExportedRecords;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Reads a backup as the items of a restore. It has checked every file before it gives any. */
+final class BackupReader {
+  private final BackupFolder folder;
+  private final BackupManifest manifest;
+  private final ProgressLines progress;
+  private final Set<String> damaged = new HashSet<>();
+
+  BackupReader(Disk disk, boolean skipDamagedKeys, ProgressLines progress) throws IOException {
+    this.progress = progress;
+    folder = new BackupFolder(disk);
+    manifest =
+        folder.manifest().orElseThrow(() -> new IOException("the folder holds no finished backup"));
+    check(skipDamagedKeys);
+  }
+
+  BackupManifest manifest() {
+    return manifest;
+  }
+
+  List<RecordsFile> soundKeyFiles() {
+    return manifest.records().stream().filter(file -> !damaged.contains(file.file())).toList();
+  }
+
+  List<RecordsFile> damagedKeyFiles() {
+    return manifest.records().stream().filter(file -> damaged.contains(file.file())).toList();
+  }
+
+  List<LostKeys> lostKeys() {
+    return damagedKeyFiles().stream()
+        .map(file -> new LostKeys(Bounds.ALL, file.throughMs()))
+        .toList();
+  }
+
+  /** Gives the items of each part in turn. */
+  void merge(ImageMerger merger, String verb, ClusterAccess.Task<List<RestoreItem>> items)
+      throws IOException {
+    List<Part> parts = manifest.parts();
+    for (int i = 0; i < parts.size(); i++) {
+      Part part = parts.get(i);
+      BackupManifest.Image image = part.image();
+      items.run(
+          image == null
+              ? merger.addLost(part.bounds())
+              : merger.add(image.bounds(), folder.read(image.file()), part.bounds()));
+      int done = i + 1;
+      progress.update(
+          () -> "%s the limits and holds of %d of %d ranges".formatted(verb, done, parts.size()));
+    }
+  }
+
+  /** Gives the file's records a chunk at a time. */
+  void readKeys(RecordsFile file, ClusterAccess.Task<List<RestoreItem.OfRecord>> chunks)
+      throws IOException {
+    for (byte[] chunk : folder.read(file.file())) {
+      List<RestoreItem.OfRecord> records = new ArrayList<>();
+      ExportedRecords.forEach(
+          chunk,
+          (position, stored) -> {
+            KeyRecord record = KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload()));
+            records.add(new RestoreItem.OfRecord(position, stored.endedAtMs(), record));
+          });
+      chunks.run(records);
+    }
+  }
+
+  private void check(boolean skipDamagedKeys) throws IOException {
+    Set<String> keyFiles = new HashSet<>();
+    manifest.records().forEach(file -> keyFiles.add(file.file()));
+    List<String> files = manifest.files();
+    for (int i = 0; i < files.size(); i++) {
+      try {
+        folder.read(files.get(i));
+      } catch (DamagedException e) {
+        // The images come first, so all of them are sound by the first file of keys.
+        boolean onlyKeys = keyFiles.contains(files.get(i));
+        if (!onlyKeys || !skipDamagedKeys) {
+          throw new IOException(
+              "the backup is damaged, and nothing was changed%s: %s"
+                  .formatted(
+                      onlyKeys
+                          ? " (its limits and usage are sound; --skip-damaged-keys restores them)"
+                          : "",
+                      e.getMessage()),
+              e);
+        }
+        damaged.add(files.get(i));
+      }
+      int done = i + 1;
+      progress.update(() -> "checked " + done + " of " + files.size() + " files");
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.tallyhall.cli.backup;
+
+import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
+import io.tallyhall.cli.billing.BadRows;
+import io.tallyhall.client.Reservation;
+import io.tallyhall.ledger.backup.ImageMerger;
+import io.tallyhall.ledger.backup.MergeInput;
+import io.tallyhall.ledger.backup.MergeReport;
+import io.tallyhall.ledger.backup.NewLimit;
+import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.ledger.backup.WorkLog;
+import io.tallyhall.range.periods.NodeCalendar;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+
+/**
+ * What a restore will load, worked out with no cluster. The same backup and work always give the
+ * same items, and loading an item again changes nothing, so no line can be billed twice.
+ *
+ * @param id differs for other work, which the ranges then refuse to mix with this
+ */
+record RestorePlan(long id, MergeInput input, MergeReport report) {
+  /** Throws {@link IllegalArgumentException} if a line cannot be billed. */
+  static RestorePlan of(BackupReader backup, Restore.Options options) throws IOException {
+    WorkLog work = new WorkLog(options.work(), Reservation::recordKey);
+    requireNone(work.problems());
+    if (!work.isEmpty()) {
+      for (RecordsFile file : backup.soundKeyFiles()) {
+        backup.readKeys(file, records -> records.forEach(work::note));
+      }
+    }
+    BackupManifest manifest = backup.manifest();
+    MergeInput input =
+        new MergeInput(
+            work,
+            options.limits().stream()
+                .map(row -> new NewLimit(row.workspace(), row.name(), row.spec(), row.limit()))
+                .toList(),
+            backup.lostKeys(),
+            manifest.forgottenThroughMs(),
+            options.work().stream()
+                .mapToLong(WorkLine::timeMs)
+                .reduce(manifest.newestMs(), Math::max),
+            new NodeCalendar(options.zones())::periodAt);
+    ImageMerger trial = new ImageMerger(input);
+    backup.merge(trial, "checked", _ -> {});
+    requireNone(trial.report().problems());
+    return new RestorePlan(idOf(backup, input), input, trial.report());
+  }
+
+  static void requireNone(List<String> problems) {
+    if (!problems.isEmpty()) {
+      throw BadRows.of("nothing was changed", problems);
+    }
+  }
+
+  private static long idOf(BackupReader backup, MergeInput input) {
+    long backupId = backup.manifest().id();
+    if (input.work().isEmpty() && input.limits().isEmpty()) {
+      return backupId;
+    }
+    MessageDigest digest;
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new AssertionError("every JVM has SHA-256", e);
+    }
+    input.work().encode(digest::update);
+    ByteWriter rest = new ByteWriter().fixed64(backupId).varint(input.timeMs());
+    for (NewLimit limit : input.limits()) {
+      limit.spec().write(rest.string(limit.workspace()).string(limit.name()).varint(limit.size()));
+    }
+    backup.damagedKeyFiles().forEach(file -> rest.string(file.file()));
+    return ByteBuffer.wrap(digest.digest(rest.toArray())).getLong() | 1;
+  }
+}

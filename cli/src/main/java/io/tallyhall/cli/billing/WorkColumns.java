@@ -1,0 +1,81 @@
+package io.tallyhall.cli.billing;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of a line of work. Where some are plainly amounts, a caller's other fields are
+ * ignored. Otherwise each other field is a meter, so that a misspelt one cannot go unbilled.
+ */
+final class WorkColumns implements CsvColumns {
+  static final String PER_METER = "amounts.";
+
+  private static final List<String> REQUIRED = List.of("workspace", "key", "time");
+  private static final Set<String> FIXED =
+      Set.of("workspace", "key", "time", "decided_at", "op", "meter", "amount", "amounts");
+
+  /** The meter whose amount is in that field, if the name says so. */
+  static @Nullable String meterOf(String name, Collection<String> all) {
+    if (name.startsWith(PER_METER)) {
+      return name.substring(PER_METER.length());
+    }
+    boolean other = !name.isEmpty() && !FIXED.contains(name) && !LimitRow.NOTES.contains(name);
+    return other && all.stream().noneMatch(WorkColumns::isPlainlyAmount) ? name : null;
+  }
+
+  private static boolean isPlainlyAmount(String name) {
+    return name.equals("amount") || name.equals("amounts") || name.startsWith(PER_METER);
+  }
+
+  @Override
+  public String rowName() {
+    return "work item";
+  }
+
+  @Override
+  public List<String> required() {
+    return REQUIRED;
+  }
+
+  @Override
+  public List<String> missingFrom(List<String> header) {
+    return CsvColumns.super.missingFrom(header).stream()
+        .filter(name -> !(name.equals("time") && header.contains("decided_at")))
+        .toList();
+  }
+
+  @Override
+  public String canonical(String name) {
+    return name.replaceFirst("^(@?timestamp|finished.?at)$", "time")
+        .replaceFirst("^decided.?at$", "decided_at")
+        .replaceFirst("^idempotency.?key$", "key");
+  }
+
+  @Override
+  public boolean isRead(String name, List<String> header) {
+    return FIXED.contains(name) || meterOf(name, header) != null;
+  }
+
+  @Override
+  public @Nullable String objectionTo(String name) {
+    return name.matches("time.?zone") ? "is not read; put the offset in each time" : null;
+  }
+
+  @Override
+  public boolean isFreeText(String name) {
+    return name.equals("workspace") || name.equals("key") || name.equals("meter");
+  }
+
+  @Override
+  public boolean isAmount(String name, List<String> header) {
+    return name.equals("amount") || meterOf(name, header) != null;
+  }
+
+  @Override
+  public boolean looksLikeRow(List<String> cells) {
+    return cells.size() > REQUIRED.size()
+        && cells.stream().anyMatch(cell -> cell.matches("\\d{10,}|.*\\d:\\d\\d.*"));
+  }
+}

@@ -1,0 +1,136 @@
+package io.tallyhall.cli.remote;
+
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tallyhall.cli.backup.ClusterAccess;
+import io.tallyhall.cli.backup.Restore;
+import io.tallyhall.cli.billing.LimitFile;
+import io.tallyhall.cli.billing.WorkFile;
+import io.tallyhall.cli.billing.WrittenAmount;
+import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.server.runtime.FolderDisk;
+import io.tallyhall.server.runtime.JdkZones;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.time.ZoneId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** May safely be interrupted, and run again with the same files. */
+@Command(name = "restore", description = "Loads a backup into a new cluster of any size.")
+public final class RestoreCommand extends RemoteCommand {
+  @Parameters(paramLabel = "DIR", description = "Holds the backup, and is only read.")
+  private @Nullable Path folder;
+
+  @Option(
+      names = "--work",
+      paramLabel = "FILE",
+      description =
+          "Your log of finished work (workspace, key, amounts, time), as JSON lines or CSV. Each key is billed once, in the period of its time. May be repeated.")
+  private List<Path> workFiles = List.of();
+
+  @Option(
+      names = "--limits",
+      paramLabel = "FILE",
+      description = "Limits that the work needs and the backup lacks, as for `limits import`.")
+  private @Nullable Path limitsFile;
+
+  @Option(
+      names = "--time-zone",
+      paramLabel = "ZONE",
+      description = "The zone of the work's times that have no offset.")
+  private @Nullable ZoneId zone;
+
+  @Option(names = "--thousands", paramLabel = "MARK", description = WrittenAmount.THOUSANDS_HELP)
+  private String thousands = "";
+
+  @Option(
+      names = "--skip-damaged-keys",
+      description =
+          "Restore without the files of keys that are damaged. A call that could be a resend of one gets too_old.")
+  private boolean skipDamagedKeys;
+
+  @Option(names = "--check", description = "Only say what would be restored; needs no cluster.")
+  private boolean check;
+
+  @Override
+  JsonNode ask(Api api) throws IOException {
+    Restore.Options options = options();
+    ClusterAccess cluster = new HttpClusterAccess(api);
+    try (FolderDisk disk = FolderDisk.readOnly(requireNonNull(folder))) {
+      return BackupCommands.ok(
+          check
+              ? Restore.check(cluster, disk, options, err()::println)
+              : Restore.run(cluster, disk, options, err()::println));
+    }
+  }
+
+  private Restore.Options options() {
+    WrittenAmount.checkThousands(thousands);
+    WorkFile reader = new WorkFile(thousands, zone);
+    List<WorkLine> work = workFiles.stream().flatMap(file -> reader.read(file).stream()).toList();
+    if (work.isEmpty() && !workFiles.isEmpty()) {
+      // A finished restore cannot be given work later.
+      throw new IllegalArgumentException("--work holds no work; leave it out if that is right");
+    }
+    return new Restore.Options(
+        work,
+        limitsFile == null ? List.of() : LimitFile.read(limitsFile, thousands),
+        skipDamagedKeys,
+        new JdkZones());
+  }
+
+  @Override
+  void show(JsonNode answer, PrintWriter out) {
+    JsonNode backup = answer.path("backup");
+    String until = backup.path("complete_until").asText();
+    JsonNode skipped = answer.path("skipped_files");
+    if (check) {
+      out.println("the backup as of " + until + (skipped.isEmpty() ? " is sound" : " is usable"));
+    } else {
+      out.println(
+          "restored; what was decided after "
+              + until
+              + " may be lost"
+              + (workFiles.isEmpty() ? "" : ", unless it is in the work"));
+    }
+    if (answer.path("retention_hours").asLong() == 0) {
+      out.println(
+          "this backup does not say how long keys were kept; give the nodes the old cluster's retention-hours");
+    }
+    if (!workFiles.isEmpty()) {
+      showWork(answer.path("work"), out);
+    }
+    showCount(answer.path("ended_holds"), "holds that no longer fit their limits, and expire", out);
+    if (!skipped.isEmpty()) {
+      out.println("left out as damaged: " + TextTable.text(skipped));
+      out.println("until those keys would have expired, a new key there needs first_sent_at");
+    }
+    BackupCommands.showSalvaged(backup, out);
+    if (!answer.path("unsure_usage").isEmpty()) {
+      out.println(
+          "The usage of these periods may be too low, unless --work has all of their work:");
+      TextTable.print(
+          out, answer.path("unsure_usage"), "workspace", "name", "period_start", "period_end");
+    }
+  }
+
+  private void showWork(JsonNode work, PrintWriter out) {
+    out.println((check ? "keys to bill: " : "keys billed: ") + work.path("billed"));
+    showCount(work.path("in_backup"), "keys that the backup has billed", out);
+    showCount(work.path("other_amounts"), "of those, with other amounts, which stand", out);
+    showCount(work.path("older_than_keys"), "keys older than the backup's, taken as billed", out);
+    showCount(work.path("in_doubt"), "keys that the backup may have billed and lost", out);
+  }
+
+  private static void showCount(JsonNode count, String what, PrintWriter out) {
+    if (count.asLong() > 0) {
+      out.println(what + ": " + count);
+    }
+  }
+}

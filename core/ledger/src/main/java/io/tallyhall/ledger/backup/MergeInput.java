@@ -1,0 +1,29 @@
+package io.tallyhall.ledger.backup;
+
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.ledger.LostKeys;
+import io.tallyhall.ledger.budget.Periods;
+import io.tallyhall.ledger.plan.Period;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a restore knows beside the images.
+ *
+ * @param lostKeys those of the files that could not be read
+ * @param forgottenThroughMs keys that ended by then may have expired; 0 if none has
+ * @param timeMs no image and no line of work is later
+ */
+public record MergeInput(
+    WorkLog work,
+    List<NewLimit> limits,
+    List<LostKeys> lostKeys,
+    long forgottenThroughMs,
+    long timeMs,
+    Calendar calendar) {
+  /** Merging runs in the command line and never in apply, so it may use that machine's zones. */
+  public interface Calendar {
+    /** Null if the zone is unknown. */
+    @Nullable Period periodAt(LimitSpec spec, Periods stored, long timeMs);
+  }
+}

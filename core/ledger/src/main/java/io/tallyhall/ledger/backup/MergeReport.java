@@ -1,0 +1,54 @@
+package io.tallyhall.ledger.backup;
+
+import io.tallyhall.ledger.plan.Period;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/** What merging a backup's images and the callers' work came to. */
+public final class MergeReport {
+  /** What became of a line of work. */
+  public enum Fate {
+    BILLED,
+    /** The backup has billed its key. */
+    IN_BACKUP,
+    /** The same, but with other amounts, which stand. */
+    IN_BACKUP_OTHERWISE,
+    /** The backup no longer has keys so old, and counts as having billed it. */
+    OLDER_THAN_KEYS,
+    /** Its key may have been lost, so it is billed only as far as the period's total shows. */
+    IN_DOUBT
+  }
+
+  /** A period whose true usage may be above what is restored. */
+  public record Unsure(String workspace, String limit, Period period) {}
+
+  final List<String> problems = new ArrayList<>();
+  final List<Unsure> unsure = new ArrayList<>();
+  int endedHolds;
+
+  private final Map<Fate, Integer> fates = new EnumMap<>(Fate.class);
+
+  /** Why lines cannot be billed. If there are any, the items must not be loaded. */
+  public List<String> problems() {
+    return List.copyOf(problems);
+  }
+
+  public List<Unsure> unsure() {
+    return List.copyOf(unsure);
+  }
+
+  /** How many holds were ended, because later usage left them no room. */
+  public int endedHolds() {
+    return endedHolds;
+  }
+
+  public int lines(Fate fate) {
+    return fates.getOrDefault(fate, 0);
+  }
+
+  void count(Fate fate) {
+    fates.merge(fate, 1, Integer::sum);
+  }
+}

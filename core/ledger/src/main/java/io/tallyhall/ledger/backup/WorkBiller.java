@@ -1,0 +1,131 @@
+package io.tallyhall.ledger.backup;
+
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Position;
+import io.tallyhall.ledger.Hold;
+import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.backup.MergeReport.Fate;
+import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.plan.LimitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Bills one workspace's lines of work, each unless the backup has done so or may have. */
+record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
+  /** A line may be dated this long after its decision: by a wrong clock, or when its work ended. */
+  private static final long LOGGED_LATE_MS = 3_600_000;
+
+  /** {@code hold} is the key's open hold, if it has one. */
+  Fate fateOf(WorkLine line, @Nullable Hold hold) {
+    KeyRecord billed = billedAs(line, hold);
+    if (billed != null) {
+      return costOf(billed).equals(budgets.plan().costOf(line.amounts()))
+          ? Fate.IN_BACKUP
+          : Fate.IN_BACKUP_OTHERWISE;
+    }
+    long lostMs = gaps.lostThroughMsAt(work.recordPosition(line));
+    if (hold != null) {
+      // Its work could have been recorded only once it had expired.
+      return hold.expiresAtMs() <= lostMs ? Fate.IN_DOUBT : Fate.BILLED;
+    } else if (gaps.forgottenThroughMs() > 0
+        && line.timeMs() - LOGGED_LATE_MS <= gaps.forgottenThroughMs()) {
+      return Fate.OLDER_THAN_KEYS;
+    } else if (work.recordAt(line.position()) == null) {
+      lostMs = Math.max(lostMs, gaps.lostThroughMsAt(line.position()));
+    }
+    return line.timeMs() - LOGGED_LATE_MS <= lostMs ? Fate.IN_DOUBT : Fate.BILLED;
+  }
+
+  /**
+   * Counts the line, or if it is in doubt marks its periods, and returns its key's record. Throws
+   * {@link InvalidRequestException} if no limit would count it.
+   */
+  RestoreItem.OfRecord bill(WorkLine line, @Nullable Hold hold, boolean inDoubt) {
+    LimitSet plan = budgets.plan();
+    Cost asked = plan.costOf(line.amounts());
+    int[] limits =
+        asked == null
+            ? new int[0]
+            : hold != null && asked.hasMetersOf(hold.cost()) ? hold.limits() : plan.limitsOn(asked);
+    if (asked == null || limits.length == 0) {
+      throw new InvalidRequestException(
+          "the backup has no limit on the meter %s of the workspace %s; give it in --limits, or take it out of the work"
+              .formatted(plan.uncappedMeter(line.amounts()), line.workspace()));
+    }
+    Cost fitted = asked;
+    for (int limit : limits) {
+      MergedBudget budget = budgets.at(limit, line.timeMs());
+      if (inDoubt) {
+        budget.unsure = true;
+      } else {
+        long fits = budget.bill(plan.amountOn(limit, asked), budgets.cap(budget));
+        fitted = fitted.capped(plan.limit(limit).meter(), fits);
+      }
+    }
+    return hold == null ? recordOf(line, asked, fitted) : commitOf(line, hold, asked, fitted);
+  }
+
+  /** Adds the line to its periods' logged work, as the backup has it if it does. */
+  void noteLogged(WorkLine line, @Nullable Hold hold) {
+    KeyRecord billed = billedAs(line, hold);
+    long timeMs = billed == null ? line.timeMs() : billed.decidedAtMs();
+    for (Limit limit : budgets.plan().live()) {
+      long amount =
+          billed == null
+              ? line.amounts().get(limit.spec().meter())
+              : costOf(billed).on(limit.meter());
+      if (amount > 0 && limit.createdAtMs() <= timeMs) {
+        budgets.at(limit.id(), timeMs).noteLogged(amount);
+      }
+    }
+  }
+
+  /** A record beside an open hold is from an earlier use of the key. */
+  private @Nullable KeyRecord billedAs(WorkLine line, @Nullable Hold hold) {
+    KeyRecord own = hold == null ? billedAt(line.position()) : null;
+    return own == null ? billedAt(work.recordPosition(line)) : own;
+  }
+
+  private @Nullable KeyRecord billedAt(Position position) {
+    RestoreItem.OfRecord found = work.recordAt(position);
+    KeyRecord record = found == null ? null : found.record();
+    return record instanceof KeyRecord.Charged || record instanceof KeyRecord.Reported
+        ? record
+        : null;
+  }
+
+  private static Cost costOf(KeyRecord billed) {
+    return billed instanceof KeyRecord.Charged charged
+        ? charged.cost()
+        : ((KeyRecord.Reported) billed).asked();
+  }
+
+  private RestoreItem.OfRecord recordOf(WorkLine line, Cost asked, Cost fitted) {
+    long timeMs = line.timeMs();
+    KeyRecord recorded = new KeyRecord.Recorded(timeMs, asked, fitted);
+    if (work.recordAt(line.position()) != null) {
+      // A record never changes, so the work goes where the clients would put it.
+      return new RestoreItem.OfRecord(work.recordPosition(line), timeMs, recorded);
+    }
+    return new RestoreItem.OfRecord(
+        line.position(),
+        timeMs,
+        switch (line.op()) {
+          case CHARGE -> new KeyRecord.Charged(timeMs, asked);
+          case COMMIT -> new KeyRecord.Committed(timeMs, timeMs, asked, asked, fitted);
+          default -> recorded;
+        });
+  }
+
+  private static RestoreItem.OfRecord commitOf(WorkLine line, Hold hold, Cost asked, Cost fitted) {
+    // The decision's time must name the periods that were charged.
+    boolean samePeriods = hold.periods().stream().allMatch(each -> each.contains(line.timeMs()));
+    long decidedAtMs = samePeriods ? hold.decidedAtMs() : line.timeMs();
+    return new RestoreItem.OfRecord(
+        hold.position(),
+        Math.max(hold.decidedAtMs(), line.timeMs()),
+        new KeyRecord.Committed(
+            decidedAtMs, Math.max(decidedAtMs, hold.expiresAtMs()), hold.cost(), asked, fitted));
+  }
+}

@@ -1,0 +1,31 @@
+package io.tallyhall.ledger.backup;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Rules;
+
+/**
+ * One piece of finished work, as its caller logged it.
+ *
+ * @param place where it was read, for messages
+ * @param op {@code CHARGE}, {@code COMMIT} or {@code RECORD}: the call whose resend is to replay,
+ *     if the backup lacks the key
+ */
+public record WorkLine(
+    String place, String workspace, String key, Amounts amounts, long timeMs, Op op) {
+  public WorkLine {
+    Rules.checkWorkspace(workspace);
+    Rules.checkText("key", key);
+    if (amounts.isEmpty()) {
+      throw new InvalidRequestException("amounts is missing");
+    } else if (timeMs <= 0) {
+      throw new InvalidRequestException("time must be after 1970");
+    }
+  }
+
+  Position position() {
+    return Position.of(workspace, key);
+  }
+}
