@@ -25,9 +25,11 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A node's metrics. Any thread may count and scrape. */
@@ -58,6 +60,8 @@ public final class Metrics implements NodeLink.Observer {
           .withoutExemplars()
           .register(registry);
   private final CounterDataPoint httpSuccesses = httpResponses.labelValues("200");
+  private final ThreadTimes threadTimes = new ThreadTimes(ThreadTimes.OWN_THREADS);
+  private Map<String, ThreadTimes.Nanos> threads = Map.of();
   private RunningNode.@Nullable State state;
 
   public Metrics(Disk disk, long indexMemoryBytes) {
@@ -115,6 +119,7 @@ public final class Metrics implements NodeLink.Observer {
 
   public synchronized byte[] scrape(RunningNode.State now) {
     state = now;
+    threads = threadTimes.read();
     ByteArrayOutputStream text = new ByteArrayOutputStream();
     try {
       PrometheusTextFormatWriter.create().write(text, registry.scrape());
@@ -204,6 +209,9 @@ public final class Metrics implements NodeLink.Observer {
         "heap_used_bytes",
         "Heap in use, garbage included",
         () -> runtime.totalMemory() - runtime.freeMemory());
+    gauge("machine_time_seconds", "This machine's clock", () -> System.currentTimeMillis() / 1e3);
+    threadCounter("running", "Time that threads ran", ThreadTimes.Nanos::running);
+    threadCounter("waiting", "Time that threads waited for a core", ThreadTimes.Nanos::waiting);
     gauge("heap_max_bytes", "The most that the heap may grow to", runtime::maxMemory);
     counter(
         "process_cpu_seconds_total",
@@ -219,6 +227,19 @@ public final class Metrics implements NodeLink.Observer {
                     .mapToLong(GarbageCollectorMXBean::getCollectionTime)
                     .sum()
                 / 1e3);
+  }
+
+  private void threadCounter(String state, String help, ToLongFunction<ThreadTimes.Nanos> nanos) {
+    CounterWithCallback.builder()
+        .name("tallyhall_thread_" + state + "_seconds_total")
+        .help(help)
+        .labelNames("thread")
+        .callback(
+            report ->
+                threads.forEach(
+                    (kind, times) ->
+                        report.call(nanos.applyAsLong(times) / NANOS_PER_SECOND, kind)))
+        .register(registry);
   }
 
   private void reportAttempts(CounterWithCallback.Callback report) {

@@ -24,14 +24,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that a run uses, and what can be asked of them as a whole. */
 public final class TargetCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final Pattern CPU_METRIC =
-      Pattern.compile("(?m)^process_cpu_seconds_total (\\S+)");
 
   /** A range as the admin API lists it; {@code leader} is empty while there is none. */
   public record Range(
@@ -165,6 +162,10 @@ public final class TargetCluster implements AutoCloseable {
     }
   }
 
+  public NodeMetrics metrics(TargetNode server) throws IOException, InterruptedException {
+    return new NodeMetrics(server.name, admin.get(server.http, "/metrics"));
+  }
+
   /** The CPU time of each node so far. A remote node that does not answer is left out. */
   public Map<String, Double> cpuSeconds() {
     Map<String, Double> seconds = new ConcurrentHashMap<>();
@@ -192,11 +193,7 @@ public final class TargetCluster implements AutoCloseable {
     if (server.process != null) {
       return server.process.cpuNanos() / 1e9;
     }
-    var metric = CPU_METRIC.matcher(admin.get(server.http, "/metrics"));
-    if (!metric.find()) {
-      throw new IOException(server.name + " does not report its CPU time");
-    }
-    return Double.parseDouble(metric.group(1));
+    return metrics(server).cpuSeconds();
   }
 
   private void find(int nodes) throws IOException, InterruptedException {

@@ -11,8 +11,6 @@ import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.plan.Tenant;
 import io.tallyhall.bench.stats.GroupStats;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -39,7 +37,7 @@ public final class Generator implements AutoCloseable {
   /** A call costs a lane 5 to 8 us, so a busier caller is made into several. */
   private static final int MOST_CALLS_PER_S_PER_CALLER = 100_000;
 
-  private static final double MOST_UNEVEN = 1.4;
+  private static final double MOST_UNEVEN = 1.25;
   private static final int UNMEASURED_UNDER_WAY = 16_384;
 
   /** Makes one workspace's unmeasured calls, on the thread of the lane that will send them. */
@@ -62,7 +60,7 @@ public final class Generator implements AutoCloseable {
     for (int i = 0; i < settings.lanes(); i++) {
       lanes.add(new Lane(i, loops.next(), plan, settings));
     }
-    int[] laneCounts = shareOutLanes();
+    int[] laneCounts = shareOutLanes(settings.client().seeds().size());
     int nextLane = 0;
     for (int g = 0; g < laneCounts.length; g++) {
       GroupPlan group = plan.groups.get(g);
@@ -78,20 +76,23 @@ public final class Generator implements AutoCloseable {
    * Groups get lanes of their own, so that one's storm delays no other. Where there are too few
    * lanes to do that evenly, every group uses all.
    */
-  private int[] shareOutLanes() {
+  private int[] shareOutLanes(int nodes) {
+    double[] loads =
+        plan.groups.stream()
+            .mapToDouble(it -> it.group.generatorCores(plan.scale, plan.part.of(), nodes))
+            .toArray();
     int[] counts = new int[plan.groups.size()];
     Arrays.fill(counts, 1);
     for (int spare = lanes.size() - counts.length; spare > 0; spare--) {
       IntStream.range(0, counts.length)
           .filter(g -> counts[g] < mostLanes(plan.groups.get(g)))
           .boxed()
-          .max(Comparator.comparingDouble(g -> plan.groups.get(g).group.rate().peak() / counts[g]))
+          .max(Comparator.comparingDouble(g -> loads[g] / counts[g]))
           .ifPresent(g -> counts[g]++);
     }
-    double[] peaks = plan.groups.stream().mapToDouble(it -> it.group.rate().peak()).toArray();
-    double fair = Arrays.stream(peaks).sum() / lanes.size();
+    double fair = Arrays.stream(loads).sum() / lanes.size();
     if (IntStream.range(0, counts.length)
-        .anyMatch(g -> peaks[g] / counts[g] > MOST_UNEVEN * fair)) {
+        .anyMatch(g -> loads[g] / counts[g] > MOST_UNEVEN * fair)) {
       Arrays.setAll(counts, g -> Math.clamp(mostLanes(plan.groups.get(g)), 1, lanes.size()));
     }
     return counts;
@@ -150,10 +151,9 @@ public final class Generator implements AutoCloseable {
     onLanes(lane -> new CallerWarmUp(lane).run()).forEach(Generator::await);
   }
 
-  /** Starts arrivals at that instant. */
-  public void start(long zeroMs) {
-    long ahead = Duration.between(Instant.now(), Instant.ofEpochMilli(zeroMs)).toNanos();
-    zeroNanos = System.nanoTime() + ahead;
+  /** Starts arrivals at that {@link System#nanoTime}, which is {@code zeroMs} since 1970. */
+  public void start(long nanoTime, long zeroMs) {
+    zeroNanos = nanoTime;
     var _ =
         onLanes(
             lane -> {

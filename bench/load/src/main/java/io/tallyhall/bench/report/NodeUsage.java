@@ -2,15 +2,18 @@ package io.tallyhall.bench.report;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /**
  * What each node used.
  *
  * @param cpuS from the end of the warm-up to the last arrival
  * @param memoryBytes at the last arrival, of the nodes on this machine
+ * @param threads by node, then by kind
  */
-public record NodeUsage(List<Double> cpuS, List<Long> memoryBytes) {
-  public static final NodeUsage NONE = new NodeUsage(List.of(), List.of());
+public record NodeUsage(
+    List<Double> cpuS, List<Long> memoryBytes, Map<String, Map<String, ThreadShares>> threads) {
+  public static final NodeUsage NONE = new NodeUsage(List.of(), List.of(), Map.of());
 
   /** The median node and the largest; 0 where nothing was measured. */
   public record Summary(double medianCores, double mostCores, long medianMib, long mostMib) {

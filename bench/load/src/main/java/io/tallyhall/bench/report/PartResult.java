@@ -39,7 +39,7 @@ public record PartResult(
     List<String> skipped,
     Findings findings,
     List<WorkspaceEvidence> shared) {
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   private static final ObjectMapper JSON =
       StrictJson.MAPPER.copy().registerModule(PackedNumbers.module());

@@ -30,7 +30,10 @@ public record Report(
     AuditSummary audit,
     GeneratorSummary generator,
     List<PartResult.PerformedEvent> events,
-    Map<String, GroupReport> groups) {
+    Map<String, GroupReport> groups,
+    Map<String, Map<String, ThreadShares>> threads) {
+  /** Beyond this share of a wait, the report says that the generator was slow. */
+  private static final double MOST_LAG = 0.2;
 
   public record AuditSummary(
       long keys,
@@ -101,6 +104,15 @@ public record Report(
         cpuUsPerCall,
         generator.lagP99Ms());
     out.println(eachNode.describe());
+    String fullest = ThreadShares.describeFullest(threads, (int) Math.ceil(warmupS));
+    if (!fullest.isEmpty()) {
+      out.println(fullest);
+    }
+    double p99Ms = groups.values().stream().mapToDouble(GroupReport::p99Ms).reduce(0, Math::max);
+    if (generator.lagP99Ms() > MOST_LAG * p99Ms) {
+      out.println(
+          "the generator's own lag is over a fifth of these waits: give it more threads or machines");
+    }
     audit.examples().forEach(violation -> out.println("VIOLATION " + violation));
     skipped.forEach(why -> out.println("SKIPPED " + why));
     out.println(verdict());

@@ -175,7 +175,8 @@ public final class ReportMerger {
             lag.percentileMs(99),
             lag.percentileMs(100)),
         events,
-        reports);
+        reports,
+        usage.threads());
   }
 
   /** A group that was idle before the first fault is held to the slowest other group's p99. */

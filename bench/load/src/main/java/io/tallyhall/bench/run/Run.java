@@ -9,6 +9,7 @@ import io.tallyhall.bench.plan.Part;
 import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.report.NodeUsage;
 import io.tallyhall.bench.report.PartResult;
+import io.tallyhall.bench.report.ThreadShares;
 import io.tallyhall.bench.workload.Client;
 import io.tallyhall.bench.workload.Event;
 import io.tallyhall.bench.workload.Group;
@@ -18,6 +19,7 @@ import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -46,7 +48,9 @@ public final class Run {
   /** The second that the API allows for freeing an expired hold, and half as much for clocks. */
   private static final long EXPIRY_SLACK_NANOS = 1_500_000_000;
 
-  private static final int REQUESTS_PER_S_PER_LANE = 15_000;
+  /** The share of a core that a lane should need, so that it keeps up with a burst. */
+  private static final double MOST_BUSY_LANE = 0.3;
+
   private static final Duration EVENTS_TIMEOUT = Duration.ofMinutes(3);
 
   private final Workload workload;
@@ -55,6 +59,7 @@ public final class Run {
   private final PrintStream out;
   private final Part part;
   private final AuditSettings auditSettings;
+  private ClusterClock clock = ClusterClock.own();
 
   public Run(Workload workload, RunOptions options, TargetCluster cluster, PrintStream out) {
     this.workload = workload;
@@ -106,11 +111,12 @@ public final class Run {
       try (Generator generator = generator(plan)) {
         SetUp setUp = new SetUp(plan, cluster, generator, out);
         setUp.run();
-        long lateMs = System.currentTimeMillis() - zeroMs;
+        clock = part.of() == 1 ? ClusterClock.own() : ClusterClock.of(cluster);
+        long lateMs = clock.nowMs() - zeroMs;
         // The others' clocks may be ahead of ours.
         setUp.noteHistory(
             given && lateMs > -options.clockErrorMs ? lateMs * 1_000_000 : -AuditSettings.NEVER);
-        long earliestMs = System.currentTimeMillis() + LEAD_MS;
+        long earliestMs = clock.nowMs() + LEAD_MS;
         if (!given && !RunPlan.needsFixedZero(workload)) {
           return load(plan, generator, earliestMs, script);
         } else if (given && lateMs >= workload.durationS() * 1_000) {
@@ -161,7 +167,7 @@ public final class Run {
             new Audit(auditSettings));
     try (Generator generator = generator(plan)) {
       new SetUp(plan, cluster, generator, out).run();
-      generator.start(System.currentTimeMillis());
+      generator.start(System.nanoTime(), System.currentTimeMillis());
       generator.sleepUntil(options.rehearsalS);
     }
   }
@@ -182,7 +188,7 @@ public final class Run {
     EventLog eventLog = new EventLog(generator, out);
     ProgressPrinter progress = new ProgressPrinter(plan, cluster, generator, out);
     plan.startsAt(zeroMs);
-    generator.start(zeroMs);
+    generator.start(clock.nanoTimeOf(zeroMs), zeroMs);
     double lateS = generator.now() / 1e9;
     if (lateS > workload.warmupS()) {
       eventLog.skip("part %s sent nothing until %.1f s, after the warm-up".formatted(part, lateS));
@@ -193,7 +199,7 @@ public final class Run {
     EventRunner runner = new EventRunner(plan, cluster, generator, eventLog);
     Future<?> events = threads.submit(() -> runner.runEvents(threads));
     Future<NodeUsage> usage =
-        threads.submit(() -> part.first() ? usageAfterWarmup(generator) : NodeUsage.NONE);
+        threads.submit(() -> part.first() ? usage(generator, threads) : NodeUsage.NONE);
     threads.execute(() -> attempt(eventLog, () -> script.run(plan, generator, eventLog)));
     if (part.first()) {
       threads.execute(() -> attempt(eventLog, progress::watchRanges));
@@ -213,6 +219,9 @@ public final class Run {
     attempt(eventLog, reconciliation::settleKeys);
     Thread.sleep(part.of() == 1 ? 0 : (long) Math.ceil(3 * options.clockErrorMs));
     attempt(eventLog, reconciliation::readUsage);
+    if (part.of() > 1) {
+      attempt(eventLog, this::checkClock);
+    }
     generator.close();
     out.println("auditing");
     AuditSettings sharedSettings = auditSettings.withTick(sharedTickNanos(plan));
@@ -251,7 +260,20 @@ public final class Run {
     return Math.max(TICK_NANOS, Math.max(auditSettings.clockErrorNanos() / 4, (long) bySize));
   }
 
-  private NodeUsage usageAfterWarmup(Generator generator) throws IOException, InterruptedException {
+  /** A larger error could show breaches that are not there. */
+  private void checkClock() throws IOException, InterruptedException {
+    double errorMs = clock.errorMsUntil(ClusterClock.of(cluster));
+    if (errorMs > options.clockErrorMs) {
+      throw new IOException(
+          "part %s knew the cluster's time only within %.0f ms; raise --clock-error-ms"
+              .formatted(part, Math.ceil(errorMs)));
+    }
+  }
+
+  private NodeUsage usage(Generator generator, ExecutorService threads)
+      throws IOException, InterruptedException, ExecutionException {
+    Future<Map<String, Map<String, ThreadShares>>> watched =
+        threads.submit(new ThreadWatch(cluster, generator, workload.seconds())::watch);
     generator.sleepUntil(workload.warmupS());
     Map<String, Double> before = cluster.cpuSeconds();
     generator.sleepUntil(workload.durationS());
@@ -264,7 +286,7 @@ public final class Run {
                   return used < 0 ? node.getValue() : used;
                 })
             .toList();
-    return new NodeUsage(cpuS, cluster.memoryBytes());
+    return new NodeUsage(cpuS, cluster.memoryBytes(), watched.get());
   }
 
   private static void attempt(EventLog eventLog, EventLog.Action action) {
@@ -285,10 +307,13 @@ public final class Run {
     if (options.threads > 0) {
       return options.threads;
     }
-    int wanted =
-        Math.max(workload.groups().size(), (int) Math.ceil(peakRate() / REQUESTS_PER_S_PER_LANE));
+    double busyCores =
+        workload.groups().stream()
+            .mapToDouble(it -> it.generatorCores(options.scale, part.of(), cluster.servers.size()))
+            .sum();
+    int wanted = Math.max(workload.groups().size(), (int) Math.ceil(busyCores / MOST_BUSY_LANE));
     int cores = Runtime.getRuntime().availableProcessors();
-    return Math.min(wanted, Math.clamp(Math.ceilDiv(cores, 3), 1, Generator.MAX_LANES));
+    return Math.min(wanted, Math.clamp(Math.ceilDiv(cores, 2), 1, Generator.MAX_LANES));
   }
 
   private long setUpMs(Group group) {

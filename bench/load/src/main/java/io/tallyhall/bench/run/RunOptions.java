@@ -16,7 +16,7 @@ public final class RunOptions {
 
   @Option(
       names = "--threads",
-      description = "Generator threads (default: by rate, up to a third of the cores).")
+      description = "Generator threads (default: by calls and connections, up to half the cores).")
   public int threads;
 
   /** How the workload differs from its file, for the report. */
@@ -53,7 +53,8 @@ public final class RunOptions {
 
   @Option(
       names = "--clock-error-ms",
-      description = "How far the parts' clocks may differ (default: ${DEFAULT-VALUE}).")
+      description =
+          "How closely each part must know the cluster's time (default: ${DEFAULT-VALUE}).")
   public double clockErrorMs = 10;
 
   /**
