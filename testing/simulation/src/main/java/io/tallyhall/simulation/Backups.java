@@ -4,6 +4,7 @@ import static io.tallyhall.simulation.world.World.SECOND;
 
 import io.tallyhall.simulation.backup.BackupJob;
 import io.tallyhall.simulation.backup.SavedBackup;
+import io.tallyhall.simulation.faults.Fault;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
@@ -18,6 +19,7 @@ final class Backups {
   private static final double SALVAGE_CHANCE = 0.3;
 
   private final World world;
+  private final Scenario scenario;
   private final SimulatedCluster cluster;
   private final Progress progress;
   private final SeededRandom random;
@@ -29,8 +31,10 @@ final class Backups {
   /**
    * @param share of the seeds that take backups
    */
-  Backups(World world, SimulatedCluster cluster, Progress progress, double share) {
+  Backups(
+      World world, Scenario scenario, SimulatedCluster cluster, Progress progress, double share) {
     this.world = world;
+    this.scenario = scenario;
     this.cluster = cluster;
     this.progress = progress;
     random = world.newRandom();
@@ -58,6 +62,11 @@ final class Backups {
       progress.demandCommand(job::run, job::failure, true);
       job.save().ifPresent(this::offer);
     }
+    if (taken && scenario.faults().contains(Fault.CLOCK_JUMP) && random.chance(0.5)) {
+      job.runAsAClockGoesWrong();
+      job.save().ifPresent(this::offer);
+      progress.demand("getting ready after a wrong clock", cluster::isReady);
+    }
   }
 
   /** Destroys so many machines that most ranges lose their majority. */
@@ -75,7 +84,7 @@ final class Backups {
   }
 
   /** Once the cluster has stopped. */
-  void restoreOne(Scenario scenario, History history) {
+  void restoreOne(History history) {
     if (chosen != null) {
       Restoration.run(world, scenario, history, chosen);
     }

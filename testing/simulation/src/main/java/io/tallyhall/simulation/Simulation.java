@@ -59,7 +59,7 @@ final class Simulation {
     workload = new RandomWorkload(world, cluster, history);
     nemesis = new Nemesis(world, cluster, scenario.faults(), workload.workspaces());
     progress = new Progress(world, cluster, nemesis, workload::describe);
-    backups = new Backups(world, cluster, progress, backupShare);
+    backups = new Backups(world, scenario, cluster, progress, backupShare);
   }
 
   static SeedResult run(
@@ -107,7 +107,7 @@ final class Simulation {
     } else {
       spendTheRestAndStop();
     }
-    backups.restoreOne(scenario, history);
+    backups.restoreOne(history);
   }
 
   private void spendTheRestAndStop() {

@@ -7,9 +7,12 @@ import io.tallyhall.cli.backup.Backup;
 import io.tallyhall.cli.backup.BackupSummary;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.world.Alarm;
+import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.SimulatedProcess;
 import io.tallyhall.simulation.world.World;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,6 +20,7 @@ import java.util.function.Consumer;
 /** Backs one cluster up into one folder, again and again, from a machine with faults of its own. */
 public final class BackupJob {
   private static final int MOST_RUNS_IN_A_ROUND = 4;
+  private static final long RIGHT_WITHIN_MS = 50;
 
   private final World world;
   private final SimulatedCluster cluster;
@@ -64,6 +68,23 @@ public final class BackupJob {
     run(access, false);
   }
 
+  /**
+   * A node that has just started has only its own clock to go by, for a few milliseconds that
+   * random faults seldom hit. Does nothing if a clock is wrong already, since only one may be.
+   */
+  public void runAsAClockGoesWrong() {
+    if (cluster.machinesInService().stream().allMatch(this::showsTheTime)) {
+      Machine machine = random.pick(cluster.machinesInService());
+      world.trace(() -> "FAULT " + machine.name() + " restarts with a wrong clock");
+      world.reached("backup began as a node came up with a wrong clock");
+      machine.kill();
+      machine.setClockJump(Duration.ofDays(random.pickInt(2, 2, 30, -2)).toMillis());
+      machine.start();
+      run(new SimulatedAccess(world, cluster).killedAt(new Alarm(world, 3 * SECOND)), false);
+      machine.setClockJump(0);
+    }
+  }
+
   /** Returns whether it finished. */
   public boolean run() {
     return run(new SimulatedAccess(world, cluster), false);
@@ -93,6 +114,12 @@ public final class BackupJob {
 
   private boolean holdsABackup() {
     return beganAt != SavedBackup.NO_EARLIER_BACKUP;
+  }
+
+  private boolean showsTheTime(Machine machine) {
+    SimulatedProcess process = machine.process();
+    return process != null
+        && Math.abs(process.wallMillis() - world.epochMillis()) < RIGHT_WITHIN_MS;
   }
 
   private void rot() {
