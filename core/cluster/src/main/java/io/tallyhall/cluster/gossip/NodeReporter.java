@@ -162,7 +162,7 @@ public final class NodeReporter {
     }
     if (reply == null || reply.status() == MemberStatus.UNLISTED) {
       // A large cluster must not ask more of a directory that has stopped answering.
-      long retryMillis = RETRY.pauseMillis(pausedSinceReplyMillis);
+      long retryMillis = RETRY.pauseMillis(0, pausedSinceReplyMillis);
       pausedSinceReplyMillis += retryMillis;
       pauseMillis = Math.max(retryMillis, intervalMillis() - SOONEST_MILLIS);
     } else {

@@ -4,6 +4,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.RangeDescriptor;
@@ -41,7 +42,7 @@ public final class RangeMessageRouter implements RangeMessenger {
   private static final long CORRECTION_GAP_MILLIS = 50;
 
   /** Long enough for most elections and handovers that this node is part of to end. */
-  private static final long[] HOLD_MILLIS = {1, 4, 20};
+  private static final Retry.Policy HOLD = Retry.Policy.pausing(1, 4, 20);
 
   private static final int MAX_HELD = 4_096;
 
@@ -92,10 +93,13 @@ public final class RangeMessageRouter implements RangeMessenger {
     local.add(new Envelope(peers.self(), 0, to, payload));
   }
 
-  /** Delivers or dispatches the messages that were sent before this call. */
+  /** Delivers or forwards the messages that were sent before this call. */
   public void flush() {
     for (int waiting = local.size(); waiting > 0; waiting--) {
-      deliverOrDispatch(local.remove(), 0);
+      Envelope envelope = local.remove();
+      if (!deliverOrForward(envelope)) {
+        hold(envelope);
+      }
     }
   }
 
@@ -113,17 +117,18 @@ public final class RangeMessageRouter implements RangeMessenger {
     } else {
       correct(envelope);
       finder.freshen(envelope.to());
-      dispatch(envelope, 0);
+      if (!forward(envelope)) {
+        hold(envelope);
+      }
     }
   }
 
-  private void deliverOrDispatch(Envelope envelope, int tries) {
-    if (!receiver.deliver(envelope.to(), envelope.payload())) {
-      dispatch(envelope, tries);
-    }
+  private boolean deliverOrForward(Envelope envelope) {
+    return receiver.deliver(envelope.to(), envelope.payload()) || forward(envelope);
   }
 
-  private void dispatch(Envelope envelope, int tries) {
+  /** False if no other node is known to try. A message that has made its last hop is dropped. */
+  private boolean forward(Envelope envelope) {
     RangeDescriptor owner = routes.owner(envelope.to());
     long node = owner == null ? Peers.NOBODY : owner.contact(book, environment.random());
     if (owner != null && !book.isReachable(owner.leader())) {
@@ -131,25 +136,29 @@ public final class RangeMessageRouter implements RangeMessenger {
       rpc.probe(owner.leader(), QUIET_MILLIS);
     }
     if (book.member(node) == null || node == peers.self()) {
-      hold(envelope, tries);
+      return false;
     } else if (envelope.hops() < MAX_HOPS) {
       rpc.probe(node, QUIET_MILLIS);
       ByteWriter out = new ByteWriter(envelope.payload().length + 48);
       envelope.to().write(out.fixed64(envelope.origin()).u8(envelope.hops() + 1));
       peers.send(node, Peers.Topic.RANGE_MESSAGE, out.bytes(envelope.payload()).toArray());
     }
+    return true;
   }
 
-  private void hold(Envelope envelope, int tries) {
-    if (tries < HOLD_MILLIS.length && held < MAX_HELD) {
+  private void hold(Envelope envelope) {
+    if (held < MAX_HELD) {
       held++;
-      Runnable retry =
-          () -> {
-            held--;
-            deliverOrDispatch(envelope, tries + 1);
-          };
-      finder.refresh(
-          envelope.to(), QUIET_MILLIS, () -> environment.timers().after(HOLD_MILLIS[tries], retry));
+      Retry.run(environment.timers(), HOLD, retry -> awaitRoute(envelope, retry));
+    }
+  }
+
+  private void awaitRoute(Envelope envelope, Retry retry) {
+    boolean gone = !retry.isFirstAttempt() && deliverOrForward(envelope);
+    if (gone || retry.isLastAttempt()) {
+      held--;
+    } else {
+      finder.refresh(envelope.to(), QUIET_MILLIS, retry::again);
     }
   }
 

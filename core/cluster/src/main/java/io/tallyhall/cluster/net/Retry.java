@@ -3,29 +3,36 @@ package io.tallyhall.cluster.net;
 import io.tallyhall.platform.Timers;
 import java.util.function.Consumer;
 
-/** Repeats an attempt, with pauses that grow, until it succeeds or its time is up. */
+/** Repeats an attempt, with pauses, until it succeeds or its policy gives up. */
 public final class Retry {
-  /**
-   * When to try again.
-   *
-   * @param growth the part of the time spent so far that is added to the first pause
-   */
-  public record Policy(
-      long firstPauseMillis, double growth, long longestPauseMillis, long timeoutMillis) {
-    public static Policy every(long pauseMillis) {
-      return backingOff(pauseMillis, 0, pauseMillis);
+  /** When to try again. */
+  public interface Policy {
+    long GIVE_UP = -1;
+
+    /** The next pause, or {@link #GIVE_UP}, after that many pauses and that much time. */
+    long pauseMillis(int pauses, long elapsedMillis);
+
+    static Policy every(long pauseMillis) {
+      return (_, _) -> pauseMillis;
     }
 
-    public static Policy backingOff(long firstPauseMillis, double growth, long longestPauseMillis) {
-      return new Policy(firstPauseMillis, growth, longestPauseMillis, Long.MAX_VALUE);
+    /** {@code growth} is the part of the time spent so far that is added to the first pause. */
+    static Policy backingOff(long firstPauseMillis, double growth, long longestPauseMillis) {
+      return (_, elapsedMillis) ->
+          Math.min(longestPauseMillis, firstPauseMillis + (long) (growth * elapsedMillis));
     }
 
-    public Policy within(long millis) {
-      return new Policy(firstPauseMillis, growth, longestPauseMillis, millis);
+    /** Makes these pauses, and no more. */
+    static Policy pausing(long... millis) {
+      return (pauses, _) -> pauses < millis.length ? millis[pauses] : GIVE_UP;
     }
 
-    public long pauseMillis(long elapsedMillis) {
-      return Math.min(longestPauseMillis, firstPauseMillis + (long) (growth * elapsedMillis));
+    /** Also gives up if the next attempt would start too late. */
+    default Policy within(long timeoutMillis) {
+      return (pauses, elapsedMillis) -> {
+        long pause = pauseMillis(pauses, elapsedMillis);
+        return elapsedMillis + pause >= timeoutMillis ? GIVE_UP : pause;
+      };
     }
   }
 
@@ -34,6 +41,7 @@ public final class Retry {
   private final Consumer<Retry> attempt;
   private final Runnable timedOut;
   private final long startedMillis;
+  private int pauses;
 
   private Retry(Timers timers, Policy policy, Consumer<Retry> attempt, Runnable timedOut) {
     this.timers = timers;
@@ -57,10 +65,18 @@ public final class Retry {
     return timers.nowMillis() - startedMillis;
   }
 
-  /** Schedules the next attempt, or gives up if it would start too late. */
+  public boolean isFirstAttempt() {
+    return pauses == 0;
+  }
+
+  public boolean isLastAttempt() {
+    return policy.pauseMillis(pauses, elapsedMillis()) == Policy.GIVE_UP;
+  }
+
+  /** Schedules the next attempt, or gives up. */
   public void again() {
-    long pause = policy.pauseMillis(elapsedMillis());
-    if (elapsedMillis() + pause >= policy.timeoutMillis()) {
+    long pause = policy.pauseMillis(pauses++, elapsedMillis());
+    if (pause == Policy.GIVE_UP) {
       timedOut.run();
     } else {
       timers.after(pause, () -> attempt.accept(this));
