@@ -141,13 +141,12 @@ final class TestCluster {
 
   /** Returns the milliseconds that it took. */
   long await(String what, long limitMillis, BooleanSupplier condition) {
-    long waited = 0;
-    long step = Math.max(2, nodes.size() / 10);
-    for (; !condition.getAsBoolean(); waited += step) {
-      assertThat(waited).as("milliseconds until %s", what).isLessThan(limitMillis);
-      run(step);
-    }
-    return waited;
+    long began = nanos();
+    long stepNanos = Math.max(2, nodes.size() / 10) * 1_000_000L;
+    assertThat(events.runUntil(condition, stepNanos, limitMillis * 1_000_000))
+        .as("%s within %d ms", what, limitMillis)
+        .isTrue();
+    return (nanos() - began) / 1_000_000;
   }
 
   void run(long millis) {

@@ -110,12 +110,9 @@ final class TestGroup {
 
   /** Returns how many virtual milliseconds it took, and fails after 30 virtual seconds. */
   int await(BooleanSupplier condition) {
-    int waited = 0;
-    for (; !condition.getAsBoolean(); waited++) {
-      assertThat(waited).as(() -> "no progress:\n" + this).isLessThan(30_000);
-      run(1);
-    }
-    return waited;
+    long began = events.now();
+    assertThat(events.runUntil(condition, 1, 30_000)).as(() -> "no progress:\n" + this).isTrue();
+    return (int) (events.now() - began);
   }
 
   void after(int millis, Runnable action) {

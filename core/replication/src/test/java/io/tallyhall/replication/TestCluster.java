@@ -1,10 +1,10 @@
 package io.tallyhall.replication;
 
-import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.platform.fake.EventQueue;
 import io.tallyhall.replication.host.ReplicaHost;
 import io.tallyhall.replication.local.RaftEnvelope;
 import io.tallyhall.replication.snapshot.SnapshotMessage;
@@ -50,8 +50,7 @@ final class TestCluster {
   Predicate<Packet> loses = _ -> false;
 
   private final Map<List<Long>, Long> leaders = new HashMap<>();
-  private final Map<Long, List<Packet>> arrivals = new HashMap<>();
-  private long now;
+  private final EventQueue arrivals = new EventQueue();
 
   TestCluster() {
     this(1, ReplicationSettings.TINY);
@@ -82,8 +81,14 @@ final class TestCluster {
 
   void send(Packet packet) {
     TestNode to = node(packet.to());
-    long due = now + 1 + node(packet.from()).delayMillis + to.delayMillis;
-    arrivals.computeIfAbsent(to.nextTurn(due), _ -> new ArrayList<>()).add(packet);
+    long due = arrivals.now() + 1 + node(packet.from()).delayMillis + to.delayMillis;
+    arrivals.at(
+        to.nextTurn(due),
+        () -> {
+          if (!loses.test(packet) && to.isUp()) {
+            to.deliver(packet);
+          }
+        });
   }
 
   void noteLeader(long group, long term, long node) {
@@ -102,11 +107,8 @@ final class TestCluster {
 
   void run(int millis) {
     for (int i = 0; i < millis; i++) {
-      for (Packet packet : requireNonNullElse(arrivals.remove(++now), List.<Packet>of())) {
-        if (!loses.test(packet) && node(packet.to()).isUp()) {
-          node(packet.to()).deliver(packet);
-        }
-      }
+      arrivals.runFor(1);
+      long now = arrivals.now();
       for (TestNode node : nodes) {
         node.machine.clock().advanceMillis(1);
         if (node.isUp() && node.nextTurn(now) == now) {

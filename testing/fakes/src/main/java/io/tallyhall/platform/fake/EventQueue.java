@@ -1,6 +1,7 @@
 package io.tallyhall.platform.fake;
 
 import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
 
 /** Simulated time, in the caller's unit. Events due at one instant run in the order given. */
 public final class EventQueue {
@@ -40,6 +41,16 @@ public final class EventQueue {
       next.action.run();
     }
     now = end;
+  }
+
+  /** Looks at the condition every {@code step}; false if it did not come true within the limit. */
+  public boolean runUntil(BooleanSupplier condition, long step, long limit) {
+    for (long end = now + limit; !condition.getAsBoolean(); runFor(step)) {
+      if (now >= end) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Moves the time and runs nothing, so the events that fall due are late. */

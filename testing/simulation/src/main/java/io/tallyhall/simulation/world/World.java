@@ -92,12 +92,7 @@ public final class World {
 
   /** Looks at the condition every 20 ms; false if it did not come true in time. */
   public boolean runUntil(BooleanSupplier condition, long limitNanos) {
-    for (long end = elapsed() + limitNanos; !condition.getAsBoolean(); runFor(20 * MILLI)) {
-      if (elapsed() >= end) {
-        return false;
-      }
-    }
-    return true;
+    return events.runUntil(condition, 20 * MILLI, limitNanos);
   }
 
   public void setEveryClockAhead(long millis) {
