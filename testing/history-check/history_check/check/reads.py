@@ -44,7 +44,7 @@ def judge(ledgers: Ledgers, keys: list[Key], attempts: list[Attempt], report: Re
                 continue
             read = Read(attempt, row, ledger, report)
             by_ledger[read.ledger].append(read)
-            _judge_period(read)
+            _judge_period(read, attempt.sent < ledgers.timeline.upgraded)
             _judge_figures(read)
             _judge_limit(read)
             _judge_final(read)
@@ -117,9 +117,9 @@ def _moments(attempt: Attempt) -> tuple[float, float]:
     return attempt.sent - CLOCK_SECONDS, attempt.ended + CLOCK_SECONDS
 
 
-def _judge_period(read: Read) -> None:
+def _judge_period(read: Read, by_old_rules: bool) -> None:
     ledger, attempt = read.ledger, read.attempt
-    made = ledger.limit.changes[0].span.earliest - CLOCK_SECONDS < ledger.end
+    made = by_old_rules or ledger.limit.changes[0].span.earliest - CLOCK_SECONDS < ledger.end
     read.report.expect("periods", made, f"{ledger.limit.name} was not made yet", attempt)
     if ledger.end < FOREVER and "ended_from" not in attempt.request:
         zone = ledger.limit.calendar.zone.key
