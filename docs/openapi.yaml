@@ -472,6 +472,20 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/BackupPage" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/scan:
+    post:
+      operationId: backupScan
+      tags: [backup]
+      summary: As read, with a count and digest of the records in each window
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BackupScanCall" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/BackupPage" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
   /v1/admin/backup/close:
     post:
       operationId: backupClose
@@ -1353,6 +1367,16 @@ components:
       properties:
         export: { $ref: "#/components/schemas/Long" }
         page: { $ref: "#/components/schemas/Long" }
+    BackupScanCall:
+      type: object
+      additionalProperties: false
+      required: [export, page, from_ms, send_from_ms, through_ms]
+      properties:
+        export: { $ref: "#/components/schemas/Long" }
+        page: { $ref: "#/components/schemas/Long" }
+        from_ms: { $ref: "#/components/schemas/Long" }
+        send_from_ms: { $ref: "#/components/schemas/Long" }
+        through_ms: { $ref: "#/components/schemas/Long" }
     BackupCloseCall:
       type: object
       additionalProperties: false
@@ -1405,20 +1429,31 @@ components:
     BackupOpened:
       type: object
       additionalProperties: false
-      required: [status, bounds, time_ms, next_since_ms]
+      required: [status, bounds, time_ms, next_since_ms, scans]
       properties:
         status: { enum: [ok] }
         bounds: { $ref: "#/components/schemas/RawBounds" }
         time_ms: { $ref: "#/components/schemas/Long" }
         next_since_ms: { $ref: "#/components/schemas/Long" }
+        scans: { type: boolean }
     BackupPage:
       type: object
       additionalProperties: false
-      required: [status, image, records, last]
+      required: [status, image, records, tallies, last]
       properties:
         status: { enum: [ok] }
         image: { type: array, items: { $ref: "#/components/schemas/Base64" } }
         records: { type: array, items: { $ref: "#/components/schemas/Base64" } }
+        tallies:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [window_ms, count, digest]
+            properties:
+              window_ms: { $ref: "#/components/schemas/Long" }
+              count: { $ref: "#/components/schemas/Long" }
+              digest: { $ref: "#/components/schemas/Long" }
         last: { type: boolean }
     RestoreStep:
       type: object

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,6 +26,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
@@ -62,9 +65,14 @@ class BackupCommandsTest {
         TestCluster.await("there are keys", () -> acknowledged.size() > 10 * BATCH);
         work.add(threads.submit(() -> run(old, "old", "split hot 4").ok()));
         run(old, "old", "backup " + backup).ok();
+        assertOwnerOnly(backup);
+        for (Path path : withItsFiles(backup)) {
+          Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xr-x"));
+        }
         required = new HashSet<>(acknowledged);
         work.add(threads.submit(() -> run(old, "old", "split hot 12").ok()));
         assertThat(run(old, "old", "backup " + backup).ok()).startsWith("backed up ");
+        assertOwnerOnly(backup);
       } finally {
         loading.set(false);
       }
@@ -98,7 +106,9 @@ class BackupCommandsTest {
   @Test
   void badInputIsRefusedAndHarmsNoNode(TestCluster cluster) throws IOException {
     Files.writeString(dir.resolve("notes.txt"), "mine");
+    Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxr-xr-x"));
     assertThat(CommandResult.against(cluster.url(0), "backup " + dir).err()).contains("notes.txt");
+    assertThat(Files.getPosixFilePermissions(dir)).contains(PosixFilePermission.OTHERS_READ);
     assertThat(CommandResult.against(cluster.url(0), "backup " + dir + " --mb-per-s 0").code())
         .isEqualTo(2);
     assertThat(CommandResult.against(cluster.url(0), "restore " + dir).err())
@@ -114,6 +124,20 @@ class BackupCommandsTest {
     http.post("/v1/admin/backup/read", "{'export':1,'page':0}").expect(404, "not_found");
     http.post("/v1/admin/backup/token", "{'name':'x','stored':'1'}").expectInvalid("stored");
     http.post("/v1/admin/backup/inventory", "{}").expect(200, "ok");
+  }
+
+  private static void assertOwnerOnly(Path folder) throws IOException {
+    for (Path path : withItsFiles(folder)) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+          .as("the mode of %s", path)
+          .endsWith("------");
+    }
+  }
+
+  private static List<Path> withItsFiles(Path folder) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder)) {
+      return paths.toList();
+    }
   }
 
   private void charge(Http http, AtomicBoolean loading) {

@@ -3,7 +3,6 @@ package io.tallyhall.cli.backup;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.cli.backup.BackupManifest.Part;
-import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cli.backup.BackupManifest.Source;
 import io.tallyhall.cli.backup.ReplicaMap.Replica;
 import io.tallyhall.node.backup.BackupReply;
@@ -11,14 +10,15 @@ import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.server.security.StoredToken;
 import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.records.RecordSpan;
 import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -47,15 +47,21 @@ public final class Backup {
   private final ClusterAccess cluster;
   private final Options options;
   private final RandomGenerator random;
-  private final long id;
+  private final Consumer<String> out;
   private final BackupFolder folder;
   private final ProgressLines progress;
   private final ReplicaMap map;
+  private final EarlierBackup earlier;
+  private final ReadPace pace;
   private final ReplicaCopier copier;
   private final long startedMs;
-  private final TreeMap<Position, Part> earlier = new TreeMap<>();
   private final List<Part> parts = new ArrayList<>();
-  private final List<RecordsFile> records = new ArrayList<>();
+  private final List<Slice> records = new ArrayList<>();
+  private final Set<String> oldNodes = new HashSet<>();
+
+  /** The replica that lacked keys of the range that is being copied. */
+  private @Nullable String doubted;
+
   private long forgottenThroughMs;
 
   private Backup(
@@ -69,10 +75,12 @@ public final class Backup {
     this.folder = folder;
     this.options = options;
     this.random = random;
-    id = random.nextLong(1, Long.MAX_VALUE);
+    this.out = out;
     progress = new ProgressLines(cluster, out);
     map = new ReplicaMap(cluster);
-    copier = new ReplicaCopier(cluster, folder, id, options.bytesPerSecond(), this::showProgress);
+    earlier = new EarlierBackup(folder);
+    pace = new ReadPace(cluster, options.bytesPerSecond(), this::showProgress);
+    copier = new ReplicaCopier(cluster, folder, earlier, pace);
     startedMs = cluster.millis();
   }
 
@@ -86,65 +94,78 @@ public final class Backup {
       throws IOException {
     BackupFolder folder = new BackupFolder(disk);
     folder.requireNoOtherFiles();
-    return new Backup(cluster, folder, options, random, out).take(out);
+    return new Backup(cluster, folder, options, random, out).take();
   }
 
-  private Result take(Consumer<String> out) throws IOException {
+  /** The files there that backups wrote. Throws if the folder has another use. */
+  public static List<String> filesIn(Disk disk) throws IOException {
+    new BackupFolder(disk).requireNoOtherFiles();
+    return disk.list().stream().filter(BackupFolder::isOwnFile).toList();
+  }
+
+  private Result take() throws IOException {
+    long id = random.nextLong(1, Long.MAX_VALUE);
+    Optional<BackupManifest> before = manifestToBuildOn();
+    before.ifPresent(manifest -> earlier.read(manifest, progress, out));
+    folder.begin(id, before);
+    parts.add(copyFrom(Position.MIN));
+    // The tokens must be no older than the time that the backup is complete until.
+    map.refresh();
     BackupReply.Inventory overview = map.overview();
-    Optional<BackupManifest> before = folder.manifest();
-    if (before.isPresent()) {
-      buildOn(before.get(), overview, out);
+    while (!parts.getLast().bounds().last().equals(Position.MAX)) {
+      parts.add(copyFrom(parts.getLast().bounds().last().next()));
     }
-    folder.keepOnly(before.map(BackupManifest::files).orElse(List.of()));
-    Position next = Position.MIN;
-    do {
-      parts.add(copyFrom(next));
-      next = parts.getLast().bounds().last().next();
-    } while (!next.equals(Position.MIN));
+    if (parts.stream().anyMatch(part -> part.source() == Source.EARLIER_BACKUP)) {
+      forgottenThroughMs = Math.max(forgottenThroughMs, before.orElseThrow().forgottenThroughMs());
+    }
     var manifest =
         new BackupManifest(
             BackupManifest.FORMAT,
             id,
             overview.cluster(),
-            overview.timeMs(),
+            completeUntilMs(),
             map.retentionMs(),
             forgottenThroughMs,
             parts,
-            records,
+            Slice.byFile(records),
             StoredToken.valuesByName(overview.settings()));
     folder.commit(manifest);
-    return new Result(BackupSummary.of(manifest), copier.copiedBytes(), map.silentNodes());
+    return new Result(BackupSummary.of(manifest), pace.copiedBytes(), map.silentNodes());
   }
 
-  private void buildOn(BackupManifest before, BackupReply.Inventory now, Consumer<String> out)
-      throws IOException {
-    if (before.cluster() != now.cluster()) {
+  private Optional<BackupManifest> manifestToBuildOn() throws IOException {
+    Optional<BackupManifest> before;
+    try {
+      before = folder.manifest();
+    } catch (DamagedException e) {
+      String problem = "the folder's manifest is damaged (" + e.getMessage() + ")";
+      if (options.salvage()) {
+        // The files that it named may be the last copy of something.
+        throw new IOException(problem + "; name an empty folder", e);
+      }
+      out.accept(problem + ", so everything is copied again");
+      return Optional.empty();
+    }
+    if (before.isPresent() && before.get().cluster() != map.overview().cluster()) {
       throw new IOException("the folder holds a backup of another cluster; name an empty folder");
-    } else if (!before.salvagedParts().isEmpty()) {
+    } else if (before.isPresent() && !before.get().salvagedParts().isEmpty()) {
       throw new IOException(
           "the folder holds a salvage, which cannot be added to; name an empty folder");
     }
-    try {
-      folder.verify(before, progress);
-    } catch (DamagedException e) {
-      if (options.salvage()) {
-        // Its sound files may be the last copy of something.
-        throw new IOException(
-            "the backup in the folder is damaged (" + e.getMessage() + "); name an empty folder",
-            e);
-      }
-      out.accept(
-          "the backup in the folder is damaged ("
-              + e.getMessage()
-              + "), so everything is copied again");
-      return;
-    }
-    before.parts().forEach(part -> earlier.put(part.bounds().first(), part));
-    long keptSinceMs = now.timeMs() - now.retentionMs() - RecordStore.MARGIN_MS;
-    before.records().stream().filter(file -> file.throughMs() >= keptSinceMs).forEach(records::add);
+    return before;
+  }
+
+  /** By the ranges' logs, whose times no one node's clock can set. */
+  private long completeUntilMs() {
+    return parts.stream()
+        .filter(part -> part.source() == Source.WHOLE)
+        .mapToLong(Part::nextSinceMs)
+        .min()
+        .orElseGet(() -> parts.stream().mapToLong(Part::timeMs).max().orElseThrow());
   }
 
   private Part copyFrom(Position first) throws IOException {
+    doubted = null;
     try {
       return map.retrying(
           attempt -> {
@@ -166,42 +187,70 @@ public final class Backup {
 
   private Part copyWhole(Position first, int attempt) throws IOException {
     Replica leader = map.leader(first);
-    var barrier =
-        cluster.call(leader.node(), new BackupRequest.Barrier(first), BackupReply.Barrier.class);
+    // The second barrier is past the first one's entry, which gives an idle range a fresh time.
+    var request = new BackupRequest.Barrier(first);
+    cluster.call(leader.node(), request, BackupReply.Barrier.class);
+    var barrier = cluster.call(leader.node(), request, BackupReply.Barrier.class);
     List<Replica> sources = new ArrayList<>(map.replicasAt(first));
+    boolean alone = sources.size() == 1;
+    sources.removeIf(replica -> !alone && replica.node().equals(doubted));
     if (sources.size() > 1 && attempt < TRIES_ON_FOLLOWERS) {
       sources.remove(leader);
     }
     String node = sources.get((parts.size() + attempt) % sources.size()).node();
     Bounds rest = new Bounds(first, Position.MAX);
-    var open =
-        new BackupRequest.Open(
-            random.nextLong(), barrier.range(), rest, barrier.index(), sinceMs(first), false);
-    return keep(copier.copy(node, open), rest, Source.WHOLE);
+    ReplicaCopier.Copy copy =
+        copier.copy(
+            node,
+            new BackupRequest.Open(
+                random.nextLong(), barrier.range(), rest, barrier.index(), 0, false));
+    if (copy.sourceLacksKeys() && !alone && doubted == null) {
+      doubted = node;
+      String problem = node + " lacks keys of the range at " + first + " that the folder has";
+      out.accept(problem + ", so another replica is read");
+      throw new ClusterAccess.Unavailable(problem);
+    } else if (copy.sourceLacksKeys()) {
+      out.accept(
+          "the range at " + first + " has lost keys since the last backup; they are dropped");
+    } else if (!copy.compared() && oldNodes.add(node)) {
+      out.accept(node + " runs release 0.2.0, so all the keys that are read from it are copied");
+    }
+    // A record is dropped for its age only if the replica and the range's log agree on that.
+    long keptSinceMs = copy.timeMs() - map.retentionMs() - RecordStore.MARGIN_MS;
+    records.addAll(
+        earlier.spare(new RecordSpan(copy.bounds(), keptSinceMs, copy.forgottenThroughMs())));
+    return keep(copy, Source.WHOLE);
+  }
+
+  /** Keeps all the keys that the folder had there, since no survivor is known to have them. */
+  private Part salvage(Position first) throws IOException {
+    Part part = bestLeftAt(first);
+    RecordSpan all = new RecordSpan(part.bounds(), 0, Long.MAX_VALUE);
+    records.addAll(earlier.spare(all));
+    if (part.source() == Source.EARLIER_BACKUP) {
+      records.addAll(earlier.damaged(all));
+    }
+    return part;
   }
 
   /** A survivor may have missed a split, so it is used only up to the next range that is known. */
-  private Part salvage(Position first) throws IOException {
-    Part old = earlierPartAt(first);
-    Bounds wanted = map.untilNextRange(first);
+  private Part bestLeftAt(Position first) throws IOException {
+    Part old = earlier.partAt(first);
+    Bounds wanted = earlier.withinOnePart(map.untilNextRange(first));
     List<Replica> survivors = new ArrayList<>(map.replicasAt(first));
     survivors.sort(
         Comparator.<Replica>comparingLong(each -> each.info().lastTerm())
             .thenComparingLong(each -> each.info().lastIndex())
             .reversed());
-    if (old != null) {
-      wanted = upTo(wanted, old.bounds());
-    }
     ClusterAccess.Unavailable failure = null;
     for (Replica survivor : survivors) {
       var open =
-          new BackupRequest.Open(
-              random.nextLong(), survivor.info().range(), wanted, 0, sinceMs(first), true);
+          new BackupRequest.Open(random.nextLong(), survivor.info().range(), wanted, 0, 0, true);
       try {
         ReplicaCopier.Copy copy = copier.copy(survivor.node(), open);
         return old != null && old.timeMs() > copy.timeMs()
             ? new Part(wanted, Source.EARLIER_BACKUP, old.timeMs(), old.nextSinceMs(), old.image())
-            : keep(copy, wanted, Source.SURVIVOR);
+            : keep(copy, Source.SURVIVOR);
       } catch (ClusterAccess.Unavailable e) {
         failure = e;
       }
@@ -214,30 +263,10 @@ public final class Backup {
         : new Part(wanted, Source.EARLIER_BACKUP, old.timeMs(), old.nextSinceMs(), old.image());
   }
 
-  private Part keep(ReplicaCopier.Copy copy, Bounds wanted, Source source) {
+  private Part keep(ReplicaCopier.Copy copy, Source source) {
     records.addAll(copy.records());
     forgottenThroughMs = Math.max(forgottenThroughMs, copy.forgottenThroughMs());
-    return new Part(
-        upTo(wanted, copy.image().bounds()),
-        source,
-        copy.timeMs(),
-        copy.nextSinceMs(),
-        copy.image());
-  }
-
-  /** A range's time never falls and its children inherit it, so this holds for any replica. */
-  private long sinceMs(Position first) {
-    Part old = earlierPartAt(first);
-    return old == null ? 0 : old.nextSinceMs();
-  }
-
-  private @Nullable Part earlierPartAt(Position position) {
-    Map.Entry<Position, Part> entry = earlier.floorEntry(position);
-    return entry == null ? null : entry.getValue();
-  }
-
-  private static Bounds upTo(Bounds bounds, Bounds limit) {
-    return bounds.contains(limit.last()) ? new Bounds(bounds.first(), limit.last()) : bounds;
+    return new Part(copy.bounds(), source, copy.timeMs(), copy.nextSinceMs(), copy.image());
   }
 
   private void showProgress() {
@@ -245,6 +274,6 @@ public final class Backup {
         () ->
             "copied %d of about %d ranges, %s"
                 .formatted(
-                    parts.size(), map.ranges(), ProgressLines.megabytes(copier.copiedBytes())));
+                    parts.size(), map.ranges(), ProgressLines.megabytes(pace.copiedBytes())));
   }
 }

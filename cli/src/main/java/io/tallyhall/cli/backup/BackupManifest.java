@@ -1,8 +1,12 @@
 package io.tallyhall.cli.backup;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.node.NodeSettings;
+import io.tallyhall.storage.records.RecordSpan;
 import io.tallyhall.storage.records.RecordStore;
+import io.tallyhall.storage.records.RecordTally;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -12,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * What a backup is made of. A file that it does not name is no part of it.
  *
  * @param id random, and new with every backup into the folder
- * @param beganAtMs all that was acknowledged before this is in the parts that are {@code WHOLE}
+ * @param beganAtMs by the ranges' logs; all that was acknowledged before it is in the parts that
+ *     are {@code WHOLE}
  * @param retentionMs how long the cluster kept keys; 0 if the backup is of format 1
  * @param forgottenThroughMs records that ended at or before this may have expired; 0 if none has
  * @param parts tile the keyspace, in order
@@ -54,14 +59,55 @@ record BackupManifest(
   /** Its {@code bounds} may be wider than those of the part that uses it. */
   record Image(String file, Bounds bounds) {}
 
-  /** No record in it ended after {@code throughMs}. */
-  record RecordsFile(String file, long throughMs, long bytes) {}
+  /**
+   * Only the records in its spans are part of the backup.
+   *
+   * @param throughMs none of those ended after this
+   */
+  record RecordsFile(String file, long throughMs, long bytes, List<Span> spans) {
+    boolean holds(Position position, long endedAtMs) {
+      for (Span span : spans) {
+        if (span.records().holds(position, endedAtMs)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** All its spans lie within these. */
+    Bounds bounds() {
+      List<Bounds> all = spans.stream().map(span -> span.records().bounds()).toList();
+      return new Bounds(
+          Collections.min(all.stream().map(Bounds::first).toList()),
+          Collections.max(all.stream().map(Bounds::last).toList()));
+    }
+
+    private RecordsFile fromFormat1() {
+      var all = new RecordSpan(Bounds.ALL, 0, throughMs);
+      return new RecordsFile(
+          file, throughMs, bytes, List.of(new Span(all, new RecordTally(0, 0, 0), false)));
+    }
+  }
+
+  /**
+   * @param proven the tally is of exactly these records, and no other proven span has one of them.
+   *     Otherwise they are restored all the same, but a later run does not rely on them.
+   */
+  record Span(RecordSpan records, RecordTally tally, boolean proven) {}
 
   /** Format 1 does not say what it dropped, but kept every record for the shortest retention. */
   BackupManifest fromFormat1() {
     long keptMs = NodeSettings.MIN_RETENTION_MS + RecordStore.MARGIN_MS;
     return new BackupManifest(
-        format, id, cluster, beganAtMs, 0, Math.max(0, beganAtMs - keptMs), parts, records, tokens);
+        format,
+        id,
+        cluster,
+        beganAtMs,
+        0,
+        Math.max(0, beganAtMs - keptMs),
+        parts,
+        records.stream().map(RecordsFile::fromFormat1).toList(),
+        tokens);
   }
 
   List<String> files() {

@@ -117,7 +117,7 @@ final class ReplicaMap {
     }
   }
 
-  private synchronized void refresh() throws IOException {
+  synchronized void refresh() throws IOException {
     Set<String> nodes = new TreeSet<>(inventories.keySet());
     boolean relist = cluster.millis() - listedMs >= RELIST_MS;
     if (relist) {

@@ -47,6 +47,7 @@ public final class BackupCommands {
       }
       var options = new Backup.Options(megabytesPerSecond * 1_000_000L, salvage);
       try (FolderDisk disk = new FolderDisk(requireNonNull(folder))) {
+        disk.keepToOwner(Backup.filesIn(disk));
         return ok(
             Backup.take(
                 new HttpClusterAccess(api), disk, options, new SplittableRandom(), err()::println));

@@ -84,7 +84,10 @@ final class HttpClusterAccess implements ClusterAccess {
     String path = "/v1/admin/backup/" + request.getClass().getSimpleName().toLowerCase(Locale.ROOT);
     ObjectNode body = Api.body();
     body.setAll(JSON.<ObjectNode>valueToTree(request));
-    boolean slow = request instanceof BackupRequest.Open || request instanceof BackupRequest.Read;
+    boolean slow =
+        request instanceof BackupRequest.Open
+            || request instanceof BackupRequest.Read
+            || request instanceof BackupRequest.Scan;
     Call call = new Call(Call.Kind.CHANGE, "POST", path, Map.of(), body);
     return JSON.treeToValue(
         send(node, requireNonNull(urls.get(node)), call, slow ? timeout() : SHORT_TIMEOUT), reply);

@@ -102,7 +102,7 @@ class BackupTest {
   void aBackupKeepsToItsRate() throws IOException {
     long began = source.millis();
     AtomicInteger pages = new AtomicInteger();
-    source.onCall = (_, request) -> pages.addAndGet(request instanceof BackupRequest.Read ? 1 : 0);
+    source.onCall = (_, request) -> pages.addAndGet(request instanceof BackupRequest.Scan ? 1 : 0);
     var result =
         Backup.take(source, folder, new Backup.Options(1_000_000, false), source.random, _ -> {});
     int full = pages.get() * 9 / 10 - result.backup().ranges();
@@ -136,7 +136,7 @@ class BackupTest {
   void theExportsOfKilledBackupsAreClosedByTheNodes() throws IOException {
     source.onCall =
         (_, request) -> {
-          if (request instanceof BackupRequest.Read || request instanceof BackupRequest.Close) {
+          if (request instanceof BackupRequest.Scan || request instanceof BackupRequest.Close) {
             throw new MemoryAccess.Interrupted();
           }
         };
@@ -148,7 +148,7 @@ class BackupTest {
     List<String> readFrom = new ArrayList<>();
     source.onCall =
         (node, request) ->
-            readFrom.addAll(request instanceof BackupRequest.Read ? List.of(node) : List.of());
+            readFrom.addAll(request instanceof BackupRequest.Scan ? List.of(node) : List.of());
     backUp();
     assertThat(readFrom).containsAll(source.names);
   }

@@ -14,6 +14,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -26,6 +29,7 @@ public final class FolderDisk implements Disk, Closeable {
   private final Path folder;
   private final @Nullable FileChannel lock;
   private final FileStore store;
+  private FileAttribute<?>[] newFiles = {};
 
   public FolderDisk(Path path) throws IOException {
     this(path, lock(path.toAbsolutePath().normalize()));
@@ -43,6 +47,22 @@ public final class FolderDisk implements Disk, Closeable {
       throw new IOException(path + " is not a folder");
     }
     return new FolderDisk(path, null);
+  }
+
+  /**
+   * Lets only the owner read the folder, those files in it, and every file made from now on. The
+   * folder's mode is left if it is another user's, as a mounted volume may be.
+   */
+  public void keepToOwner(List<String> names) throws IOException {
+    Set<PosixFilePermission> owner = PosixFilePermissions.fromString("rw-------");
+    newFiles = new FileAttribute<?>[] {PosixFilePermissions.asFileAttribute(owner)};
+    for (String name : names) {
+      Files.setPosixFilePermissions(folder.resolve(name), owner);
+    }
+    Files.setPosixFilePermissions(folder.resolve(LOCK_FILE), owner);
+    if (Files.getOwner(folder).equals(Files.getOwner(folder.resolve(LOCK_FILE)))) {
+      Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
+    }
   }
 
   private static FileChannel lock(Path folder) throws IOException {
@@ -67,9 +87,8 @@ public final class FolderDisk implements Disk, Closeable {
               lock == null
                   ? Set.of(StandardOpenOption.READ)
                   : Set.of(
-                      StandardOpenOption.CREATE,
-                      StandardOpenOption.READ,
-                      StandardOpenOption.WRITE)));
+                      StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+              newFiles));
     } catch (IOException e) {
       throw explain(name, e);
     }

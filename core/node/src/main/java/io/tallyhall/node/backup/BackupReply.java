@@ -2,8 +2,10 @@ package io.tallyhall.node.backup;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Status;
+import io.tallyhall.storage.records.RecordTally;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link BackupRequest}. */
 public sealed interface BackupReply {
@@ -31,11 +33,23 @@ public sealed interface BackupReply {
   /** The range's entries up to {@code index} hold all that it acknowledged before the call. */
   record Barrier(long range, long index) implements BackupReply {}
 
-  /** The image's bounds, the time of its last entry, and the {@code sinceMs} of the next backup. */
-  record Opened(Bounds bounds, long timeMs, long nextSinceMs) implements BackupReply {}
+  /**
+   * The image's bounds, and the time of its last entry.
+   *
+   * @param nextSinceMs the range's later decisions are recorded under this time or a later one
+   * @param scans whether {@link BackupRequest.Scan} is answered: not in a salvage, nor by 0.2.0
+   */
+  record Opened(Bounds bounds, long timeMs, long nextSinceMs, boolean scans)
+      implements BackupReply {}
 
-  /** Pieces of the image, then chunks of records. A page takes about 128 KB of reading. */
-  record Page(List<byte[]> image, List<byte[]> records, boolean last) implements BackupReply {}
+  /**
+   * Pieces of the image, then chunks of records; about 128 KB at most.
+   *
+   * @param tallies of the windows that a scan has finished; null from 0.2.0
+   */
+  record Page(
+      List<byte[]> image, List<byte[]> records, @Nullable List<RecordTally> tallies, boolean last)
+      implements BackupReply {}
 
   /** Whether the range has finished this restore. */
   record Restored(boolean finished) implements BackupReply {}

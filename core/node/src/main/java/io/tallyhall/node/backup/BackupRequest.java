@@ -33,6 +33,14 @@ public sealed interface BackupRequest {
    */
   record Read(long export, long page) implements BackupRequest {}
 
+  /**
+   * In place of {@link Read}, where {@link BackupReply.Opened#scans}. It tallies the records from
+   * {@code fromMs} through {@code throughMs}, and sends those from {@code sendFromMs} on. After a
+   * last page, the next begins another pass over the same records, with the times that it gives.
+   */
+  record Scan(long export, long page, long fromMs, long sendFromMs, long throughMs)
+      implements BackupRequest {}
+
   /** Answered by {@link BackupReply.Done}. */
   record Close(long export) implements BackupRequest {}
 

@@ -78,7 +78,10 @@ public final class BackupService {
       case BackupRequest.Inventory _ -> reply.accept(inventory());
       case BackupRequest.Barrier barrier -> barrier(barrier.position(), reply);
       case BackupRequest.Open open -> open(open, reply);
-      case BackupRequest.Read read -> read(read, reply);
+      case BackupRequest.Read read ->
+          read(read.export(), reply, export -> export.read(read.page(), reply));
+      case BackupRequest.Scan scan ->
+          read(scan.export(), reply, export -> export.scan(scan, reply));
       case BackupRequest.Close close -> {
         close(close.export());
         reply.accept(new BackupReply.Done());
@@ -172,13 +175,13 @@ public final class BackupService {
     }
   }
 
-  private void read(BackupRequest.Read request, Consumer<BackupReply> reply) {
-    ReplicaExport export = exports.get(request.export());
+  private void read(long id, Consumer<BackupReply> reply, Consumer<ReplicaExport> read) {
+    ReplicaExport export = exports.get(id);
     if (export == null) {
       reply.accept(new BackupReply.Failed(Status.NOT_FOUND, "no such export is open"));
     } else {
-      recentlyRead.add(request.export());
-      export.read(request.page(), reply);
+      recentlyRead.add(id);
+      read.accept(export);
     }
   }
 

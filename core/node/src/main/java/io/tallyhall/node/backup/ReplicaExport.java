@@ -12,6 +12,7 @@ import io.tallyhall.range.leader.EntryBatch;
 import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.records.ExportedRecords;
 import io.tallyhall.storage.records.RecordExport;
+import io.tallyhall.storage.records.RecordScan;
 import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -31,7 +32,9 @@ final class ReplicaExport {
 
   private final BackupRequest.Open request;
   private final Bounds bounds;
+  private final long timeMs;
   private final RecordExport stored;
+  private @Nullable RecordScan scan;
   private @Nullable Encoded encoded;
   private BackupReply.@Nullable Page lastPage;
   private long nextPage;
@@ -40,10 +43,10 @@ final class ReplicaExport {
   ReplicaExport(BackupRequest.Open request, Ledger ledger, RecordStore records) {
     this.request = request;
     bounds = ledger.bounds();
+    timeMs = ledger.timeMs();
     Position last = Collections.min(List.of(bounds.last(), request.bounds().last()));
     stored =
-        records.exportEnded(
-            new Bounds(request.bounds().first(), last), request.sinceMs(), ledger.timeMs());
+        records.exportEnded(new Bounds(request.bounds().first(), last), request.sinceMs(), timeMs);
   }
 
   /** Call it in the turn of the constructor. {@code tail} is applied to a copy of the ledger. */
@@ -55,19 +58,30 @@ final class ReplicaExport {
       Consumer<BackupReply> reply) {
     waiting = reply;
     LedgerImage image = ledger.freeze();
-    long timeMs = ledger.timeMs();
     long nextSinceMs = ledger.nextRecordsFromMs();
     workers.submit(
         Workers.Lane.FLUSH,
-        () -> encode(image, timeMs, tail, version1),
+        () -> encode(image, tail, version1),
         done -> {
           encoded = done;
-          reply(new BackupReply.Opened(bounds, done.timeMs(), nextSinceMs));
+          reply(new BackupReply.Opened(bounds, done.timeMs(), nextSinceMs, !request.salvage()));
         },
         this::failed);
   }
 
   void read(long page, Consumer<BackupReply> reply) {
+    turnTo(page, reply, this::readStored);
+  }
+
+  void scan(BackupRequest.Scan asked, Consumer<BackupReply> reply) {
+    if (request.salvage()) {
+      reply.accept(new BackupReply.Failed(Status.INVALID, "a salvage is read, not scanned"));
+    } else {
+      turnTo(asked.page(), reply, () -> scanStored(asked));
+    }
+  }
+
+  private void turnTo(long page, Consumer<BackupReply> reply, Runnable sendStored) {
     if (lastPage != null && page == nextPage - 1) {
       reply.accept(lastPage);
     } else if (waiting != null || encoded == null) {
@@ -76,7 +90,7 @@ final class ReplicaExport {
       reply.accept(new BackupReply.Failed(Status.INVALID, "page must be " + nextPage));
     } else {
       waiting = reply;
-      readNext(encoded);
+      readNext(encoded, sendStored);
     }
   }
 
@@ -85,7 +99,7 @@ final class ReplicaExport {
     reply(new BackupReply.Failed(Status.NOT_FOUND, "the export was closed"));
   }
 
-  private Encoded encode(LedgerImage image, long timeMs, List<byte[]> tail, Version1 version1) {
+  private Encoded encode(LedgerImage image, List<byte[]> tail, Version1 version1) {
     Queue<byte[]> pieces = new ArrayDeque<>();
     Queue<byte[]> records = new ArrayDeque<>();
     image.encode(pieces::add);
@@ -109,16 +123,40 @@ final class ReplicaExport {
     return new Encoded(copy.timeMs(), pieces, records);
   }
 
-  private void readNext(Encoded rest) {
+  private void readNext(Encoded rest, Runnable sendStored) {
     if (!rest.image().isEmpty()) {
-      send(new BackupReply.Page(takePage(rest.image()), List.of(), false));
+      send(new BackupReply.Page(takePage(rest.image()), List.of(), List.of(), false));
     } else if (!rest.records().isEmpty()) {
-      send(new BackupReply.Page(List.of(), takePage(rest.records()), false));
+      send(new BackupReply.Page(List.of(), takePage(rest.records()), List.of(), false));
     } else {
-      stored.next(
-          chunk -> send(new BackupReply.Page(List.of(), chunk.stream().toList(), chunk.isEmpty())),
-          this::failed);
+      sendStored.run();
     }
+  }
+
+  private void readStored() {
+    stored.next(
+        chunk ->
+            send(
+                new BackupReply.Page(
+                    List.of(), chunk.stream().toList(), List.of(), chunk.isEmpty())),
+        this::failed);
+  }
+
+  private void scanStored(BackupRequest.Scan asked) {
+    if (scan == null) {
+      scan =
+          new RecordScan(
+              Math.max(asked.fromMs(), request.sinceMs()),
+              asked.sendFromMs(),
+              Math.min(asked.throughMs(), timeMs));
+    }
+    stored.next(
+        scan,
+        step -> {
+          scan = step.last() ? null : scan;
+          send(new BackupReply.Page(List.of(), List.of(step.chunk()), step.tallies(), step.last()));
+        },
+        this::failed);
   }
 
   private static List<byte[]> takePage(Queue<byte[]> pieces) {

@@ -11,14 +11,18 @@ public final class ExportedRecords {
 
   /** Visits a chunk's records in order. Throws {@link MalformedException} if it is damaged. */
   public static void forEach(byte[] encoded, BiConsumer<Position, KeyRecords.Stored> visitor) {
-    ExportChunk chunk = ExportChunk.decode(encoded);
+    Blocks.Reader rows = rowsOf(ExportChunk.decode(encoded));
+    while (rows.nextInBlock()) {
+      visitor.accept(rows.position(), rows.stored());
+    }
+  }
+
+  static Blocks.Reader rowsOf(ExportChunk chunk) {
     Blocks.Reader rows = new Blocks.Reader(chunk.windowMs());
     if (chunk.block().length > 0 && !rows.start(chunk.block(), 0, chunk.block().length)) {
       throw new MalformedException("a chunk of records fails its checksum");
     }
-    while (rows.nextInBlock()) {
-      visitor.accept(rows.position(), rows.stored());
-    }
+    return rows;
   }
 
   public static boolean isEmpty(byte[] encoded) {

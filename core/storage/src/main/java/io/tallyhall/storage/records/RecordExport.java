@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RecordExport {
   /** About what a record takes beside its payload. */
-  private static final int ROW_BYTES = 18;
+  static final int ROW_BYTES = 18;
 
   private final Workers workers;
   private final Catalog catalog;
@@ -53,18 +54,29 @@ public final class RecordExport {
    * with {@link DamagedException} if a record may be missing.
    */
   public void next(Consumer<Optional<byte[]>> done, Consumer<IOException> failed) {
+    inWorker(this::read, done, failed);
+  }
+
+  /** As {@link #next}, for a scan's next step. The export may be scanned several times. */
+  public void next(RecordScan scan, Consumer<RecordScan.Step> done, Consumer<IOException> failed) {
+    inWorker(
+        files -> scan.step(files, bounds, chunkBytes, forgottenThroughMs, badBlocks), done, failed);
+  }
+
+  private <T> void inWorker(
+      Function<List<RecordFile>, T> read, Consumer<T> done, Consumer<IOException> failed) {
     List<RecordFile> files = view;
     if (closed) {
       return;
     }
     if (files == null) {
-      awaitingView = () -> next(done, failed);
+      awaitingView = () -> inWorker(read, done, failed);
       return;
     }
     reading = true;
     workers.submit(
         Workers.Lane.READ,
-        () -> read(files),
+        () -> read.apply(files),
         chunk -> {
           reading = false;
           catalog.report(badBlocks);

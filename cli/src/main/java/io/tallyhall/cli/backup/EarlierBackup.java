@@ -1,0 +1,134 @@
+package io.tallyhall.cli.backup;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.cli.backup.BackupManifest.Image;
+import io.tallyhall.cli.backup.BackupManifest.Part;
+import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
+import io.tallyhall.storage.DamagedException;
+import io.tallyhall.storage.records.RecordSpan;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What the folder held when a run began, as far as its files bear the manifest out. */
+final class EarlierBackup {
+  private final BackupFolder folder;
+  private final TreeMap<Position, Part> parts = new TreeMap<>();
+  private final List<Slice> sound = new ArrayList<>();
+  private final List<Slice> damaged = new ArrayList<>();
+  private final Set<String> damagedImages = new HashSet<>();
+
+  /** Empty until {@link #read}. */
+  EarlierBackup(BackupFolder folder) {
+    this.folder = folder;
+  }
+
+  void read(BackupManifest manifest, ProgressLines progress, Consumer<String> out) {
+    List<String> problems = new ArrayList<>();
+    for (Part part : manifest.parts()) {
+      parts.put(part.bounds().first(), part);
+      Image image = part.image();
+      if (image != null) {
+        try {
+          folder.read(image.file());
+        } catch (IOException e) {
+          damagedImages.add(image.file());
+          problems.add(e.getMessage());
+        }
+      }
+    }
+    List<RecordsFile> files = manifest.records();
+    for (int i = 0; i < files.size(); i++) {
+      try {
+        sound.addAll(check(files.get(i)));
+      } catch (IOException | MalformedException e) {
+        damaged.addAll(Slice.of(files.get(i)));
+        problems.add(e.getMessage());
+      }
+      int done = i + 1;
+      progress.update(() -> "checked " + done + " of " + files.size() + " files of keys");
+    }
+    if (!problems.isEmpty()) {
+      out.accept(
+          "%d of the folder's files are damaged (%s); what the cluster has of them is copied again"
+              .formatted(problems.size(), problems.getFirst()));
+    }
+  }
+
+  /** The part with that position, unless its image is damaged. */
+  @Nullable Part partAt(Position position) {
+    Map.Entry<Position, Part> entry = parts.floorEntry(position);
+    Image image = entry == null ? null : entry.getValue().image();
+    return entry == null || image == null || damagedImages.contains(image.file())
+        ? null
+        : entry.getValue();
+  }
+
+  /** The beginning of those bounds, as far as one part reaches. */
+  Bounds withinOnePart(Bounds bounds) {
+    Map.Entry<Position, Part> entry = parts.floorEntry(bounds.first());
+    return entry == null ? bounds : ReplicaCopier.upTo(bounds, entry.getValue().bounds());
+  }
+
+  /** Where new records probably begin. The proof finds any that are older. */
+  long nextSinceMs(Position position) {
+    Map.Entry<Position, Part> entry = parts.floorEntry(position);
+    return entry == null ? 0 : entry.getValue().nextSinceMs();
+  }
+
+  /** The records that a proof may count: no two of these slices share one. */
+  List<Slice> proven(RecordSpan wanted) throws IOException {
+    return cut(sound.stream().filter(slice -> slice.span().proven()).toList(), wanted);
+  }
+
+  /** All that the sound files have of that span, to keep where the cluster no longer has it. */
+  List<Slice> spare(RecordSpan wanted) throws IOException {
+    return cut(sound, wanted).stream().map(slice -> slice.unproven(slice.records())).toList();
+  }
+
+  /** What damaged files had of that span, so that a restore learns what it lacks. */
+  List<Slice> damaged(RecordSpan wanted) {
+    return damaged.stream()
+        .filter(slice -> slice.records().overlaps(wanted))
+        .map(slice -> slice.unproven(slice.records().intersect(wanted)))
+        .toList();
+  }
+
+  private List<Slice> check(RecordsFile file) throws IOException {
+    List<byte[]> chunks = folder.read(file.file());
+    List<Slice> slices = new ArrayList<>();
+    for (Slice listed : Slice.of(file)) {
+      List<Slice> found = slicesOf(listed, chunks, listed.records());
+      if (listed.span().proven() && !found.equals(List.of(listed))) {
+        throw new DamagedException(file.file() + " has other records than the manifest says");
+      }
+      slices.addAll(found);
+    }
+    return slices;
+  }
+
+  private List<Slice> cut(List<Slice> slices, RecordSpan wanted) throws IOException {
+    List<Slice> within = new ArrayList<>();
+    for (Slice slice : slices) {
+      if (wanted.covers(slice.records())) {
+        within.add(slice);
+      } else if (wanted.overlaps(slice.records())) {
+        within.addAll(
+            slicesOf(slice, folder.read(slice.file()), wanted.intersect(slice.records())));
+      }
+    }
+    return within;
+  }
+
+  private static List<Slice> slicesOf(Slice whole, List<byte[]> chunks, RecordSpan wanted) {
+    return Slice.of(whole.file(), whole.fileBytes(), chunks, wanted, whole.span().proven());
+  }
+}

@@ -1,0 +1,48 @@
+package io.tallyhall.cli.backup;
+
+import io.tallyhall.node.backup.BackupReply;
+import io.tallyhall.node.backup.BackupRequest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiFunction;
+
+/** A cluster in memory whose nodes' replies are changed on their way. */
+record AlteredAccess(MemoryAccess cluster, BiFunction<String, BackupReply, BackupReply> alter)
+    implements ClusterAccess {
+  @Override
+  public List<String> nodes() {
+    return cluster.nodes();
+  }
+
+  @Override
+  public <R extends BackupReply> R call(String node, BackupRequest request, Class<R> reply)
+      throws IOException {
+    return reply.cast(alter.apply(node, cluster.call(node, request, reply)));
+  }
+
+  @Override
+  public void restoreToken(String name, String stored) {
+    cluster.restoreToken(name, stored);
+  }
+
+  @Override
+  public <T> void forEach(List<T> items, Task<T> task) throws IOException {
+    cluster.forEach(items, task);
+  }
+
+  @Override
+  public Duration timeout() {
+    return cluster.timeout();
+  }
+
+  @Override
+  public long millis() {
+    return cluster.millis();
+  }
+
+  @Override
+  public void pause(long millis) {
+    cluster.pause(millis);
+  }
+}

@@ -1,0 +1,85 @@
+package io.tallyhall.storage.records;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import java.util.List;
+import java.util.TreeMap;
+
+/** Of some exported chunks, the records within these bounds that ended within these times. */
+public record RecordSpan(Bounds bounds, long fromMs, long throughMs) {
+  public static final RecordSpan ALL = new RecordSpan(Bounds.ALL, 0, Long.MAX_VALUE);
+
+  /** The records of one window, and the least span that holds them. */
+  public record Tallied(RecordSpan span, RecordTally tally) {}
+
+  public boolean holds(Position position, long endedAtMs) {
+    return fromMs <= endedAtMs && endedAtMs <= throughMs && bounds.contains(position);
+  }
+
+  public boolean covers(RecordSpan other) {
+    return fromMs <= other.fromMs && other.throughMs <= throughMs && bounds.covers(other.bounds);
+  }
+
+  public boolean overlaps(RecordSpan other) {
+    return Math.max(fromMs, other.fromMs) <= Math.min(throughMs, other.throughMs)
+        && bounds.overlaps(other.bounds);
+  }
+
+  /** The two must overlap. */
+  public RecordSpan intersect(RecordSpan other) {
+    return new RecordSpan(
+        new Bounds(
+            bounds.contains(other.bounds.first()) ? other.bounds.first() : bounds.first(),
+            bounds.contains(other.bounds.last()) ? other.bounds.last() : bounds.last()),
+        Math.max(fromMs, other.fromMs),
+        Math.min(throughMs, other.throughMs));
+  }
+
+  /** What those chunks have of this span, by window. */
+  public List<Tallied> tally(List<byte[]> chunks) {
+    TreeMap<Long, Sum> windows = new TreeMap<>();
+    for (byte[] encoded : chunks) {
+      ExportChunk chunk = ExportChunk.decode(encoded);
+      if (chunk.windowMs() > throughMs || chunk.windowMs() + Row.WINDOW_MS <= fromMs) {
+        continue;
+      }
+      Sum sum = windows.computeIfAbsent(chunk.windowMs(), Sum::new);
+      Blocks.Reader rows = ExportedRecords.rowsOf(chunk);
+      while (rows.nextInBlock()) {
+        if (fromMs <= rows.endedAtMs && rows.endedAtMs <= throughMs && rows.isWithin(bounds)) {
+          sum.add(rows);
+        }
+      }
+    }
+    return windows.values().stream().filter(sum -> sum.count > 0).map(Sum::result).toList();
+  }
+
+  private static final class Sum {
+    private final long windowMs;
+    private Position first = Position.MAX;
+    private Position last = Position.MIN;
+    private long oldestMs = Long.MAX_VALUE;
+    private long newestMs;
+    private long count;
+    private long digest;
+
+    Sum(long windowMs) {
+      this.windowMs = windowMs;
+    }
+
+    void add(Row row) {
+      first = row.compareTo(first) < 0 ? row.position() : first;
+      last = row.compareTo(last) > 0 ? row.position() : last;
+      oldestMs = Math.min(oldestMs, row.endedAtMs);
+      newestMs = Math.max(newestMs, row.endedAtMs);
+      count++;
+      digest += RecordTally.digestOf(row);
+    }
+
+    Tallied result() {
+      return new Tallied(
+          new RecordSpan(new Bounds(first, last), oldestMs, newestMs),
+          new RecordTally(windowMs, count, digest));
+    }
+  }
+}
