@@ -514,6 +514,20 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/RestoreStep" } } }
         4XX: { $ref: "#/components/responses/Refused" }
         5XX: { $ref: "#/components/responses/Undecided" }
+  /v1/admin/backup/mark:
+    post:
+      operationId: backupMark
+      tags: [backup]
+      summary: Tell every node that a restore has begun or ended
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/BackupMarkCall" } } }
+      responses:
+        "200":
+          description: OK
+          content: { application/json: { schema: { $ref: "#/components/schemas/Done" } } }
+        4XX: { $ref: "#/components/responses/Refused" }
+        5XX: { $ref: "#/components/responses/Undecided" }
   /v1/admin/backup/token:
     post:
       operationId: backupToken
@@ -1275,7 +1289,7 @@ components:
       required: [status, state, stale, nodes, nodes_up, ranges, under_replicated, moving, unavailable_ranges, directory_leader, unavailable, recovering, slow]
       properties:
         status: { enum: [ok] }
-        state: { enum: [healthy, degraded, partly_unavailable, unavailable] }
+        state: { enum: [healthy, degraded, restoring, partly_unavailable, unavailable] }
         stale: { type: boolean, description: "The directory has no leader, so only this node's peers were asked." }
         unavailable_ranges: { type: integer, description: "All of them; `unavailable` lists at most 100." }
         nodes: { type: integer }
@@ -1383,6 +1397,13 @@ components:
       required: [export]
       properties:
         export: { $ref: "#/components/schemas/Long" }
+    BackupMarkCall:
+      type: object
+      required: [restore, step]
+      additionalProperties: false
+      properties:
+        restore: { $ref: "#/components/schemas/Long" }
+        step: { enum: [BEGUN, CANCELLED, FINISHED] }
     BackupRestoreCall:
       type: object
       additionalProperties: false

@@ -94,15 +94,6 @@ final class BackupFolder {
     return PieceFile.readExisting(disk, name);
   }
 
-  void verify(BackupManifest manifest, ProgressLines progress) throws IOException {
-    List<String> files = manifest.files();
-    for (int i = 0; i < files.size(); i++) {
-      read(files.get(i));
-      int done = i + 1;
-      progress.update(() -> "checked " + done + " of " + files.size() + " files");
-    }
-  }
-
   /**
    * Begins a run, and deletes what interrupted runs left. Without a manifest to say which files
    * those are, only the runs that are marked as unfinished lose theirs.

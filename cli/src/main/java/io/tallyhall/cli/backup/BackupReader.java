@@ -1,6 +1,5 @@
 package io.tallyhall.cli.backup;
 
-import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.cli.backup.BackupManifest.Part;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
@@ -46,7 +45,7 @@ final class BackupReader {
 
   List<LostKeys> lostKeys() {
     return damagedKeyFiles().stream()
-        .map(file -> new LostKeys(Bounds.ALL, file.throughMs()))
+        .map(file -> new LostKeys(file.bounds(), file.throughMs()))
         .toList();
   }
 
@@ -75,8 +74,11 @@ final class BackupReader {
       ExportedRecords.forEach(
           chunk,
           (position, stored) -> {
-            KeyRecord record = KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload()));
-            records.add(new RestoreItem.OfRecord(position, stored.endedAtMs(), record));
+            if (file.holds(position, stored.endedAtMs())) {
+              KeyRecord record =
+                  KeyRecord.read(stored.endedAtMs(), new ByteReader(stored.payload()));
+              records.add(new RestoreItem.OfRecord(position, stored.endedAtMs(), record));
+            }
           });
       chunks.run(records);
     }
