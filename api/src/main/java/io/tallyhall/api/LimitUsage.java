@@ -8,7 +8,8 @@ package io.tallyhall.api;
  * @param closed whether {@code used} and {@code overage} can no longer change; {@code final} in
  *     JSON
  * @param deleted true only in the answer to a read that asked for deleted limits
- * @param overage work reported in this period that did not fit this limit
+ * @param overage work reported in this period that does not fit this limit; room that is freed
+ *     turns it into {@code used}
  */
 public record LimitUsage(
     String name,
@@ -51,6 +52,6 @@ public record LimitUsage(
   }
 
   public long remaining() {
-    return limit - used - held;
+    return Math.max(0, limit - used - held - overage);
   }
 }

@@ -372,6 +372,83 @@ class AuditTest {
   }
 
   @Test
+  void freedRoomRepaysOverageAndThenDenies() {
+    overshootBesideAHold();
+    call(READ, new Answer.Usage(List.of(row(40, 60, 30, false))));
+    call(Decide.release("w", "a"), RELEASED);
+    call(READ, usage(100, 70, 0));
+    call(charge("c", 31), DENIED);
+    call(charge("d", 30), ALLOWED);
+    broken();
+  }
+
+  @Test
+  void p8OverageThatAReleaseDoesNotRepay() {
+    overshootBesideAHold();
+    call(Decide.release("w", "a"), RELEASED);
+    call(READ, usageWithOverage("tokens", 100, 69, 1));
+    broken(P8);
+  }
+
+  @Test
+  void p8OverageThatARaiseDoesNotRepay() {
+    call(Decide.record("w", "a", tokens(120)), recorded(100, 20));
+    resize(110);
+    call(READ, usageWithOverage("tokens", 110, 109, 11));
+    broken(P8);
+  }
+
+  @Test
+  void p8AFinalPeriodWithOverageBelowItsLimit() {
+    overshootBesideAHold();
+    now += 2 * MINUTE * MS;
+    var _ = history.sent(Decide.release("w", "a"), now);
+    call(new Request.ReadUsage("w", NOON), new Answer.Usage(List.of(row(69, 0, 1, true))));
+    broken(P8);
+  }
+
+  @Test
+  void p7OverageThatIsRepaidFromAnOpenHold() {
+    overshootBesideAHold();
+    call(READ, new Answer.Usage(List.of(row(41, 59, 29, false))));
+    broken(P7);
+  }
+
+  @Test
+  void p5AChargeThatSpendsWhatIsOwed() {
+    overshootBesideAHold();
+    call(Decide.release("w", "a"), RELEASED);
+    call(charge("c", 31), ALLOWED);
+    broken(P5);
+  }
+
+  @Test
+  void p5ACheckThatAllowsWhatIsOwed() {
+    overshootBesideAHold();
+    call(Decide.release("w", "a"), RELEASED);
+    call(Decide.check("w", tokens(31)), ALLOWED);
+    broken(P5);
+  }
+
+  @Test
+  void p8ADenialOfWhatFitsBesideADebt() {
+    overshootBesideAHold();
+    call(Decide.release("w", "a"), RELEASED);
+    call(charge("c", 30), DENIED);
+    broken(P8);
+  }
+
+  private void overshootBesideAHold() {
+    call(reserve("a", 60), HELD);
+    call(Decide.record("w", "b", tokens(70)), recorded(40, 30));
+  }
+
+  private static LimitUsage row(long used, long held, long overage, boolean closed) {
+    return new LimitUsage(
+        "tokens", "tokens", 100, used, held, 100, NOON, NOON + MINUTE, closed, false, overage);
+  }
+
+  @Test
   void aRoomyLimitTakesWhatATightOneDoesNot() {
     overshootBesideARoomyLimit();
     call(READ, usageWithBill(120, 0));

@@ -7,6 +7,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.ClaimJudge;
+import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.claims.NumberedQueue;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.plan.Cost;
@@ -17,7 +18,12 @@ import org.jspecify.annotations.Nullable;
  * Applies the three steps of a claim: the holder makes it, home judges it, the holder copies that.
  */
 record ClaimCommands(
-    Accounts accounts, Holds holds, Claims claims, Ledger.RecordSink records, long timeMs) {
+    Accounts accounts,
+    Holds holds,
+    Claims claims,
+    Ledger.RecordSink records,
+    long timeMs,
+    boolean overageIsDebt) {
 
   /** Whether ending the hold would free budget that only home may have. */
   static boolean freesGathered(Account account, Hold hold, @Nullable Cost charged) {
@@ -54,7 +60,7 @@ record ClaimCommands(
       return pending;
     }
     Account home = accounts.edit(account);
-    Verdict verdict = ClaimJudge.judge(home, pending.claim(), mayClaim.grounds(), timeMs);
+    Verdict verdict = judge(home, pending.claim(), mayClaim.grounds());
     copy(home, pending, verdict);
     return new Outcome.Judged(pending, verdict);
   }
@@ -66,9 +72,20 @@ record ClaimCommands(
     long number = judge.first();
     for (Claim claim : judge.claims()) {
       if (number++ == verdicts.next()) {
-        verdicts.add(ClaimJudge.judge(home, claim, judge.grounds(), timeMs));
+        verdicts.add(judge(home, claim, judge.grounds()));
       }
     }
+  }
+
+  /** Adding to a debt also repays it with whatever the claim has freed. */
+  private Verdict judge(Account home, Claim claim, DenialGrounds grounds) {
+    Verdict verdict = ClaimJudge.judge(home, claim, grounds, timeMs);
+    if (overageIsDebt && verdict.kind() == Verdict.Kind.GRANTED) {
+      for (int i = 0; i < claim.lines().size(); i++) {
+        Debts.add(home, claim.lines().get(i).limit(), claim.timeMs(), verdict.overage(i));
+      }
+    }
+    return verdict;
   }
 
   void copy(Account account, Command.Copy copy) {

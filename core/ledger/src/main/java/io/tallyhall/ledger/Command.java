@@ -89,6 +89,9 @@ public sealed interface Command {
   /** Closes an unseen key, because its original may still be on its way. */
   record Close(Position position) implements OnKey {}
 
+  /** Brings the range to format 3, under which overage is a debt. A repeat changes nothing. */
+  record Upgrade() implements Command {}
+
   /**
    * One step of a restore, turned down unless the range has exactly these bounds.
    *
@@ -200,6 +203,9 @@ public sealed interface Command {
   /** A holder applies the verdicts on its oldest claims, which begin at number {@code first}. */
   record Copy(Position home, String workspace, long first, List<Verdict> verdicts)
       implements OnAccount {}
+
+  /** Home learns from a census that the holders' overage comes to at least {@code overage}. */
+  record Owe(Position home, String workspace, Units overage) implements OnAccount {}
 
   /** The debit of a transfer: up to {@code units}, as far as they are free. */
   record Give(Position home, String workspace, Position peer, Units units) implements OnAccount {}

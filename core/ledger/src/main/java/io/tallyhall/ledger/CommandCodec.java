@@ -46,7 +46,9 @@ public final class CommandCodec {
     MAY_CLAIM,
     ROUND,
     JUDGE,
-    COPY
+    COPY,
+    UPGRADE,
+    OWE
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -98,6 +100,8 @@ public final class CommandCodec {
       }
       case Command.Copy copy ->
           start(Tag.COPY, copy, out).varint(copy.first()).list(copy.verdicts(), Verdict::write);
+      case Command.Upgrade _ -> start(Tag.UPGRADE, Position.MIN, out);
+      case Command.Owe owe -> owe.overage().write(start(Tag.OWE, owe, out));
       case Command.Change change -> writeChange(change, out);
       case Command.Open open ->
           open.period().write(start(Tag.OPEN, open, out).varint(open.limit()));
@@ -145,6 +149,8 @@ public final class CommandCodec {
               in.list(Claim::read),
               DenialGrounds.read(in));
       case COPY -> new Command.Copy(at, in.string(), in.varint(), in.list(Verdict::read));
+      case UPGRADE -> new Command.Upgrade();
+      case OWE -> new Command.Owe(at, in.string(), Units.read(in));
       case CHARGE ->
           new Command.Admit(
               at, in.upTo(Integer.MAX_VALUE), Cost.read(in), 0, NO_KEY, "", Proof.read(in));

@@ -37,28 +37,17 @@ final class Excess {
     }
   }
 
-  static Excess of(Account account, Hold hold, Command.Commit commit) {
+  static Excess of(Account account, Hold hold, Command.Commit commit, Proof proof) {
     Excess excess =
-        new Excess(
-            account,
-            hold.limits(),
-            hold.decidedAtMs(),
-            hold.cost(),
-            commit.asked(),
-            commit.proof());
+        new Excess(account, hold.limits(), hold.decidedAtMs(), hold.cost(), commit.asked(), proof);
     return commit.version1()
         ? new Excess(
-            account,
-            hold.limits(),
-            hold.decidedAtMs(),
-            hold.cost(),
-            excess.fitted(),
-            commit.proof())
+            account, hold.limits(), hold.decidedAtMs(), hold.cost(), excess.fitted(), proof)
         : excess;
   }
 
-  static Excess of(Account account, int[] limits, Command.RecordWork work, long timeMs) {
-    return new Excess(account, limits, timeMs, null, work.cost(), work.proof());
+  static Excess of(Account account, int[] limits, Cost work, Proof proof, long timeMs) {
+    return new Excess(account, limits, timeMs, null, work, proof);
   }
 
   boolean isFree() {
@@ -84,11 +73,15 @@ final class Excess {
   }
 
   /** The account must be ready to be changed, and {@link #isFree} true. */
-  void charge() {
+  void charge(boolean overageIsDebt) {
     for (int i = 0; i < limits.length; i++) {
       Allotment allotment = account.touch(limits[i], timeMs);
       allotment.charge(taken[i]);
-      allotment.addOverage(on(limits[i]) - taken[i]);
+      long overage = on(limits[i]) - taken[i];
+      allotment.addOverage(overage);
+      if (overage > 0 && overageIsDebt) {
+        Debts.add(account, limits[i], timeMs, overage);
+      }
     }
   }
 

@@ -31,6 +31,7 @@ public final class Ledger {
   private Bounds bounds;
   private long timeMs;
   private RestoreState restoreState = RestoreState.NONE;
+  private boolean upgraded;
 
   public Ledger(Bounds bounds, RecordSink records) {
     this(bounds, records, new Accounts(), new Holds(), new Claims(), 0);
@@ -85,6 +86,15 @@ public final class Ledger {
     restoreState = state;
   }
 
+  /** Whether {@link Command.Upgrade} has been applied, here or before a split made this range. */
+  public boolean isUpgraded() {
+    return upgraded;
+  }
+
+  void markUpgraded() {
+    upgraded = true;
+  }
+
   /** An estimate. No command's outcome depends on it. */
   public long heapBytes() {
     return accounts.footprint().bytes() + holds.heapBytes();
@@ -120,7 +130,8 @@ public final class Ledger {
   }
 
   public Outcome apply(Command command) {
-    if (restoreState.isLoading() && !(command instanceof Command.Restore)) {
+    if (restoreState.isLoading()
+        && !(command instanceof Command.Restore || command instanceof Command.Upgrade)) {
       return Outcome.Plain.MOVED;
     }
     return switch (command) {
@@ -134,19 +145,19 @@ public final class Ledger {
         }
         yield outcome;
       }
-      case Command.Restore restore -> new RestoreSteps(this, records).apply(restore);
+      case Command.Restore restore -> restore(restore);
+      case Command.Upgrade _ -> upgrade();
     };
   }
 
   /** Whether this holder could decide the command at {@code nowMs} with that proof and no claim. */
-  public static boolean decidesAlone(
-      Account account, Command.OnNewKey command, Proof proof, long nowMs) {
+  public boolean decidesAlone(Account account, Command.OnNewKey command, Proof proof, long nowMs) {
     int[] limits = account.plan().limitsOn(command.cost());
     if (!account.hasPeriods(limits, nowMs)) {
       return false;
     }
     return command instanceof Command.RecordWork work
-        ? Excess.of(account, limits, work.with(proof), nowMs).isFree()
+        ? Excess.of(account, limits, work.cost(), forExcess(account, proof), nowMs).isFree()
         : Headroom.isFree(account, limits, command.cost(), nowMs)
             || Headroom.denyingLimit(account, limits, command.cost(), nowMs, proof)
                 != Headroom.NONE;
@@ -180,6 +191,7 @@ public final class Ledger {
               claims.cutAt(child.first()),
               timeMs));
       made.getLast().restoreState = restoreState;
+      made.getLast().upgraded = upgraded;
       bounds = new Bounds(bounds.first(), child.first().previous());
     }
     return made.reversed();
@@ -187,7 +199,29 @@ public final class Ledger {
 
   public LedgerImage freeze() {
     return new LedgerImage(
-        timeMs, restoreState, accounts.freeze(), holds.freeze(), claims.freeze());
+        timeMs, upgraded, restoreState, accounts.freeze(), holds.freeze(), claims.freeze());
+  }
+
+  private Outcome upgrade() {
+    if (!upgraded) {
+      upgraded = true;
+      Debts.oweStoredOverage(accounts);
+    }
+    return Outcome.Plain.DONE;
+  }
+
+  private Outcome restore(Command.Restore command) {
+    boolean wasLoading = restoreState.isLoading();
+    Outcome outcome = new RestoreSteps(this, records).apply(command);
+    if (upgraded && wasLoading && !restoreState.isLoading()) {
+      Debts.oweStoredOverage(accounts);
+    }
+    return outcome;
+  }
+
+  /** One holder of several may not make overage alone, since home must know every debt. */
+  private Proof forExcess(Account account, Proof proof) {
+    return upgraded && account.isShared() ? Proof.NONE : proof;
   }
 
   private Outcome applyOnKey(Command.OnKey command) {
@@ -282,11 +316,11 @@ public final class Ledger {
 
   private Outcome commit(Hold hold, Command.Commit commit) {
     Account account = withPeriodsOf(hold);
-    Excess excess = Excess.of(account, hold, commit);
+    Excess excess = Excess.of(account, hold, commit, forExcess(account, commit.proof()));
     if (!excess.isFree() || ClaimCommands.freesGathered(account, hold, commit.asked())) {
       return Outcome.Plain.SHORT;
     }
-    excess.charge();
+    excess.charge(upgraded);
     end(account, hold, commit.asked());
     return record(
         hold.position(),
@@ -302,11 +336,12 @@ public final class Ledger {
     } else if (!account.hasPeriods(limits, timeMs)) {
       return Outcome.Plain.NO_PERIOD;
     }
-    Excess excess = Excess.of(account, limits, work, timeMs);
+    Excess excess =
+        Excess.of(account, limits, work.cost(), forExcess(account, work.proof()), timeMs);
     if (!excess.isFree()) {
       return Outcome.Plain.SHORT;
     }
-    excess.charge();
+    excess.charge(upgraded);
     return record(work.position(), new KeyRecord.Recorded(timeMs, work.cost(), excess.fitted()));
   }
 
@@ -329,11 +364,11 @@ public final class Ledger {
   /** A hold is settled in the period that admitted it. */
   private void end(Account account, Hold hold, @Nullable Cost charged) {
     for (int limit : hold.limits()) {
-      account
-          .touch(limit, hold.decidedAtMs())
-          .settle(
-              Headroom.amountOn(account, limit, hold.cost()),
-              charged == null ? 0 : Headroom.amountOn(account, limit, charged));
+      Allotment allotment = account.touch(limit, hold.decidedAtMs());
+      allotment.settle(
+          Headroom.amountOn(account, limit, hold.cost()),
+          charged == null ? 0 : Headroom.amountOn(account, limit, charged));
+      allotment.repay();
     }
     holds.remove(hold.position());
   }
@@ -359,7 +394,9 @@ public final class Ledger {
   private Outcome applyOnAccount(Command.OnAccount command) {
     Position home = command.home();
     boolean here =
-        (command instanceof Command.Change || command instanceof Command.Judge)
+        (command instanceof Command.Change
+                || command instanceof Command.Judge
+                || command instanceof Command.Owe)
             ? bounds.contains(home)
             : bounds.overlaps(Bounds.ofWorkspace(home));
     if (!here) {
@@ -386,6 +423,12 @@ public final class Ledger {
                 ? own -> own.enterRound(round)
                 : own -> own.follow(home, round, given));
       }
+      case Command.Owe(_, _, Units(Budget budget, long total)) -> {
+        if (!account.has(budget)) {
+          return Outcome.Plain.NO_PERIOD;
+        }
+        Debts.raiseTo(accounts.edit(account), budget.limit(), budget.periodStartMs(), total);
+      }
       case Command.Judge judge -> claimCommands().judge(accounts.edit(account), judge);
       case Command.Copy copy -> claimCommands().copy(accounts.edit(account), copy);
       case Command.Receive(_, _, Position peer, Budget budget, BigInteger total) -> {
@@ -396,7 +439,7 @@ public final class Ledger {
   }
 
   private ClaimCommands claimCommands() {
-    return new ClaimCommands(accounts, holds, claims, records, timeMs);
+    return new ClaimCommands(accounts, holds, claims, records, timeMs, upgraded);
   }
 
   private Outcome transfer(Account account, Budget budget, Consumer<Allotment> action) {

@@ -12,7 +12,11 @@ import java.util.function.Supplier;
 
 /** A ledger at one instant, for checkpoints and snapshots. Any one thread may encode it. */
 public final class LedgerImage {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
+
+  /** Written until the range is upgraded, since older nodes may have to read it. */
+  private static final int FORMAT_WITHOUT_DEBTS = 2;
+
   private static final int PIECE_BYTES = 128 << 10;
 
   /** The order is part of the disk format. */
@@ -24,14 +28,21 @@ public final class LedgerImage {
   }
 
   private final long timeMs;
+  private final boolean upgraded;
   private final RestoreState restoreState;
   private final Accounts accounts;
   private final Holds holds;
   private final Claims claims;
 
   LedgerImage(
-      long timeMs, RestoreState restoreState, Accounts accounts, Holds holds, Claims claims) {
+      long timeMs,
+      boolean upgraded,
+      RestoreState restoreState,
+      Accounts accounts,
+      Holds holds,
+      Claims claims) {
     this.timeMs = timeMs;
+    this.upgraded = upgraded;
     this.restoreState = restoreState;
     this.accounts = accounts;
     this.holds = holds;
@@ -40,7 +51,7 @@ public final class LedgerImage {
 
   /** Equal ledgers give equal bytes. */
   public void encode(Consumer<byte[]> pieces) {
-    ByteWriter head = new ByteWriter().u8(FORMAT).varint(timeMs);
+    ByteWriter head = new ByteWriter().u8(upgraded ? FORMAT : FORMAT_WITHOUT_DEBTS).varint(timeMs);
     if (!restoreState.equals(RestoreState.NONE)) {
       restoreState.write(head);
     }
@@ -67,11 +78,14 @@ public final class LedgerImage {
       Bounds bounds, Ledger.RecordSink records, Version1 version1, Iterator<byte[]> pieces) {
     ByteReader head = new ByteReader(pieces.hasNext() ? pieces.next() : new byte[0]);
     int format = head.u8();
-    if (format != FORMAT && format != Version1.FORMAT) {
+    if (format < Version1.FORMAT || format > FORMAT) {
       throw new MalformedException("ledger format " + format + " is unknown to this release");
     }
     Ledger ledger = new Ledger(bounds, records);
     ledger.advanceTo(head.varint());
+    if (format == FORMAT) {
+      ledger.markUpgraded();
+    }
     if (head.remaining() > 0) {
       ledger.setRestoreState(RestoreState.read(head));
     }

@@ -173,7 +173,7 @@ public final class RangeMachine implements StateMachine {
         allotment.pool().cap(),
         counters.free(),
         counters.held(),
-        counters.used(),
+        counters.used() + allotment.repaid(),
         links.stream().mapToLong(link -> link.given().longValue()).sum(),
         links.stream().mapToLong(link -> link.received().longValue()).sum(),
         allotment.claimsPaid(),

@@ -31,19 +31,23 @@ class AcrossPeriodsTest {
   private static final class Counter {
     long limit;
     long granted;
-    long used;
+    long work;
     long held;
-    long overage;
 
     long remaining() {
-      return limit - used - held;
+      return Math.max(0, limit - work - held);
     }
 
-    long report(long work) {
-      long taken = Math.min(work, remaining());
-      used += taken;
-      overage += work - taken;
-      return taken;
+    long used() {
+      return Math.min(work, limit - held);
+    }
+
+    /** Returns how much of it fitted, which is at least what its hold covered. */
+    long report(long more, long covered) {
+      long fitted = Math.min(more, covered + remaining());
+      held -= covered;
+      work += more;
+      return fitted;
     }
   }
 
@@ -102,7 +106,7 @@ class AcrossPeriodsTest {
         case 3, 4 -> charge(key, amount);
         case 5, 6, 7 -> reserve(key, amount);
         case 8, 9 -> commit(amount);
-        case 10 -> assertFitted(Decide.record(SHOP, key, tokens(amount)), now().report(amount));
+        case 10 -> assertFitted(Decide.record(SHOP, key, tokens(amount)), now().report(amount, 0));
         case 11 -> grant("grant" + random.nextInt(20));
         case 12 -> put(live);
         case 13 -> put(limits.get(random.nextInt(4) / 3));
@@ -129,7 +133,7 @@ class AcrossPeriodsTest {
 
   private void charge(String key, long amount) {
     if (admits(Decide.charge(SHOP, key, tokens(amount)), amount)) {
-      now().used += amount;
+      now().work += amount;
     }
   }
 
@@ -151,8 +155,8 @@ class AcrossPeriodsTest {
   private void commit(long amount) {
     if (!holds.isEmpty()) {
       Hold hold = holds.remove(random.nextInt(holds.size()));
-      hold.counter.held -= hold.amount;
-      assertFitted(Decide.commit(SHOP, hold.key, tokens(amount)), hold.counter.report(amount));
+      assertFitted(
+          Decide.commit(SHOP, hold.key, tokens(amount)), hold.counter.report(amount, hold.amount));
     }
   }
 
@@ -179,7 +183,7 @@ class AcrossPeriodsTest {
     Counter counter = now();
     boolean cut = size < limit.sizeFrom.lastEntry().getValue();
     counter.limit =
-        Math.max(size + counter.granted, cut ? counter.used + counter.held : counter.limit);
+        Math.max(size + counter.granted, cut ? counter.used() + counter.held : counter.limit);
     limit.sizeFrom.put(limit.startOf(rig.millis()) + limit.lengthMs, size);
     LimitSpec spec = LimitSpec.of("tokens", limit.kind);
     Request put = new Request.PutLimit(SHOP, "tokens", spec, size, null, 0).replacing();
@@ -221,9 +225,9 @@ class AcrossPeriodsTest {
     }
     Counter c = limit.at(startMs);
     long endMs = startMs + limit.lengthMs;
-    if ((limit.equals(live) && limit.createdAtMs < endMs) || c.used + c.held + c.overage > 0) {
+    if ((limit.equals(live) && limit.createdAtMs < endMs) || c.work + c.held > 0) {
       boolean closed = endMs <= rig.millis() && c.held == 0;
-      rows.add(List.of(startMs, endMs, c.limit, c.used, c.held, c.overage, closed));
+      rows.add(List.of(startMs, endMs, c.limit, c.used(), c.held, c.work - c.used(), closed));
     }
   }
 

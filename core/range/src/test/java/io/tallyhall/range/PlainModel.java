@@ -30,7 +30,13 @@ final class PlainModel {
     }
 
     long remaining() {
-      return limit - used - held;
+      return Math.max(0, limit - used - held - overage);
+    }
+
+    void repay() {
+      long paid = Math.min(overage, limit - used - held);
+      used += paid;
+      overage -= paid;
     }
   }
 
@@ -58,6 +64,7 @@ final class PlainModel {
     keys.values().stream()
         .filter(key -> key.hold == HoldState.OPEN && key.expiresAtMs <= nowMs)
         .forEach(key -> end(key, HoldState.EXPIRED));
+    ever.values().forEach(Counter::repay);
     return switch (request) {
       case Request.Decide decide -> decide(decide, nowMs);
       case Request.LimitChange change when change.key().isEmpty() -> change(change);
@@ -68,7 +75,7 @@ final class PlainModel {
       case Request.Grant grant -> grant(grant);
       default ->
           live.values().stream()
-              .map(c -> List.of(c.limit, c.used, c.held, c.size, c.overage))
+              .map(c -> List.of(c.limit, c.used, c.held, c.size, c.overage, c.remaining()))
               .toList()
               .toString();
     };
@@ -81,7 +88,10 @@ final class PlainModel {
           "FOUND " + found.decision() + " " + (found.hold() == null ? null : found.hold().state());
       case Answer.Usage usage ->
           usage.limits().stream()
-              .map(u -> List.of(u.limit(), u.used(), u.held(), u.nextLimit(), u.overage()))
+              .map(
+                  u ->
+                      List.of(
+                          u.limit(), u.used(), u.held(), u.nextLimit(), u.overage(), u.remaining()))
               .toList()
               .toString();
       default -> answer.status().name();
@@ -210,7 +220,9 @@ final class PlainModel {
   private static void report(Key key, Amounts work) {
     Map<String, Long> charged = work.toMap();
     for (Counter counter : key.counters) {
-      long taken = Math.min(work.get(counter.meter), counter.remaining());
+      // What its own hold covered does not wait behind a debt.
+      long covered = key.op == Op.RESERVE ? key.amounts.get(counter.meter) : 0;
+      long taken = Math.min(work.get(counter.meter), Math.max(covered, counter.remaining()));
       counter.used += taken;
       counter.overage += work.get(counter.meter) - taken;
       charged.merge(counter.meter, taken, Math::min);

@@ -106,7 +106,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   final RangeService service;
   Predicate<SentMessage> delivers = _ -> true;
   Zones zones = Zones.UTC_ONLY;
-  int clusterFormat = 3;
+  int clusterFormat;
   int entriesLogged;
   long budgetBytes = 1L << 40;
   boolean slowDisk;
@@ -118,6 +118,11 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   private int keys;
 
   Rig() {
+    this(3);
+  }
+
+  Rig(int format) {
+    clusterFormat = format;
     Environment environment =
         new Environment(this, timers, new SplittableRandom(1), null, null, null)
             .withZones(name -> zones.find(name));
@@ -135,7 +140,11 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   }
 
   static Rig withLimit(long size, int ways) {
-    Rig rig = new Rig();
+    return withLimit(size, ways, 3);
+  }
+
+  static Rig withLimit(long size, int ways, int clusterFormat) {
+    Rig rig = new Rig(clusterFormat);
     rig.put("tokens", size);
     if (ways > 1) {
       rig.split(ways);

@@ -170,7 +170,7 @@ public final class BudgetEffects {
       }
       if (work > used && applying.size() == 1) {
         note(Kind.OVERAGE, workspace, limit, true, work - used, atMs, from, to);
-        note(Kind.DENIED, workspace, limit, true, 1, atMs, from, to);
+        note(Kind.FELL_SHORT, workspace, limit, true, work - used, atMs, from, to);
       } else {
         note(Kind.USED_OR_OVERAGE, workspace, limit, sure, work - used, atMs, from, to);
       }

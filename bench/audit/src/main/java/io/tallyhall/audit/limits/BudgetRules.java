@@ -31,7 +31,11 @@ final class BudgetRules {
       allowedCheck(fits.getLong(i), fits.getLong(i + 1), fits.getLong(i + 2));
     }
     LongArrayList denials = period.evidence.denials;
-    if (!denials.isEmpty()) {
+    LongArrayList shortfalls = period.evidence.shortfalls;
+    for (int i = 0; i < shortfalls.size(); i += 3) {
+      shortfall(shortfalls.getLong(i), shortfalls.getLong(i + 1), shortfalls.getLong(i + 2));
+    }
+    if (!denials.isEmpty() || !shortfalls.isEmpty()) {
       long[] asking = period.ticksOfAsking();
       for (int i = 0; i < denials.size(); i += 3) {
         denial(denials.getLong(i), denials.getLong(i + 1), denials.getLong(i + 2), asking);
@@ -49,13 +53,34 @@ final class BudgetRules {
             Promise.P5, heard, heard, "used + held was at least %d of %d".formatted(taken, most));
         return;
       }
+      long sent = period.lastAdmissionFrom(heard);
+      long owed = period.leastShortfall(sent);
+      if (owed > 0 && taken + owed > size.most(sent, heard + 1)) {
+        reporter.report(
+            Promise.P5, sent, heard, "%d was admitted beside a debt of %d".formatted(taken, owed));
+        return;
+      }
     }
   }
 
   private void allowedCheck(long from, long to, long amount) {
-    if (period.leastTaken(from, to) + amount > size.most(from, to)) {
+    if (period.leastTaken(from, to) + period.leastShortfall(from) + amount > size.most(from, to)) {
       reporter.report(
           Promise.P5, from, to, "a check allowed " + amount + ", which cannot have fitted");
+    }
+  }
+
+  private void shortfall(long from, long to, long amount) {
+    tally.denialsJudged++;
+    long least = size.least(from, to);
+    long taken = period.mostTaken(from, to) - amount;
+    if (taken < least) {
+      tally.wrongDenials++;
+      reporter.report(
+          Promise.P8,
+          from,
+          to,
+          "%d fell short with at most %d of %d taken".formatted(amount, taken, least));
     }
   }
 

@@ -166,7 +166,11 @@ public final class EvidenceCollector {
     void preview(Kind kind, long amount) {
       if (!timed && kind != Kind.COMMITTED && kind != Kind.FREED) {
         room -= amount;
-        timed = room < 0 || kind == Kind.DENIED || kind == Kind.USED_OR_OVERAGE;
+        timed =
+            room < 0
+                || kind == Kind.DENIED
+                || kind == Kind.FELL_SHORT
+                || kind == Kind.USED_OR_OVERAGE;
       }
     }
 

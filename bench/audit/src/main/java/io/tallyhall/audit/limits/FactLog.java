@@ -25,6 +25,8 @@ public final class FactLog {
      */
     HELD_UNTIL_FREED,
     DENIED,
+    /** Work of which this much did not fit, so that the limit must have been full. */
+    FELL_SHORT,
     /** A check said that the amount fits. */
     FITTED,
     /** May or may not have been admitted, used or freed. */

@@ -50,6 +50,21 @@ public final class Flow {
       return count == 0 ? 0 : totals[count - 1];
     }
 
+    /** The first tick with at least that total, which must be reached. */
+    long reaching(long total) {
+      int low = 0;
+      int high = ticks.length - 1;
+      while (low < high) {
+        int middle = (low + high) >>> 1;
+        if (totals[middle] < total) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return ticks[low];
+    }
+
     private int countThrough(long tick) {
       int index = Arrays.binarySearch(ticks, tick);
       return index >= 0 ? index + 1 : -index - 1;

@@ -30,12 +30,15 @@ final class PeriodBounds {
     size = new SizeBounds(limit, startMs, settings, this::mostTaken);
   }
 
-  /** What was used plus every hold that may have been open at some moment between the ticks. */
+  /** All work, overage too, plus every hold that may have been open between the ticks. */
   long mostTaken(long from, long to) {
-    return mostAdmitted(to) - ended(Kind.FREED, from);
+    return most(Kind.RESERVED, to)
+        + most(Kind.CHARGED, to)
+        + mostOverage(to)
+        - ended(Kind.FREED, from);
   }
 
-  /** The least that was used or held at every moment between the ticks. */
+  /** The least that was used or held at every moment between the ticks, repayments aside. */
   long leastTaken(long from, long to) {
     long taken =
         least(Kind.RESERVED, from) + least(Kind.CHARGED, from) - sure(Kind.FREED).atMost(to);
@@ -60,30 +63,31 @@ final class PeriodBounds {
     return least(Kind.CHARGED, tick) + least(Kind.COMMITTED, tick);
   }
 
-  long mostUsed(long tick) {
-    return most(Kind.CHARGED, tick) + most(Kind.COMMITTED, tick) + undetermined(tick);
-  }
-
-  long leastOverage(long tick) {
-    return least(Kind.OVERAGE, tick);
+  /** The work that answers called a shortfall. It counts against the limit, repaid or not. */
+  long leastShortfall(long tick) {
+    return least(Kind.OVERAGE, tick) + least(Kind.USED_OR_OVERAGE, tick);
   }
 
   long mostOverage(long tick) {
-    return most(Kind.OVERAGE, tick) + undetermined(tick);
+    return most(Kind.OVERAGE, tick) + most(Kind.USED_OR_OVERAGE, tick) + limit.inDoubt;
   }
 
   /** Work is usage and overage together. */
   long leastWork(long tick) {
-    return leastUsed(tick) + leastOverage(tick) + least(Kind.USED_OR_OVERAGE, tick);
+    return leastUsed(tick) + leastShortfall(tick);
   }
 
   long mostWork(long tick) {
-    return mostUsed(tick) + most(Kind.OVERAGE, tick);
+    return most(Kind.CHARGED, tick) + most(Kind.COMMITTED, tick) + mostOverage(tick);
   }
 
-  /** All that was ever asked of the limit, had no hold been given back. */
-  long mostAsked(long tick) {
-    return mostAdmitted(tick) + most(Kind.OVERAGE, tick);
+  /** One of the admissions that were heard of by {@code heard} was sent in this tick or later. */
+  long lastAdmissionFrom(long heard) {
+    return Stream.of(sure(Kind.RESERVED), sure(Kind.CHARGED))
+        .filter(flow -> flow.atLeast(heard + 1) > 0)
+        .mapToLong(flow -> flow.upper().reaching(flow.atLeast(heard + 1)))
+        .max()
+        .orElse(heard);
   }
 
   /** What callers knew to be taken before the tick. */
@@ -106,14 +110,6 @@ final class PeriodBounds {
         .flatMapToLong(kind -> Arrays.stream(side.apply(sure(kind)).ticks()))
         .sorted()
         .toArray();
-  }
-
-  private long mostAdmitted(long tick) {
-    return most(Kind.RESERVED, tick) + most(Kind.CHARGED, tick) + undetermined(tick);
-  }
-
-  private long undetermined(long tick) {
-    return most(Kind.USED_OR_OVERAGE, tick) + limit.inDoubt;
   }
 
   private long least(Kind kind, long tick) {

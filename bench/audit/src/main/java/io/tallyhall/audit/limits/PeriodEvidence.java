@@ -38,6 +38,9 @@ public final class PeriodEvidence {
   /** Triples of first tick, last tick and amount. */
   public final LongArrayList denials = new LongArrayList();
 
+  /** Likewise, for {@code FELL_SHORT}. */
+  public final LongArrayList shortfalls = new LongArrayList();
+
   /** Likewise, for checks that were allowed. */
   public final LongArrayList fits = new LongArrayList();
 
@@ -49,6 +52,7 @@ public final class PeriodEvidence {
   void add(Kind kind, boolean isSure, long amount, long first, long last) {
     switch (kind) {
       case DENIED -> addTriple(denials, first, last, amount);
+      case FELL_SHORT -> addTriple(shortfalls, first, last, amount);
       case FITTED -> addTriple(fits, first, last, amount);
       case HELD_UNTIL_FREED -> addTriple(freedHolds, first, last, amount);
       default -> flow(isSure ? sure : unsure, kind).add(amount, first, last);
@@ -60,6 +64,7 @@ public final class PeriodEvidence {
     other.sure.forEach((kind, flow) -> flow(sure, kind).add(flow));
     other.unsure.forEach((kind, flow) -> flow(unsure, kind).add(flow));
     denials.addAll(other.denials);
+    shortfalls.addAll(other.shortfalls);
     fits.addAll(other.fits);
     freedHolds.addAll(other.freedHolds);
     readings.addAll(other.readings);

@@ -30,7 +30,8 @@ final class UsageRules {
       explain(read);
     }
     neverFalls(Promise.P7, "used", Reading::used, BEGINNING, endOfTime);
-    neverFalls(Promise.P7, "overage", Reading::overage, BEGINNING, endOfTime);
+    neverFalls(
+        Promise.P7, "used + overage", read -> read.used() + read.overage(), BEGINNING, endOfTime);
     limitFallsOnlyByCuts();
   }
 
@@ -41,22 +42,23 @@ final class UsageRules {
     long known = read.closed() ? endOfTime : from;
     long taken = read.used() + read.held();
     long work = read.used() + read.overage();
-    boolean saturated = read.overage() == Rules.MAX_AMOUNT;
+    long all = taken + read.overage();
+    long leastAll = period.leastTaken(from, to) + period.leastShortfall(from);
+    // A final period has no holds, so only work can lie beyond its limit.
+    long beyond = Math.max(0, (read.closed() ? work : period.mostTaken(from, to)) - read.limit());
+    boolean saturated = work >= Rules.MAX_AMOUNT;
     boolean _ =
         atLeast(read, Promise.P7, "used", read.used(), period.leastUsed(known))
-            && atMost(read, Promise.P1, "used", read.used(), period.mostUsed(to))
+            && atMost(read, Promise.P1, "used + overage", work, period.mostWork(to))
             && atLeast(read, Promise.P7, "used + held", taken, period.leastTaken(from, to))
-            && atMost(read, Promise.P8, "used + held", taken, period.mostTaken(from, to))
+            && atMost(read, Promise.P8, "used + held + overage", all, period.mostTaken(from, to))
             && atMost(read, Promise.P8, "held", read.held(), period.mostHeld(from, to))
             && (!read.sizeApplies() || hasASizeThatWasPut(read))
-            && atMost(read, Promise.P1, "used + overage", work, period.mostWork(to))
             && atMost(read, Promise.P1, "overage", read.overage(), period.mostOverage(to))
             && (saturated
-                || atLeast(read, Promise.P7, "overage", read.overage(), period.leastOverage(known)))
-            && (saturated
                 || atLeast(read, Promise.P7, "used + overage", work, period.leastWork(known)))
-            && (period.mostAsked(to) > period.size.least(BEGINNING, to)
-                || atMost(read, Promise.P8, "overage, though all work fitted,", read.overage(), 0));
+            && (saturated || atLeast(read, Promise.P7, "used + held + overage", all, leastAll))
+            && atMost(read, Promise.P8, "overage, given the room,", read.overage(), beyond);
   }
 
   private boolean hasASizeThatWasPut(Reading read) {

@@ -133,9 +133,14 @@ public record WorkspaceRead(AuditedWorkspace workspace, Exchange read, boolean l
         row.name() + (row.deleted() ? " is live" : " was deleted"),
         findings);
     require(
-        row.used() >= 0 && row.held() >= 0 && row.overage() >= 0 && row.remaining() >= 0,
+        row.used() >= 0 && row.held() >= 0 && row.overage() >= 0,
         Promise.P5,
         "a figure is negative",
+        findings);
+    require(
+        row.used() + row.held() <= row.limit(),
+        Promise.P5,
+        "used + held passes the limit",
         findings);
     AuditedPeriod period = limit.periodAt(row.periodStartMs());
     Long atMs = request().atMs();

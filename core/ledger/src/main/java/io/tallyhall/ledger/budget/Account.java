@@ -275,7 +275,10 @@ public final class Account {
     Account child = new Account(name, slot, first, true);
     child.adopt(plan);
     for (Limit limit : plan.limits()) {
-      for (Allotment allotment : periods(limit.id()).all()) {
+      for (Allotment stored : periods(limit.id()).all()) {
+        Allotment allotment =
+            stored.isInDebt() ? touch(limit.id(), stored.period().startMs()) : stored;
+        allotment.gatherIfInDebt();
         // The child may inherit holds of an ended period or a deleted limit, and must not end them
         // alone.
         if (allotment.isGathered() || (limit.live() && allotment.period().endMs() > nowMs)) {

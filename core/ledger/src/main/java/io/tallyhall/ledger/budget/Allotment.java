@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.plan.Period;
@@ -12,6 +13,9 @@ import java.util.function.Function;
 
 /** One holder's share of one budget. Its methods are the only ways in which budget moves. */
 public final class Allotment {
+  /** Set in a stored round if a debt follows, so that format 2 is format 3 with no debts. */
+  private static final long DEBT_FOLLOWS = 1L << 62;
+
   private final Period period;
   private final TreeMap<Position, TransferTotals> links = new TreeMap<>();
   private Pool pool;
@@ -26,6 +30,12 @@ public final class Allotment {
 
   /** At home, all that verdicts have paid. At their holders, minus that once they are copied. */
   private long claimsPaid;
+
+  /** At home, the sum of every holder's {@code overage}. It never falls. */
+  private long debt;
+
+  /** The part of {@link #debt} that freed budget has covered, and that reads show as used. */
+  private long repaid;
 
   Allotment(Period period, Pool pool, BudgetCounters counters) {
     this.period = period;
@@ -65,6 +75,19 @@ public final class Allotment {
     return claimsPaid;
   }
 
+  public long debt() {
+    return debt;
+  }
+
+  public long repaid() {
+    return repaid;
+  }
+
+  /** If so, nothing is free here. */
+  public boolean isInDebt() {
+    return debt > repaid;
+  }
+
   public BudgetCounters counters() {
     return new BudgetCounters(free, used, held, openHolds, overage);
   }
@@ -85,6 +108,28 @@ public final class Allotment {
 
   public void addOverage(long amount) {
     overage = BudgetCounters.addOverage(overage, amount);
+  }
+
+  /** At home: the holders' overage comes to at least {@code total}. */
+  public void raiseDebtTo(long total) {
+    debt = Math.clamp(total, debt, Rules.MAX_AMOUNT);
+    repay();
+  }
+
+  /** Must follow whatever frees budget at home, before anything else can take it. */
+  public void repay() {
+    if (isInDebt()) {
+      long paid = Math.min(free, debt - repaid);
+      take(paid);
+      repaid += paid;
+    }
+  }
+
+  /** Makes every holder send what it frees to home, where it repays the debt. */
+  public void gatherIfInDebt() {
+    if (isInDebt() && !isGathered()) {
+      round++;
+    }
   }
 
   public void hold(long amount) {
@@ -109,8 +154,11 @@ public final class Allotment {
     claimsPaid += amount;
   }
 
+  /** A budget in debt stays gathered. */
   public void enterRound(long newRound) {
-    round = Math.max(round, newRound);
+    if (!isInDebt() || newRound % 2 == 1) {
+      round = Math.max(round, newRound);
+    }
   }
 
   /**
@@ -142,6 +190,7 @@ public final class Allotment {
     if (due > 0) {
       free += due;
       links.put(peer, new TransferTotals(link.given(), peerGiven));
+      repay();
       payCut();
     }
   }
@@ -164,6 +213,7 @@ public final class Allotment {
     long cap = Math.max(target, pool.cap());
     free += cap - pool.cap();
     pool = new Pool(size, cap, cap - target, planVersion, pool.grants());
+    repay();
     payCut();
   }
 
@@ -181,6 +231,7 @@ public final class Allotment {
     grants.put(key, amount);
     free += amount;
     pool = new Pool(pool.size(), pool.cap() + amount, pool.owed(), pool.cutVersion(), grants);
+    repay();
   }
 
   /** For grants that the cap counts already. */
@@ -205,6 +256,8 @@ public final class Allotment {
     copy.links.putAll(links);
     copy.round = round;
     copy.claimsPaid = claimsPaid;
+    copy.debt = debt;
+    copy.repaid = repaid;
     return copy;
   }
 
@@ -218,13 +271,22 @@ public final class Allotment {
           link.getKey().write(to);
           link.getValue().write(to);
         });
-    out.varint(round).varint(claimsPaid);
+    if (debt == 0) {
+      out.varint(round).varint(claimsPaid);
+    } else {
+      out.varint(round | DEBT_FOLLOWS).varint(claimsPaid).varint(debt).varint(repaid);
+    }
   }
 
   static Allotment read(ByteReader in) {
     Allotment allotment = read(in, BudgetCounters::read);
-    allotment.round = in.varint();
+    long round = in.varint();
+    allotment.round = round & ~DEBT_FOLLOWS;
     allotment.claimsPaid = in.varint();
+    if ((round & DEBT_FOLLOWS) != 0) {
+      allotment.debt = in.varint();
+      allotment.repaid = in.varint();
+    }
     return allotment;
   }
 

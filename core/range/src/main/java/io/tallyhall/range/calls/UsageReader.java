@@ -70,10 +70,7 @@ final class UsageReader extends CensusWaiter {
       }
       Census.Total total = requireNonNull(census.total(budget));
       Limit limit = account.plan().limit(budget.limit());
-      if (!limit.isLiveIn(pool.period())
-          && total.sum().used() == 0
-          && total.sum().overage() == 0
-          && total.sum().openHolds() == 0) {
+      if (!limit.isLiveIn(pool.period()) && total.work() == 0 && total.sum().openHolds() == 0) {
         continue;
       }
       Period period = pool.period();
@@ -83,14 +80,14 @@ final class UsageReader extends CensusWaiter {
               limit.name(),
               limit.spec().meter(),
               total.cap(),
-              total.sum().used(),
+              total.used(),
               total.held(),
               nextLimit(account, limit, pool, total.cap()),
               period.startMs(),
               period.endMs(),
               closed,
               !limit.live(),
-              total.sum().overage()));
+              total.overage()));
     }
     return new Answer.Usage(usage);
   }

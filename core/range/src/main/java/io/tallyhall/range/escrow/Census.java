@@ -15,15 +15,34 @@ import org.jspecify.annotations.Nullable;
  * @param latestMs the greatest
  */
 public record Census(long earliestMs, long latestMs, List<Total> totals) {
-  /** One budget over the whole workspace. */
-  public record Total(Budget budget, long cap, BudgetCounters sum) {
+  /**
+   * One budget over the whole workspace.
+   *
+   * @param repaid how much of the holders' overage home has covered
+   * @param awaitsRepayment whether budget that would cover more may still lie outside home
+   */
+  public record Total(
+      Budget budget, long cap, BudgetCounters sum, long repaid, boolean awaitsRepayment) {
+    /** Each of its terms only rises, so it never falls, whenever they were read. */
+    public long used() {
+      return sum.used() + Math.min(repaid, sum.overage());
+    }
+
+    public long overage() {
+      return work() - used();
+    }
+
+    public long work() {
+      return sum.used() + sum.overage();
+    }
+
     /** A sum over several instants can count a released hold beside its successor. */
     public long held() {
-      return Math.min(sum.held(), cap - sum.used());
+      return Math.min(sum.held(), cap - used());
     }
 
     public long remaining() {
-      return cap - sum.used() - held();
+      return Math.max(0, cap - work() - held());
     }
   }
 
@@ -32,7 +51,9 @@ public record Census(long earliestMs, long latestMs, List<Total> totals) {
     List<Total> totals = new ArrayList<>();
     for (Budget budget : budgets) {
       Allotment allotment = account.peek(budget);
-      totals.add(new Total(budget, allotment.pool().cap(), allotment.counters()));
+      totals.add(
+          new Total(
+              budget, allotment.pool().cap(), allotment.counters(), allotment.repaid(), false));
     }
     return new Census(timeMs, timeMs, totals);
   }

@@ -24,16 +24,20 @@ final class CensusRound {
   final long startedAtNanos;
   final List<Budget> budgets;
 
+  /** Whether home was upgraded when it began, and so is every holder that answers. */
+  final boolean countsDebts;
+
   private final Map<Position, EscrowMessage.Report> answers = new HashMap<>();
   private final List<EscrowMessage.Report> tiling = new ArrayList<>();
   private final Set<Position> asked = new TreeSet<>();
   private @Nullable Position uncovered;
 
-  CensusRound(long id, Account account, long nowNanos, List<Budget> budgets) {
+  CensusRound(long id, Account account, long nowNanos, List<Budget> budgets, boolean countsDebts) {
     this.id = id;
     this.planVersion = account.plan().version();
     this.startedAtNanos = nowNanos;
     this.budgets = budgets;
+    this.countsDebts = countsDebts;
     this.uncovered = account.holder();
   }
 
@@ -118,13 +122,33 @@ final class CensusRound {
     }
     List<Census.Total> totals =
         budgets.stream()
-            .map(
-                budget ->
-                    new Census.Total(
-                        budget,
-                        account.peek(budget).pool().cap(),
-                        requireNonNull(sums.get(budget))))
+            .map(budget -> total(account, budget, requireNonNull(sums.get(budget))))
             .toList();
     return new Census(earliestMs, latestMs, totals);
+  }
+
+  private Census.Total total(Account account, Budget budget, BudgetCounters sum) {
+    Allotment pool = account.peek(budget);
+    boolean awaitsRepayment =
+        countsDebts
+            && account.has(budget)
+            && sum.overage() > pool.repaid()
+            && (sum.overage() > pool.debt() || !isWhollyAtHome(account, budget));
+    return new Census.Total(budget, pool.pool().cap(), sum, pool.repaid(), awaitsRepayment);
+  }
+
+  /** Whether every holder has returned what it had, and home has credited that. */
+  private boolean isWhollyAtHome(Account account, Budget budget) {
+    Allotment pool = account.peek(budget);
+    for (EscrowMessage.Report answer : tiling) {
+      for (EscrowMessage.BudgetStatus status : answer.statuses()) {
+        if (status.budget().equals(budget)
+            && (status.round() != pool.round()
+                || pool.link(answer.holder()).dueFrom(status.link().given()) > 0)) {
+          return false;
+        }
+      }
+    }
+    return pool.isGathered();
   }
 }

@@ -1,8 +1,10 @@
 package io.tallyhall.range.escrow;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
+import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.plan.Period;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.ArrayList;
@@ -40,6 +42,9 @@ final class CensusTaker {
   private long nextCensusId;
   private long askedAtNanos;
   private long readsPaidUntilNanos;
+
+  /** Holders may have overage of format 2, or free budget beside a debt, until a census says no. */
+  private boolean debtsInDoubt = true;
 
   /**
    * Doubles with each round that is given up, or a holder on a slow link would never be counted.
@@ -87,6 +92,7 @@ final class CensusTaker {
     return round == null
         && ((!waiting.isEmpty() && readsPaidUntilNanos - pipeline.node().nanos() < READ_BURST_NANOS)
             || gathering.wantsCensus()
+            || (debtsInDoubt && pipeline.ledger().isUpgraded())
             || account.settledVersion() < account.plan().version());
   }
 
@@ -136,6 +142,9 @@ final class CensusTaker {
       long tookNanos = pipeline.node().nanos() - complete.startedAtNanos;
       roundTimeoutNanos = Math.clamp(2 * tookNanos, GIVE_UP_NANOS, LONGEST_ROUND_NANOS);
       Census sum = complete.sum(account);
+      if (complete.countsDebts) {
+        oweUnknownOverage(account, sum);
+      }
       exactness.censusEnded(account, complete, sum);
       gathering.censusEnded(account, exactness);
       long timeMs = Math.max(sum.latestMs(), pipeline.ledger().timeMs());
@@ -181,7 +190,12 @@ final class CensusTaker {
     gathering.censusBegan();
     exactness.censusBegan();
     CensusRound begun =
-        new CensusRound(nextCensusId++, account, askedAtNanos, List.copyOf(budgets));
+        new CensusRound(
+            nextCensusId++,
+            account,
+            askedAtNanos,
+            List.copyOf(budgets),
+            pipeline.ledger().isUpgraded());
     round = begun;
     for (Position holder : holders.positions()) {
       begun.ask(holder);
@@ -209,6 +223,17 @@ final class CensusTaker {
       }
     }
     return stored;
+  }
+
+  private void oweUnknownOverage(Account account, Census census) {
+    debtsInDoubt = false;
+    for (Census.Total total : census.totals()) {
+      debtsInDoubt |= total.awaitsRepayment();
+      Units overage = new Units(total.budget(), total.sum().overage());
+      if (total.awaitsRepayment() && overage.amount() > account.peek(total.budget()).debt()) {
+        pipeline.submit(new Command.Owe(account.holder(), account.name(), overage));
+      }
+    }
   }
 
   private void endRound() {

@@ -76,11 +76,13 @@ public abstract class CensusWaiter {
     return answer(account, Census.local(account, budgets(account, timeMs), timeMs), timeMs);
   }
 
-  /** False if the period or the plan has changed under the census. */
+  /** False if the period or the plan has changed under the census, or a debt is being repaid. */
   boolean tryAnswer(Account account, Census census, long timeMs) {
     boolean counted =
         hasPeriods(account, timeMs)
-            && budgets(account, timeMs).stream().allMatch(budget -> census.total(budget) != null);
+            && budgets(account, timeMs).stream()
+                .map(census::total)
+                .allMatch(total -> total != null && !total.awaitsRepayment());
     Answer answer = counted ? answer(account, census, timeMs) : null;
     if (answer != null) {
       call.reply(answer);

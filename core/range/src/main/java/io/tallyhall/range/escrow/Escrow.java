@@ -1,6 +1,7 @@
 package io.tallyhall.range.escrow;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.range.leader.ProposalPipeline;
@@ -19,16 +20,14 @@ public final class Escrow {
   private final Map<String, Holder> holders = new LinkedHashMap<>();
   private final Map<String, Home> homes = new LinkedHashMap<>();
   private long drainUntilNanos = Long.MIN_VALUE;
+  private boolean upgradeSubmitted;
 
   /** Takes up the limit changes and the claims that an earlier leader left half done. */
   public Escrow(ProposalPipeline pipeline) {
     this.pipeline = pipeline;
     Ledger ledger = pipeline.ledger();
-    for (Account account : ledger.accounts().sharingHash(ledger.bounds().last())) {
-      if (account.isHome() && account.isShared()) {
-        home(account);
-      }
-    }
+    upgradeIfDue();
+    startHomes();
     for (Account account : ledger.accounts().sharingHash(ledger.bounds().first())) {
       if (ledger.claims().pending(account).size() > 0) {
         holder(account);
@@ -55,6 +54,7 @@ public final class Escrow {
     if (pipeline.isCongested()) {
       return;
     }
+    upgradeIfDue();
     EscrowMessage message = EscrowMessage.decode(bytes);
     Position home = to.firstOfWorkspace();
     // Otherwise it is for the child of a split that this leader has yet to apply.
@@ -100,6 +100,8 @@ public final class Escrow {
 
   /** True while something waits on a timer. */
   public boolean tick() {
+    upgradeIfDue();
+    startHomes();
     boolean active = false;
     for (Holder holder : List.copyOf(holders.values())) {
       active |= holder.tick();
@@ -114,6 +116,28 @@ public final class Escrow {
   public void evictUnowned() {
     holders.values().forEach(Holder::evictUnowned);
     homes.values().forEach(Home::evictUnowned);
+  }
+
+  /** It precedes the answer to any census of an upgraded home, whose frames raise the format. */
+  private void upgradeIfDue() {
+    if (!upgradeSubmitted
+        && pipeline.node().clusterFormat() >= 3
+        && !pipeline.ledger().isUpgraded()) {
+      upgradeSubmitted = true;
+      pipeline.submit(new Command.Upgrade());
+    }
+  }
+
+  /** Even an idle home must look for debts, also if a split or a restore has just made it. */
+  private void startHomes() {
+    Ledger ledger = pipeline.ledger();
+    if (!ledger.restoreState().isLoading()) {
+      for (Account account : ledger.accounts().sharingHash(ledger.bounds().last())) {
+        if (account.isHome() && account.isShared()) {
+          home(account);
+        }
+      }
+    }
   }
 
   private Holder holder(String workspace, Position home) {

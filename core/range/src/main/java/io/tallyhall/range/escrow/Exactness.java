@@ -40,7 +40,9 @@ final class Exactness {
     exact = round.gathered(account);
     untilMs = Math.min(round.noExpiryBeforeMs(), soonestExpiryMs) + Holds.GRACE_MS;
     used.clear();
-    sum.totals().forEach(total -> used.put(total.budget(), total.sum().used()));
+    sum.totals()
+        .forEach(
+            total -> used.put(total.budget(), round.countsDebts ? total.work() : total.used()));
     usage = Proof.NONE;
   }
 
@@ -57,7 +59,8 @@ final class Exactness {
   }
 
   /**
-   * Usage never falls, and a cap rises only with the plan's version, so any census bounds the room.
+   * Usage with its overage never falls, and a cap rises only with the plan's version, so any census
+   * bounds the room.
    */
   Proof usageProof(Account account) {
     if (usage.planVersion() != account.plan().version()) {

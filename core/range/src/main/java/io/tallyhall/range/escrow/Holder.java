@@ -85,7 +85,7 @@ public final class Holder {
   }
 
   boolean decidesAlone(Account account, Command.OnNewKey command) {
-    return Ledger.decidesAlone(account, command, usageProof, pipeline.nowMs());
+    return pipeline.ledger().decidesAlone(account, command, usageProof, pipeline.nowMs());
   }
 
   Command.MayClaim mayClaim(Account account, Command.OnKey command) {
