@@ -3,9 +3,14 @@ package io.tallyhall.simulation;
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.cli.backup.Restore;
+import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.backup.BackupJob;
+import io.tallyhall.simulation.backup.CallersLog;
+import io.tallyhall.simulation.backup.Origin;
 import io.tallyhall.simulation.backup.RestoredWorkspace;
 import io.tallyhall.simulation.backup.SavedBackup;
 import io.tallyhall.simulation.backup.SimulatedAccess;
@@ -21,6 +26,7 @@ import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
 import io.tallyhall.simulation.world.World;
+import io.tallyhall.simulation.world.ZoneTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -36,35 +42,41 @@ import org.jspecify.annotations.Nullable;
 final class Restoration {
   private static final Pattern RETENTION_ADVICE = Pattern.compile("retention-hours (\\d+)");
   private static final double BACKED_UP_CHANCE = 0.3;
+  private static final double WORK_CHANCE = 0.5;
   private static final int EARLY_RESENDS = 20;
 
-  /** What the old cluster was told, and the backup of it. */
-  private record Source(
-      Scenario scenario,
-      List<WorkspaceHistory> workspaces,
-      LoggedPeriods periods,
-      SavedBackup backup) {}
+  /**
+   * @param first the result of the restore that {@code folder} stems from, if it does
+   */
+  private record Input(MemoryDisk folder, List<WorkLine> work, Restore.@Nullable Result first) {}
 
   private final World world;
   private final SeededRandom random;
-  private final Source source;
+  private final Scenario scenario;
+  private final Origin origin;
+  private final Input input;
+  private final Restore.Options options;
   private final SimulatedCluster cluster;
   private final Nemesis nemesis;
   private final Inquiry inquiry;
   private final Progress progress;
   private final List<RestoredWorkspace> workspaces;
 
-  /** Backs up the new cluster, from before the restore on. */
+  /**
+   * Backs up the new cluster from before the restore on. That backup is restored and judged too.
+   */
   private final @Nullable BackupJob job;
 
   private Restore.@Nullable Result result;
   private String failure = "";
 
-  private Restoration(World world, Source source, boolean mayBeBackedUp) {
+  private Restoration(World world, Scenario old, Origin origin, Input input) {
     this.world = world;
-    this.source = source;
+    this.origin = origin;
+    this.input = input;
     random = world.newRandom();
-    Scenario scenario = source.scenario().ofAnotherSize(random);
+    options = new Restore.Options(input.work(), List.of(), false, ZoneTable.draw(random, true));
+    scenario = old.ofAnotherSize(random);
     world.trace(() -> "RESTORING into " + scenario);
     cluster =
         new SimulatedCluster(
@@ -74,7 +86,7 @@ final class Restoration {
             scenario.latencyNanos(),
             new SmallSizes(
                 world.newRandom(), scenario, new ReplicaWatch(world, new LoggedPeriods())));
-    List<String> names = source.workspaces().stream().map(WorkspaceHistory::name).toList();
+    List<String> names = origin.workspaces().stream().map(WorkspaceHistory::name).toList();
     // A cluster believes any time until it has been used.
     List<Fault> faults =
         scenario.faults().stream().filter(f -> f != Fault.EVERY_CLOCK_AHEAD).toList();
@@ -82,28 +94,29 @@ final class Restoration {
     inquiry = new Inquiry(world, cluster);
     progress = new Progress(world, cluster, nemesis, inquiry::describe);
     workspaces =
-        source.workspaces().stream()
-            .map(
-                old ->
-                    new RestoredWorkspace(world, inquiry, old, source.periods(), source.backup()))
+        origin.workspaces().stream()
+            .map(each -> new RestoredWorkspace(world, inquiry, each, origin))
             .toList();
-    job = mayBeBackedUp && random.chance(BACKED_UP_CHANCE) ? new BackupJob(world, cluster) : null;
+    boolean backedUp = input.first() == null && random.chance(BACKED_UP_CHANCE);
+    job = backedUp ? new BackupJob(world, cluster) : null;
   }
 
+  /** The old cluster is taken to have been lost some seconds after the backup. */
   static void run(World old, Scenario scenario, History history, SavedBackup backup) {
-    run(
-        old,
-        backup.copiedAt() / MILLI,
-        new Source(scenario, history.workspaces(), history.periods(), backup),
-        true);
+    SeededRandom random = old.newRandom();
+    var log = new CallersLog(backup.copiedAt() + random.scaleBetween(MILLI, 20 * SECOND));
+    var origin = new Origin(history.workspaces(), history.periods(), backup, log);
+    if (random.chance(WORK_CHANCE)) {
+      origin.workspaces().forEach(workspace -> log.add(workspace, backup));
+    }
+    run(old, log.lostAt() / MILLI, scenario, origin, new Input(backup.folder(), log.lines(), null));
   }
 
-  private static void run(World old, long afterMs, Source source, boolean mayBeBackedUp) {
-    long startMs = afterMs + old.newRandom().scaleBetween(2_000, 600_000);
+  private static void run(World old, long afterMs, Scenario scenario, Origin origin, Input input) {
     old.branch(
-        startMs,
+        afterMs + old.newRandom().scaleBetween(2_000, 300_000),
         path -> path.startsWith("restore") || path.startsWith("backup"),
-        world -> new Restoration(world, source, mayBeBackedUp).run());
+        world -> new Restoration(world, scenario, origin, input).run());
   }
 
   private void run() {
@@ -122,13 +135,16 @@ final class Restoration {
     if (random.chance(0.3)) {
       nemesis.restartEverything();
     }
-    complete("asking for restored keys", each -> each.checkKeysAndLimits(requireNonNull(result)));
-    complete("reading restored usage", RestoredWorkspace::checkUsage);
+    Restore.Result told = requireNonNullElse(input.first(), requireNonNull(result));
+    complete("asking for restored keys", each -> each.checkKeysAndLimits(told));
+    complete("reading restored usage", each -> each.checkUsage(told));
     if (job == null) {
       complete("spending the rest after the restore", RestoredWorkspace::spendTheRest);
     } else {
       progress.demandCommand(job::run, job::failure, true);
-      restoreAgain(job.save().orElseThrow());
+      world.reached("backup of the restored cluster");
+      MemoryDisk folder = job.save().orElseThrow().folder();
+      run(world, world.epochMillis(), scenario, origin, new Input(folder, List.of(), told));
     }
   }
 
@@ -187,22 +203,15 @@ final class Restoration {
   private boolean restore(SimulatedAccess access) {
     Optional<Restore.Result> finished =
         access.run(
-            "restore",
-            nodes -> Restore.run(nodes, source.backup().folder(), line -> world.trace(() -> line)));
+            input.work().isEmpty() ? "restore" : "restore --work",
+            nodes -> Restore.run(nodes, input.folder(), options, this::trace));
     failure = access.failure();
     result = finished.orElse(result);
     return finished.isPresent();
   }
 
-  /** The new cluster's backup must have all that was restored into it. */
-  private void restoreAgain(SavedBackup newer) {
-    world.reached("backup of the restored cluster");
-    SavedBackup backup = source.backup().movedTo(newer.folder());
-    run(
-        world,
-        world.epochMillis(),
-        new Source(source.scenario(), source.workspaces(), source.periods(), backup),
-        false);
+  private void trace(String line) {
+    world.trace(() -> line);
   }
 
   private void complete(String step, Consumer<RestoredWorkspace> calls) {

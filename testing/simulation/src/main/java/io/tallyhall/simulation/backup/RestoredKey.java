@@ -11,6 +11,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.keys.KeyOutcome;
+import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.simulation.load.Inquiry;
 import io.tallyhall.simulation.world.Violation;
 import java.time.Duration;
@@ -26,21 +27,28 @@ final class RestoredKey {
   /** A stamp and a sweep may each be off by a second. */
   private static final long EXPIRY_SLACK_MS = 2_000;
 
-  final KeyOutcome old;
+  private final KeyOutcome old;
   private final Request.Decide admission;
   private final SavedBackup backup;
+  private final @Nullable WorkLine line;
   private final boolean salvaged;
   private final long completeUntil;
+
+  /** The restored limits are those of some instant from then on. */
+  private final long plannedFrom;
+
   private final boolean remembered;
   private Answer.@Nullable Found found;
 
-  RestoredKey(KeyOutcome old, Request.Decide admission, SavedBackup backup, long nowMs) {
+  RestoredKey(KeyOutcome old, Request.Decide admission, Origin origin, long nowMs) {
     this.old = old;
     this.admission = admission;
-    this.backup = backup;
-    Bounds position = SavedBackup.only(admission.position());
+    backup = origin.backup();
+    line = origin.log().lineOf(old);
+    Bounds position = new Bounds(admission.position(), admission.position());
     salvaged = backup.isSalvaged(position);
     completeUntil = backup.completeUntil(position);
+    plannedFrom = backup.completeUntil(Bounds.ofWorkspace(admission.position()));
     remembered = admission.firstSentAtMs() > nowMs - REMEMBERED_MS;
   }
 
@@ -60,12 +68,20 @@ final class RestoredKey {
         answer -> {
           found = answer instanceof Answer.Found it ? it : null;
           if (found == null) {
-            require(!remembered || !wasDecidedBy(completeUntil), "is missing: " + answer);
+            require(
+                !remembered || (!wasDecidedBy(completeUntil) && line == null),
+                "is missing: " + answer);
           } else if (remembered && (!salvaged || wasDecidedBy(completeUntil))) {
             checkDecision(found);
             checkHold(found, holdsWereEnded, untilMs);
           }
           inquiry.ask(resend(), this::checkResend);
+          if (line != null && line.op() == Op.COMMIT) {
+            inquiry.ask(
+                Request.Decide.commit(line.workspace(), line.key(), line.amounts())
+                    .firstSentAt(admission.firstSentAtMs()),
+                this::checkCommit);
+          }
         });
   }
 
@@ -77,9 +93,15 @@ final class RestoredKey {
     return old.decision == Status.ALLOWED ? old.decidedAtMs : null;
   }
 
-  /** The work that the restored usage must count, unless part of its workspace was salvaged. */
+  Amounts loggedWork() {
+    return line == null ? Amounts.NONE : line.amounts();
+  }
+
+  /** The work that the restored usage must count. */
   Amounts leastWork() {
-    if (found != null && found.decision() == Status.ALLOWED) {
+    if (line != null) {
+      return line.amounts();
+    } else if (found != null && found.decision() == Status.ALLOWED) {
       return workOf(found);
     }
     return !remembered && wasDoneBy(completeUntil) ? oldWork() : Amounts.NONE;
@@ -109,11 +131,19 @@ final class RestoredKey {
 
   /** It was admitted between this and {@link #admittedBy}. */
   long askedAt() {
-    return salvaged ? firstSentAt() : old.askedAt;
+    long askedAt = salvaged ? firstSentAt() : old.askedAt;
+    return mayBeBilledByItsLine() ? Math.min(askedAt, plannedFrom) : askedAt;
   }
 
   long admittedBy() {
-    return Math.min(old.decisionSeenAt, backup.copiedAt());
+    return mayBeBilledByItsLine()
+        ? backup.copiedAt()
+        : Math.min(old.decisionSeenAt, backup.copiedAt());
+  }
+
+  /** And so under the restored limits, whichever it had met. */
+  private boolean mayBeBilledByItsLine() {
+    return line != null && !wasDoneBy(completeUntil);
   }
 
   private long firstSentAt() {
@@ -145,10 +175,13 @@ final class RestoredKey {
   }
 
   private void checkDecision(Answer.Found found) {
+    require(line != null || firstSentAt() < backup.copiedAt(), "was first sent after the backup");
     require(old.decision == null || old.decision == found.decision(), "has another decision");
     require(old.decidedAtMs == null || old.decidedAtMs == found.decidedAtMs(), "has another time");
     require(
-        found.decision() == Status.VOIDED || found.amounts().equals(admission.amounts()),
+        found.decision() == Status.VOIDED
+            || found.amounts().equals(admission.amounts())
+            || (mayBeBilledByItsLine() && found.amounts().equals(loggedWork())),
         "has other amounts");
   }
 
@@ -156,6 +189,8 @@ final class RestoredKey {
     Answer.HoldView hold = found.hold();
     if (hold == null) {
       require(!old.isHold(), "is no longer a hold");
+    } else if (line != null && !salvaged) {
+      require(hold.state() == HoldState.COMMITTED, "was not committed by its line");
     } else if (old.endingSeenAt < completeUntil) {
       boolean same =
           old.ending == null
@@ -172,7 +207,7 @@ final class RestoredKey {
       require(found.decidedAtMs() + admission.ttlMs() <= untilMs, "has expired early");
     }
     if (hold != null && hold.state() == HoldState.COMMITTED) {
-      require(old.commitAskedAt < backup.copiedAt(), "was committed by nobody");
+      require(line != null || old.commitAskedAt < backup.copiedAt(), "was committed by nobody");
       require(salvaged || !old.wasGivenBack(), "was given back, and is committed");
       require(workOf(found).equals(old.reported()), "was committed with other work");
     }
@@ -191,11 +226,21 @@ final class RestoredKey {
           case Answer.Closed _ -> found != null && found.decision() == Status.VOIDED;
           case Answer.Conflict conflict ->
               found != null && (conflict.hold() == HoldState.OPEN || admission.op() == Op.RECORD);
+          // A line does not say what was reserved.
+          case Answer.Refused _ when answer.status() == Status.MISMATCH ->
+              found != null && !found.amounts().equals(admission.amounts());
           default ->
               found == null
                   && (answer.status() == Status.TOO_OLD || answer.status() == Status.NO_LIMIT);
         };
     require(fits, "was resent, and got " + answer);
+  }
+
+  private void checkCommit(Answer answer) {
+    require(!isNewDecision(answer), "was committed again: " + answer);
+    require(
+        salvaged || !remembered || answer instanceof Answer.Committed,
+        "was committed again, and got " + answer);
   }
 
   private boolean replays(Status decision, @Nullable Long decidedAtMs) {

@@ -7,6 +7,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.limits.AuditedPeriod;
 import io.tallyhall.audit.limits.SentChanges;
+import io.tallyhall.cli.backup.UnsureUsage;
 import io.tallyhall.simulation.history.LoggedPeriods;
 import io.tallyhall.simulation.history.WorkspaceHistory;
 import io.tallyhall.simulation.history.WorkspaceHistory.Limit;
@@ -14,6 +15,7 @@ import io.tallyhall.simulation.load.Inquiry;
 import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
 import io.tallyhall.simulation.world.ZoneTable;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares one workspace's restored usage with its restored keys. The two must be equal, except for
- * keys that raced a change of their limit: those may count or not.
+ * keys that raced a change of their limit: those may count or not. After a salvage, usage may also
+ * count keys that were lost, and lack some in the periods that the restore named.
  */
 final class RestoredUsage {
   /** Fewer than a cluster keeps, since time passes during the check. */
@@ -34,28 +37,19 @@ final class RestoredUsage {
   private final WorkspaceHistory old;
   private final List<RestoredKey> keys;
   private final LoggedPeriods oldPeriods;
-  private final boolean salvaged;
+  private final SavedBackup backup;
   private final Map<Limit, LongFunction<AuditedPeriod>> calendars = new HashMap<>();
 
-  /**
-   * @param salvaged whether part of the workspace was, so that usage and keys may be of different
-   *     times
-   */
-  RestoredUsage(
-      World world,
-      WorkspaceHistory old,
-      List<RestoredKey> keys,
-      LoggedPeriods oldPeriods,
-      boolean salvaged) {
+  RestoredUsage(World world, WorkspaceHistory old, List<RestoredKey> keys, Origin origin) {
     this.world = world;
     this.old = old;
     this.keys = keys;
-    this.oldPeriods = oldPeriods;
-    this.salvaged = salvaged;
+    oldPeriods = origin.periods();
+    backup = origin.backup();
   }
 
   /** Reads the present, and every period that has a key. The keys must have been checked. */
-  void check(Inquiry inquiry) {
+  void check(Inquiry inquiry, List<UnsureUsage> unsure) {
     TreeSet<Long> instants = new TreeSet<>(List.of(world.epochMillis() - 1_000));
     for (Limit limit : old.limits().keySet()) {
       Map<AuditedPeriod, Long> byPeriod = new HashMap<>();
@@ -73,7 +67,9 @@ final class RestoredUsage {
           answer -> {
             List<LimitUsage> rows =
                 answer instanceof Answer.Usage usage ? usage.limits() : List.of();
-            old.limits().keySet().forEach(limit -> check(limit, atMs, rowOf(limit, atMs, rows)));
+            old.limits()
+                .keySet()
+                .forEach(limit -> check(limit, atMs, rowOf(limit, atMs, rows), unsure));
           });
     }
   }
@@ -113,7 +109,7 @@ final class RestoredUsage {
     return new AuditedPeriod(lifetime ? 0 : row.periodStartMs(), row.periodEndMs());
   }
 
-  private void check(Limit limit, long atMs, @Nullable LimitUsage row) {
+  private void check(Limit limit, long atMs, @Nullable LimitUsage row, List<UnsureUsage> unsure) {
     AuditedPeriod period = row == null ? periodAt(limit, atMs) : periodOf(row);
     long lengthMs = period.endMs() - period.startMs();
     if (row == null && (world.epochMillis() - period.startMs()) / lengthMs >= PERIODS_KEPT) {
@@ -121,7 +117,12 @@ final class RestoredUsage {
     }
     long work = row == null ? 0 : row.used() + row.overage();
     long held = row == null ? 0 : row.held();
-    long least = salvaged ? 0 : sum(limit, period, true, RestoredKey::leastWork);
+    boolean salvaged = backup.isSalvaged(old.bounds());
+    long least = sum(limit, period, true, RestoredKey::leastWork);
+    if (salvaged && unsure.stream().anyMatch(named -> names(named, limit, atMs))) {
+      world.reached("restored usage was named as unsure");
+      least = backup.mustHave(old, limit) ? sum(limit, period, true, RestoredKey::loggedWork) : 0;
+    }
     long most =
         sum(limit, period, false, salvaged ? RestoredKey::workEitherWay : RestoredKey::mostWork);
     String where = "%s of %s in %s".formatted(limit, old.name(), period);
@@ -137,6 +138,15 @@ final class RestoredUsage {
       long allowed = Math.min(row.limit(), largestEver(limit));
       require(row.used() + held <= allowed, where, "the limit allows", 0, allowed, row);
     }
+  }
+
+  private boolean names(UnsureUsage unsure, Limit limit, long atMs) {
+    String end = unsure.periodEnd();
+    return unsure.workspace().equals(old.name())
+        && unsure.name().equals(limit.name())
+        && (end == null
+            || (Instant.parse(unsure.periodStart()).toEpochMilli() <= atMs
+                && atMs < Instant.parse(end).toEpochMilli()));
   }
 
   /** Over the period's keys that surely, or possibly, were admitted under the limit. */

@@ -4,15 +4,12 @@ import static io.tallyhall.simulation.world.World.MILLI;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
-import io.tallyhall.api.Bounds;
-import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.keys.KeyOutcome;
 import io.tallyhall.audit.limits.SentChanges;
 import io.tallyhall.cli.backup.Restore;
-import io.tallyhall.simulation.history.LoggedPeriods;
 import io.tallyhall.simulation.history.WorkspaceHistory;
 import io.tallyhall.simulation.load.Inquiry;
 import io.tallyhall.simulation.world.SeededRandom;
@@ -30,32 +27,28 @@ public final class RestoredWorkspace {
   /** A check takes less, and a hold that ends within it may be found either way. */
   private static final long CHECK_MS = 120_000;
 
+  /** A key must be first sent after the restore's end by the cluster's clock, or it is too old. */
+  private static final long STAMP_ERROR_MS = 1_000;
+
   private final World world;
   private final Inquiry inquiry;
   private final WorkspaceHistory old;
   private final SavedBackup backup;
-  private final Bounds bounds;
   private final List<RestoredKey> keys = new ArrayList<>();
   private final RestoredUsage usage;
 
-  /** {@code world} is the restored cluster's, and knows nothing of what is sent after it begins. */
-  public RestoredWorkspace(
-      World world,
-      Inquiry inquiry,
-      WorkspaceHistory old,
-      LoggedPeriods oldPeriods,
-      SavedBackup backup) {
+  /** {@code world} is the restored cluster's. */
+  public RestoredWorkspace(World world, Inquiry inquiry, WorkspaceHistory old, Origin origin) {
     this.world = world;
     this.inquiry = inquiry;
     this.old = old;
-    this.backup = backup;
-    bounds = Bounds.ofWorkspace(Position.home(old.name()));
+    backup = origin.backup();
     for (KeyOutcome key : old.keys()) {
-      if (key.admission != null && key.attempts.getFirst().start() < backup.copiedAt()) {
-        keys.add(new RestoredKey(key, key.admission, backup, world.epochMillis()));
+      if (key.admission != null && key.attempts.getFirst().start() < origin.log().lostAt()) {
+        keys.add(new RestoredKey(key, key.admission, origin, world.epochMillis()));
       }
     }
-    usage = new RestoredUsage(world, old, keys, oldPeriods, backup.isSalvaged(bounds));
+    usage = new RestoredUsage(world, old, keys, origin);
   }
 
   /** For while the restore runs, or after it was interrupted. */
@@ -73,8 +66,8 @@ public final class RestoredWorkspace {
   }
 
   /** Once the keys have answered. */
-  public void checkUsage() {
-    usage.check(inquiry);
+  public void checkUsage(Restore.Result restore) {
+    usage.check(inquiry, restore.unsureUsage());
   }
 
   /** What remains must be spendable, and no more. */
@@ -92,7 +85,8 @@ public final class RestoredWorkspace {
     Map<String, Long> rest = new TreeMap<>();
     now.limits().forEach(row -> rest.merge(row.meter(), row.remaining(), Math::min));
     inquiry.ask(
-        Request.Decide.charge(old.name(), "the rest", Amounts.of(rest)),
+        Request.Decide.charge(old.name(), "the rest", Amounts.of(rest))
+            .firstSentAt(world.epochMillis() + STAMP_ERROR_MS),
         answer -> {
           boolean periodEnded =
               answer instanceof Answer.Denied denied
@@ -105,7 +99,7 @@ public final class RestoredWorkspace {
 
   private void checkLimits(Answer answer) {
     List<Answer.Limit> listed = answer instanceof Answer.Limits all ? all.limits() : List.of();
-    long from = backup.completeUntil(bounds);
+    long from = backup.completeUntil(old.bounds());
     for (Answer.Limit limit : listed) {
       SentChanges changes = old.changesOf(new WorkspaceHistory.Limit(limit.name(), limit.spec()));
       require(
@@ -113,10 +107,11 @@ public final class RestoredWorkspace {
           limit + " was not in force during the backup");
     }
     old.limits()
+        .keySet()
         .forEach(
-            (limit, changes) ->
+            limit ->
                 require(
-                    !changes.mustExist(from, backup.copiedAt())
+                    !backup.mustHave(old, limit)
                         || listed.stream().anyMatch(it -> it.name().equals(limit.name())),
                     limit + " is missing from " + answer));
   }
@@ -126,7 +121,7 @@ public final class RestoredWorkspace {
     for (Exchange attempt : old.grants()) {
       if (attempt.request() instanceof Request.Grant grant
           && attempt.answer() instanceof Answer.Granted granted
-          && attempt.end() < backup.completeUntil(bounds)
+          && attempt.end() < backup.completeUntil(old.bounds())
           && asked.add(grant)
           && attempt.start() / MILLI > world.epochMillis() - RestoredKey.REMEMBERED_MS) {
         var wanted =

@@ -1,9 +1,9 @@
 package io.tallyhall.simulation.backup;
 
 import io.tallyhall.api.Bounds;
-import io.tallyhall.api.Position;
 import io.tallyhall.cli.backup.BackupSummary;
 import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.simulation.history.WorkspaceHistory;
 import java.util.List;
 
 /**
@@ -21,9 +21,8 @@ public record SavedBackup(
     List<BackupSummary.Salvaged> salvaged) {
   static final long NO_EARLIER_BACKUP = 0;
 
-  /** Another folder, which must hold what this one does. */
-  public SavedBackup movedTo(MemoryDisk other) {
-    return new SavedBackup(other, beganAt, earlierBeganAt, copiedAt, salvaged);
+  boolean mustHave(WorkspaceHistory workspace, WorkspaceHistory.Limit limit) {
+    return workspace.changesOf(limit).mustExist(completeUntil(workspace.bounds()), copiedAt);
   }
 
   long completeUntil(Bounds bounds) {
@@ -37,9 +36,5 @@ public record SavedBackup(
             stretch ->
                 stretch.first().compareTo(bounds.last().toString()) <= 0
                     && bounds.first().toString().compareTo(stretch.last()) <= 0);
-  }
-
-  static Bounds only(Position position) {
-    return new Bounds(position, position);
   }
 }

@@ -3,8 +3,10 @@ package io.tallyhall.simulation.history;
 import static io.tallyhall.audit.history.AuditSettings.NEVER;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.audit.history.AuditSettings;
@@ -47,6 +49,10 @@ public final class WorkspaceHistory {
 
   public String name() {
     return name;
+  }
+
+  public Bounds bounds() {
+    return Bounds.ofWorkspace(Position.home(name));
   }
 
   public List<KeyOutcome> keys() {
