@@ -48,7 +48,7 @@ Not done: placement refuses replicas that do not fit, but moves none to even out
 ## One figure for a split workspace
 
 0.2.0 had three. A hold counted the workspace's ranges on the leader's node, a PUT counted home's account, and a split counted
-16 KiB a child against the whole budget. 48 limits in 256 ranges come to 41 MiB by those sizes, on a budget of 20. Other tenants got `busy`,
+16 KiB a child against the whole budget. 48 limits in 256 ranges come to 39 MiB by those sizes, on a budget of 20. Other tenants got `busy`,
 and an emptied node refused its snapshots.
 
 Now all go by what the workspace takes on the node that has most of it. Heartbeats carry each node's 32 largest split

@@ -31,4 +31,17 @@ settings reached it, and pass the entry on under the old one.
 Version 1 is the exception. Its nodes report no version and drop frames of any other, so they are upgraded together,
 once. The layout of a frame up to the sender's greeting never changes, which is how a refused node is named.
 
-Only version 2 exists so far, so `UpgradeTest` rolls through a cluster whose nodes merely claim to read version 3.
+## Testing against the last release
+
+`UpgradeTest` rolls through a cluster whose nodes merely claim to read the next version, so it cannot show that real releases agree.
+
+| Option | For | Against |
+|---|---|---|
+| Stored folders and a stored backup | Seconds, and no history needed | One node, so no messages, and no way back |
+| A stored build of the last release | No history needed | Tens of megabytes in the repository for each release |
+| A build from the history | Real nodes of both releases | A build and two minutes of load |
+
+We use the first and the last. The history check already judges every answer, so the upgrade is one more list of faults for it.
+
+The way back was a side effect at first: "a release writes its newest version at once" allowed a new node to write a checkpoint that the old one cannot
+read. Now a range writes images of version 2 until the cluster's format is 3, and the test takes a node back after it has written a checkpoint.

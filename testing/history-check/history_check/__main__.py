@@ -34,6 +34,7 @@ def _parser() -> argparse.ArgumentParser:
     add("--port", type=int, help="the first of 3 x nodes ports (any that are free)")
     add("--keep", action="store_true", help="keep the history and logs of a clean run too")
     add("--launcher", type=Path, default=Path(__file__).parents[3] / "tallyhall")
+    add("--upgrade-from", type=Path, help="an earlier release's launcher: upgrade in place of faults")
     return parser
 
 
@@ -59,6 +60,7 @@ def main() -> int:
         seconds=options.seconds,
         processes=options.processes,
         faults=options.faults,
+        upgrade_from=options.upgrade_from,
     )
     passed = _judge(record(settings))
     if passed and not options.keep:

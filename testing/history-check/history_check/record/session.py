@@ -20,6 +20,7 @@ from .cluster import Cluster, NotRecovered
 from .customer import Customer
 from .faults import FAULTS, Faults
 from .steward import Steward
+from .upgrade import Upgrade
 from .workspaces import CONTESTED, LONGEST_TTL_MS, WORKSPACES
 
 _THREADS = 8
@@ -35,12 +36,14 @@ class Settings:
     seconds: int
     processes: int
     faults: list[str]
+    upgrade_from: Path | None
 
 
 def record(settings: Settings) -> Path:
     """Returns the history file. It is written even if the cluster never recovers."""
     folder, file = settings.folder, settings.folder / "history.jsonl"
-    cluster = Cluster(settings.launcher, folder / "cluster", settings.nodes, settings.port)
+    first_launcher = settings.upgrade_from or settings.launcher
+    cluster = Cluster(first_launcher, folder / "cluster", settings.nodes, settings.port)
     try:
         journal = Journal(folder / "main.part")
         with contextlib.closing(journal), contextlib.suppress(NotRecovered):
@@ -76,7 +79,10 @@ class _Session:
         for put in puts:
             self._caller.insist("put", put)
         with self._load(), contextlib.suppress(NotRecovered):
-            self._strike_until(self._began + self._settings.seconds)
+            if self._settings.upgrade_from:
+                self._upgrade(self._settings.upgrade_from)
+            else:
+                self._strike_until(self._began + self._settings.seconds)
         # This ends every attempt that is still under way, and makes the closing reads cold.
         self._strike("kill_all")
         time.sleep(LONGEST_TTL_MS / 1000 + 1)
@@ -129,15 +135,22 @@ class _Session:
                         self._strike(name)
             first_round = False
 
+    def _upgrade(self, old: Path) -> None:
+        settings = self._settings
+        upgrade = Upgrade(self._cluster, old, settings.launcher, settings.folder / "backup")
+        for name, step in upgrade.steps(self._faults):
+            time.sleep(1)
+            self._strike(name, step)
+
     def _reshape(self, name: str) -> None:
         """Runs beside another fault, which catches it half done."""
         began = time.time()
         self._journal.write(Fault(name, FAULTS[name](self._faults), began, time.time()))
 
-    def _strike(self, name: str) -> None:
+    def _strike(self, name: str, step: Callable[[], str] | None = None) -> None:
         fault = Fault(name, "", time.time(), 0)
         try:
-            fault.target = FAULTS[name](self._faults)
+            fault.target = step() if step else FAULTS[name](self._faults)
             self._cluster.await_health(self._caller)
         except NotRecovered as problem:
             fault.problem = str(problem)
