@@ -1450,13 +1450,14 @@ components:
     BackupOpened:
       type: object
       additionalProperties: false
-      required: [status, bounds, time_ms, next_since_ms, scans]
+      required: [status, bounds, time_ms, next_since_ms, scans, lost_keys]
       properties:
         status: { enum: [ok] }
         bounds: { $ref: "#/components/schemas/RawBounds" }
         time_ms: { $ref: "#/components/schemas/Long" }
         next_since_ms: { $ref: "#/components/schemas/Long" }
         scans: { type: boolean }
+        lost_keys: { type: boolean }
     BackupPage:
       type: object
       additionalProperties: false

@@ -2,6 +2,7 @@ package io.tallyhall.cli.backup;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.cli.backup.BackupManifest.LogEntry;
 import io.tallyhall.cli.backup.BackupManifest.Part;
 import io.tallyhall.cli.backup.BackupManifest.Source;
 import io.tallyhall.cli.backup.ReplicaMap.Replica;
@@ -219,7 +220,7 @@ public final class Backup {
     long keptSinceMs = copy.timeMs() - map.retentionMs() - RecordStore.MARGIN_MS;
     records.addAll(
         earlier.spare(new RecordSpan(copy.bounds(), keptSinceMs, copy.forgottenThroughMs())));
-    return keep(copy, Source.WHOLE);
+    return keep(copy, Source.WHOLE, new LogEntry(leader.info().lastTerm(), barrier.index()));
   }
 
   /** Keeps all the keys that the folder had there, since no survivor is known to have them. */
@@ -244,13 +245,17 @@ public final class Backup {
             .reversed());
     ClusterAccess.Unavailable failure = null;
     for (Replica survivor : survivors) {
+      if (old != null && old.isAheadOf(survivor.info())) {
+        continue;
+      }
       var open =
           new BackupRequest.Open(random.nextLong(), survivor.info().range(), wanted, 0, 0, true);
       try {
         ReplicaCopier.Copy copy = copier.copy(survivor.node(), open);
-        return old != null && old.timeMs() > copy.timeMs()
-            ? new Part(wanted, Source.EARLIER_BACKUP, old.timeMs(), old.nextSinceMs(), old.image())
-            : keep(copy, Source.SURVIVOR);
+        boolean behind = copy.sourceLacksKeys() && !copy.sourceIsDamaged();
+        return old != null && (behind || old.timeMs() > copy.timeMs())
+            ? old.asEarlierBackupOf(wanted)
+            : keep(copy, copy.sourceIsDamaged() ? Source.DAMAGED_SURVIVOR : Source.SURVIVOR, null);
       } catch (ClusterAccess.Unavailable e) {
         failure = e;
       }
@@ -259,14 +264,15 @@ public final class Backup {
       throw failure;
     }
     return old == null
-        ? new Part(wanted, Source.LOST, 0, 0, null)
-        : new Part(wanted, Source.EARLIER_BACKUP, old.timeMs(), old.nextSinceMs(), old.image());
+        ? new Part(wanted, Source.LOST, 0, 0, null, null)
+        : old.asEarlierBackupOf(wanted);
   }
 
-  private Part keep(ReplicaCopier.Copy copy, Source source) {
+  private Part keep(ReplicaCopier.Copy copy, Source source, @Nullable LogEntry reached) {
     records.addAll(copy.records());
     forgottenThroughMs = Math.max(forgottenThroughMs, copy.forgottenThroughMs());
-    return new Part(copy.bounds(), source, copy.timeMs(), copy.nextSinceMs(), copy.image());
+    return new Part(
+        copy.bounds(), source, copy.timeMs(), copy.nextSinceMs(), copy.image(), reached);
   }
 
   private void showProgress() {

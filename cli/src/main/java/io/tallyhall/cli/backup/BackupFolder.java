@@ -21,6 +21,12 @@ import java.util.regex.Pattern;
 
 /** A backup's files. Each is written once, and the manifest is replaced last, in one step. */
 final class BackupFolder {
+  /** Work that only reads the folder, and may be repeated. */
+  interface Reading<T> {
+    T read() throws IOException;
+  }
+
+  private static final int READINGS = 5;
   private static final String MANIFEST = "backup";
   private static final Pattern OWN_FILE =
       Pattern.compile("(backup|[0-9a-f]{16}-[0-9]+\\.(image|records|begun))(\\.draft)?");
@@ -60,6 +66,34 @@ final class BackupFolder {
       return Optional.of(format == 1 ? manifest.fromFormat1() : manifest);
     } catch (JacksonException | CharConversionException _) {
       throw new DamagedException(MANIFEST + " is not a manifest");
+    }
+  }
+
+  /**
+   * Reads a folder into which a backup may be running. A run that ends deletes the files that it
+   * has replaced, so a reading that failed meanwhile starts over.
+   */
+  static <T> T readBesideBackups(Disk disk, Reading<T> reading) throws IOException {
+    for (int tries = 0; tries < READINGS; tries++) {
+      Optional<Long> id = idIn(disk);
+      try {
+        return reading.read();
+      } catch (IOException e) {
+        if (id.equals(idIn(disk))) {
+          throw e;
+        }
+      }
+    }
+    throw new IOException(
+        "a backup is running, and replaced the one that was being read %d times; try between two runs, or on a copy of the folder"
+            .formatted(READINGS));
+  }
+
+  private static Optional<Long> idIn(Disk disk) throws IOException {
+    try {
+      return new BackupFolder(disk).manifest().map(BackupManifest::id);
+    } catch (DamagedException _) {
+      return Optional.empty();
     }
   }
 

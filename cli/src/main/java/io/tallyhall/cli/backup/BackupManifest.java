@@ -3,6 +3,7 @@ package io.tallyhall.cli.backup;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.node.NodeSettings;
+import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.storage.records.RecordSpan;
 import io.tallyhall.storage.records.RecordStore;
 import io.tallyhall.storage.records.RecordTally;
@@ -41,6 +42,8 @@ record BackupManifest(
     WHOLE,
     /** The best replica of a range without one. */
     SURVIVOR,
+    /** A survivor whose disk has lost keys. Its usage counts them all the same. */
+    DAMAGED_SURVIVOR,
     /** The backup that was in the folder, which is newer than any replica that answered. */
     EARLIER_BACKUP,
     /** Nowhere. */
@@ -53,8 +56,35 @@ record BackupManifest(
    * @param timeMs of the last entry that it has
    * @param nextSinceMs every record that it lacks ended at or after this
    * @param image null if it is lost
+   * @param reached an entry of its range's log that it has; null unless it is {@code WHOLE}, and in
+   *     format 1
    */
-  record Part(Bounds bounds, Source source, long timeMs, long nextSinceMs, @Nullable Image image) {}
+  record Part(
+      Bounds bounds,
+      Source source,
+      long timeMs,
+      long nextSinceMs,
+      @Nullable Image image,
+      @Nullable LogEntry reached) {
+    /** The same state, for some of its positions in a salvage. */
+    Part asEarlierBackupOf(Bounds some) {
+      return new Part(some, Source.EARLIER_BACKUP, timeMs, nextSinceMs, image, null);
+    }
+
+    /** Times cannot tell, since a deposed leader goes on stamping entries that never commit. */
+    boolean isAheadOf(BackupReply.ReplicaInfo replica) {
+      if (image == null || !image.bounds().equals(replica.bounds())) {
+        // Ranges only split, so the one with the wider bounds is the older.
+        return image != null && replica.bounds().covers(image.bounds());
+      }
+      return reached != null
+          && (replica.lastTerm() == reached.term()
+              ? replica.lastIndex() < reached.index()
+              : replica.lastTerm() < reached.term());
+    }
+  }
+
+  record LogEntry(long term, long index) {}
 
   /** Its {@code bounds} may be wider than those of the part that uses it. */
   record Image(String file, Bounds bounds) {}

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Reads a backup as the items of a restore. It has checked every file before it gives any. */
 final class BackupReader {
@@ -44,8 +45,11 @@ final class BackupReader {
   }
 
   List<LostKeys> lostKeys() {
-    return damagedKeyFiles().stream()
-        .map(file -> new LostKeys(file.bounds(), file.throughMs()))
+    return Stream.concat(
+            damagedKeyFiles().stream().map(file -> new LostKeys(file.bounds(), file.throughMs())),
+            manifest.parts().stream()
+                .filter(part -> part.source() == BackupManifest.Source.DAMAGED_SURVIVOR)
+                .map(part -> new LostKeys(part.bounds(), part.timeMs())))
         .toList();
   }
 

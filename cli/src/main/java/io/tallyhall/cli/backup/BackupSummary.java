@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record BackupSummary(
     String completeUntil, int ranges, long recordBytes, int tokens, List<Salvaged> salvaged) {
   /**
-   * @param source "survivor", "earlier_backup" or "lost"
+   * @param source "survivor", "damaged_survivor", "earlier_backup" or "lost"
    * @param lastEntry decisions after this are missing; null if all are
    */
   public record Salvaged(String first, String last, String source, @Nullable String lastEntry) {}

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -14,7 +15,7 @@ import java.util.stream.Stream;
  * Makes the folder's records of one range the same as a replica's. It copies those that seem new,
  * compares every window's count and digest, and copies again each window that differs.
  *
- * @param slices have exactly the replica's records, each once
+ * @param slices have exactly the replica's records
  * @param sourceLacksKeys the folder had more in some window, which the replica has not forgotten
  */
 record RecordProof(List<Slice> slices, boolean sourceLacksKeys) {
@@ -27,16 +28,10 @@ record RecordProof(List<Slice> slices, boolean sourceLacksKeys) {
 
     Map<Long, RecordTally> source = byWindow(pass.source().stream());
     Map<Long, RecordTally> held = byWindow(slices.stream().map(Slice::tally));
-    boolean lacksKeys = false;
-    for (RecordTally ours : held.values()) {
-      RecordTally theirs = source.get(ours.windowMs());
-      if (!ours.equals(theirs)) {
-        slices.removeIf(slice -> slice.tally().windowMs() == ours.windowMs());
-        boolean mayHaveExpired =
-            export.forgottenThroughMs() > 0 && export.forgottenThroughMs() >= ours.windowMs();
-        lacksKeys |= !mayHaveExpired && (theirs == null || theirs.count() < ours.count());
-      }
-    }
+    slices.removeIf(
+        slice ->
+            !Objects.equals(
+                held.get(slice.tally().windowMs()), source.get(slice.tally().windowMs())));
     for (RecordTally theirs : source.values()) {
       if (!theirs.equals(held.get(theirs.windowMs()))) {
         long fromMs = theirs.windowMs();
@@ -46,7 +41,32 @@ record RecordProof(List<Slice> slices, boolean sourceLacksKeys) {
     if (!byWindow(slices.stream().map(Slice::tally)).equals(source)) {
       throw new ClusterAccess.Unavailable("the keys that a replica sent are not those it counted");
     }
-    return new RecordProof(slices, lacksKeys);
+    return new RecordProof(slices, lacksKeys(source, held, export.forgottenThroughMs()));
+  }
+
+  /** Copies every record, for a replica that cannot scan. Some may come twice. */
+  static RecordProof copyAll(ExportReader export, EarlierBackup earlier, Bounds bounds)
+      throws IOException {
+    List<Slice> slices = export.readAll();
+    List<Slice> held = earlier.proven(new RecordSpan(bounds, 0, Long.MAX_VALUE));
+    return new RecordProof(
+        slices,
+        lacksKeys(
+            byWindow(slices.stream().map(Slice::tally)),
+            byWindow(held.stream().map(Slice::tally)),
+            export.forgottenThroughMs()));
+  }
+
+  private static boolean lacksKeys(
+      Map<Long, RecordTally> source, Map<Long, RecordTally> held, long forgottenThroughMs) {
+    for (RecordTally ours : held.values()) {
+      RecordTally theirs = source.get(ours.windowMs());
+      boolean mayHaveExpired = forgottenThroughMs > 0 && forgottenThroughMs >= ours.windowMs();
+      if (!mayHaveExpired && (theirs == null || theirs.count() < ours.count())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Map<Long, RecordTally> byWindow(Stream<RecordTally> tallies) {

@@ -14,7 +14,7 @@ final class ReplicaCopier {
    *
    * @param bounds those of the image that were asked for
    * @param records all that the replica has there, in new files or earlier ones
-   * @param compared false if they were all copied, with no look at what the folder had
+   * @param compared false if they were all copied, whatever the folder had
    */
   record Copy(
       Bounds bounds,
@@ -24,7 +24,8 @@ final class ReplicaCopier {
       long forgottenThroughMs,
       List<Slice> records,
       boolean compared,
-      boolean sourceLacksKeys) {}
+      boolean sourceLacksKeys,
+      boolean sourceIsDamaged) {}
 
   private final ClusterAccess cluster;
   private final BackupFolder folder;
@@ -61,7 +62,7 @@ final class ReplicaCopier {
     RecordProof proof =
         opened.scans()
             ? RecordProof.make(export, earlier, bounds, opened.timeMs())
-            : new RecordProof(export.readAll(), false);
+            : RecordProof.copyAll(export, earlier, bounds);
     return new Copy(
         bounds,
         new Image(folder.write("image", export.image()), opened.bounds()),
@@ -70,6 +71,7 @@ final class ReplicaCopier {
         export.forgottenThroughMs(),
         proof.slices(),
         opened.scans(),
-        proof.sourceLacksKeys());
+        proof.sourceLacksKeys(),
+        opened.lostKeys());
   }
 }

@@ -74,7 +74,8 @@ public final class Restore {
   /** Says what {@link #run} would do, and calls no node. */
   public static Result check(
       ClusterAccess cluster, Disk disk, Options options, Consumer<String> out) throws IOException {
-    return new Restore(cluster, disk, options, out).result();
+    return BackupFolder.readBesideBackups(
+        disk, () -> new Restore(cluster, disk, options, out).result());
   }
 
   public static Result run(ClusterAccess cluster, Disk disk, Consumer<String> out)

@@ -87,7 +87,7 @@ class BackupCompletenessTest {
             (_, reply) ->
                 reply instanceof BackupReply.Opened opened
                     ? new BackupReply.Opened(
-                        opened.bounds(), opened.timeMs(), opened.nextSinceMs() + 3_000, true)
+                        opened.bounds(), opened.timeMs(), opened.nextSinceMs() + 3_000, true, false)
                     : reply));
     runLoad(300);
     backUp(source);
@@ -177,6 +177,7 @@ class BackupCompletenessTest {
     var old = (ObjectNode) json.readTree(PieceFile.readExisting(folder, "backup").getFirst());
     old.put("format", 1).remove(List.of("retention_ms", "forgotten_through_ms"));
     old.path("records").forEach(file -> ((ObjectNode) file).remove("spans"));
+    old.path("parts").forEach(part -> ((ObjectNode) part).remove("reached"));
     PieceFile.write(folder, "backup", json.writeValueAsBytes(old));
     List<String> oldFiles = manifest().files();
     assertRestores();
@@ -258,6 +259,66 @@ class BackupCompletenessTest {
         .containsExactlyInAnyOrderElementsOf(files);
   }
 
+  @Test
+  void aSalvageTakesTheUsageOfASurvivorThatLostKeysAndSaysSo() throws IOException {
+    long used = CheckedLoad.usage(source, HOT).used();
+    source.cutPower("n0");
+    source.cutPower("n1");
+    MemoryDisk disk = source.diskOf("n2");
+    disk.list().stream()
+        .filter(name -> name.startsWith("records-"))
+        .forEach(name -> disk.rot(name, disk.size(name) / 3));
+    var salvaged = Backup.take(source, folder, SALVAGE, source.random, _ -> {}).backup().salvaged();
+    assertThat(salvaged).anyMatch(part -> part.source().equals("damaged_survivor"));
+    assertThat(new BackupReader(folder, false, new ProgressLines(source, _ -> {})).lostKeys())
+        .isNotEmpty();
+    assertThat(keysInFolder()).isNotEmpty();
+    MemoryAccess copy = new MemoryAccess(3, 2, source.millis());
+    Restore.run(copy, folder, _ -> {});
+    assertThat(CheckedLoad.usage(copy, HOT).used()).isEqualTo(used);
+  }
+
+  @Test
+  void aSurvivorWithLaterTimesButAShorterLogGivesWayToTheBackup() throws IOException {
+    source.cutPower("n2");
+    source.pause(3_000);
+    runLoad(300);
+    backUp(source);
+    source.cutPower("n0");
+    source.cutPower("n1");
+    source.start("n2");
+    ClusterAccess later =
+        altered(
+            (_, reply) ->
+                reply instanceof BackupReply.Opened opened
+                    ? new BackupReply.Opened(
+                        opened.bounds(),
+                        opened.timeMs() + 10_000,
+                        opened.nextSinceMs(),
+                        false,
+                        false)
+                    : reply);
+    Backup.take(later, folder, SALVAGE, source.random, _ -> {});
+    assertRestores();
+  }
+
+  @Test
+  void aCheckStartsOverIfABackupEndsMeanwhile() throws IOException {
+    backUp(source);
+    List<Long> read = new ArrayList<>();
+    BackupFolder.readBesideBackups(
+        folder,
+        () -> {
+          BackupManifest manifest = manifest();
+          read.add(manifest.id());
+          if (read.size() == 1) {
+            backUp(source);
+          }
+          return new BackupFolder(folder).read(manifest.files().getFirst());
+        });
+    assertThat(read).hasSize(2).endsWith(manifest().id());
+  }
+
   private ClusterAccess altered(BiFunction<String, BackupReply, BackupReply> alter) {
     return new AlteredAccess(source, alter);
   }
@@ -267,7 +328,7 @@ class BackupCompletenessTest {
         (_, reply) ->
             reply instanceof BackupReply.Opened opened
                 ? new BackupReply.Opened(
-                    opened.bounds(), opened.timeMs(), opened.nextSinceMs(), false)
+                    opened.bounds(), opened.timeMs(), opened.nextSinceMs(), false, false)
                 : reply);
   }
 

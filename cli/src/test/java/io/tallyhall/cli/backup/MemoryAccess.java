@@ -80,6 +80,10 @@ final class MemoryAccess implements ClusterAccess {
     }
   }
 
+  MemoryDisk diskOf(String name) {
+    return disks.get(name);
+  }
+
   void cutPower(String name) {
     cluster.kill(name);
     disks.get(name).powerCut();

@@ -38,8 +38,9 @@ public sealed interface BackupReply {
    *
    * @param nextSinceMs the range's later decisions are recorded under this time or a later one
    * @param scans whether {@link BackupRequest.Scan} is answered: not in a salvage, nor by 0.2.0
+   * @param lostKeys only in a salvage: the disk is damaged, so some records will be left out
    */
-  record Opened(Bounds bounds, long timeMs, long nextSinceMs, boolean scans)
+  record Opened(Bounds bounds, long timeMs, long nextSinceMs, boolean scans, boolean lostKeys)
       implements BackupReply {}
 
   /**

@@ -33,6 +33,7 @@ final class ReplicaExport {
   private final BackupRequest.Open request;
   private final Bounds bounds;
   private final long timeMs;
+  private final boolean lostKeys;
   private final RecordExport stored;
   private @Nullable RecordScan scan;
   private @Nullable Encoded encoded;
@@ -45,8 +46,13 @@ final class ReplicaExport {
     bounds = ledger.bounds();
     timeMs = ledger.timeMs();
     Position last = Collections.min(List.of(bounds.last(), request.bounds().last()));
-    stored =
-        records.exportEnded(new Bounds(request.bounds().first(), last), request.sinceMs(), timeMs);
+    Bounds wanted = new Bounds(request.bounds().first(), last);
+    stored = records.exportEnded(wanted, request.sinceMs(), timeMs);
+    // Damage that is first met while reading fails this export, and is known to the next.
+    lostKeys = request.salvage() && records.isDamaged(wanted);
+    if (lostKeys) {
+      stored.allowLosses();
+    }
   }
 
   /** Call it in the turn of the constructor. {@code tail} is applied to a copy of the ledger. */
@@ -64,7 +70,9 @@ final class ReplicaExport {
         () -> encode(image, tail, version1),
         done -> {
           encoded = done;
-          reply(new BackupReply.Opened(bounds, done.timeMs(), nextSinceMs, !request.salvage()));
+          reply(
+              new BackupReply.Opened(
+                  bounds, done.timeMs(), nextSinceMs, !request.salvage(), lostKeys));
         },
         this::failed);
   }

@@ -29,6 +29,7 @@ public final class RecordExport {
   private long damageAtView;
   private long forgottenThroughMs;
   private boolean incomplete;
+  private boolean lossesAllowed;
   private boolean reading;
   private boolean closed;
   private long fromMs = Long.MIN_VALUE;
@@ -84,7 +85,7 @@ public final class RecordExport {
           badBlocks.clear();
           if (closed) {
             catalog.release(files);
-          } else if (incomplete) {
+          } else if (incomplete && !lossesAllowed) {
             failed.accept(new DamagedException("records within " + bounds + " were lost"));
           } else {
             done.accept(chunk);
@@ -99,6 +100,11 @@ public final class RecordExport {
       catalog.release(view);
     }
     closed = true;
+  }
+
+  /** For a salvage: gives the records that are left, where it would fail for the lost ones. */
+  public void allowLosses() {
+    lossesAllowed = true;
   }
 
   void keepOnly(long endedFromMs, long endedThroughMs) {
