@@ -97,6 +97,8 @@ final class Driver {
                   return work(client, hold, fields, result);
                 });
         remaining.add(remaining(ended));
+      } else if (fields.has("streams")) {
+        client.withStreamReservation(reserve, hold -> work(client, hold, fields, result));
       } else {
         client.withReservation(reserve, hold -> work(client, hold, fields, result));
       }

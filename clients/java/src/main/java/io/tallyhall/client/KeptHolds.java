@@ -2,7 +2,9 @@ package io.tallyhall.client;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tallyhall.api.Request;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,26 +55,38 @@ final class KeptHolds {
     return ended;
   }
 
-  /** Takes no more, and waits until those it has are settled or given up on. */
-  void close() {
+  /** Takes no more, and waits until those it has are settled, and returns what was given up on. */
+  List<Request.Decide> close() {
     Thread hook;
     synchronized (this) {
       closed = true;
       hook = exitHook;
     }
-    settleAll().join();
+    List<Request.Decide> unbilled = settleAll(Long.MAX_VALUE);
     if (hook != null) {
       unlessExiting(() -> Runtime.getRuntime().removeShutdownHook(hook));
     }
+    return unbilled;
   }
 
   private void settleBeforeExit() {
-    settleAll().completeOnTimeout(null, exitPatienceMs, MILLISECONDS).join();
+    List<Request.Decide> unbilled = settleAll(exitPatienceMs);
+    if (!unbilled.isEmpty()) {
+      // Logging has an exit hook too, and may have shut down already.
+      System.err.println("tallyhall: " + new UnbilledException(unbilled).getMessage());
+    }
   }
 
-  private synchronized CompletableFuture<Void> settleAll() {
-    running.values().forEach(HoldKeeper::close);
-    return CompletableFuture.allOf(running.keySet().toArray(CompletableFuture<?>[]::new));
+  private List<Request.Decide> settleAll(long patienceMs) {
+    List<HoldKeeper> keepers;
+    CompletableFuture<Void> all;
+    synchronized (this) {
+      keepers = running.values().stream().distinct().toList();
+      all = CompletableFuture.allOf(running.keySet().toArray(CompletableFuture<?>[]::new));
+    }
+    keepers.forEach(HoldKeeper::close);
+    all.completeOnTimeout(null, patienceMs, MILLISECONDS).join();
+    return keepers.stream().flatMap(keeper -> keeper.unbilled().stream()).toList();
   }
 
   private synchronized void forget(CompletableFuture<Void> ended) {

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * An open hold, inside {@link TallyhallClient#withReservation}. It extends itself. When the work
  * ends, what {@link #use} added up is committed. Without {@code use}, work that succeeded commits
- * the whole hold, and work that failed releases it. Any thread may use it.
+ * the whole hold, and work that failed releases it. Work that has counted and then falls silent for
+ * a minute and a time to live is settled as abandoned. If it goes on after all, the rest is
+ * recorded. Any thread may use it.
  */
 public final class Reservation {
   private final TallyhallClient client;
@@ -78,6 +80,7 @@ public final class Reservation {
                 throw new RefusedException("the hold was not extended", decision);
               }
               keeper.extended(decision);
+              keeper.stillWorking(ttl.toMillis());
             });
   }
 
@@ -88,6 +91,11 @@ public final class Reservation {
 
   public CompletableFuture<Decision> commitAsync() {
     return settle(true);
+  }
+
+  Reservation countingFromZero() {
+    keeper.reserve.amounts().toMap().keySet().forEach(meter -> use(meter, 0));
+    return this;
   }
 
   static <T, E extends Exception> T run(

@@ -56,13 +56,19 @@ public final class TallyhallClient implements AutoCloseable {
   private final LoopClient client;
   private final KeptHolds holds;
   private final long timeoutMs;
+  private final long minIdleMs;
   private final int maxCalls;
   private final Semaphore room;
   private volatile boolean closed;
 
   /** Connects only when the first call is made. */
   public TallyhallClient(ClientSettings settings) {
+    this(settings, HoldKeeper.MIN_IDLE_MS);
+  }
+
+  TallyhallClient(ClientSettings settings, long minIdleMs) {
     this.settings = settings;
+    this.minIdleMs = minIdleMs;
     // The second half is for extensions and settlements, which new calls must not crowd out.
     int allCalls = (int) Math.min(Integer.MAX_VALUE, 2L * settings.maxCalls());
     this.client = new LoopClient(loop, NioSocketChannel.class, settings.withMaxCalls(allCalls));
@@ -164,6 +170,34 @@ public final class TallyhallClient implements AutoCloseable {
     return Reservation.runAsync(this, keep(reserve, true), work);
   }
 
+  /** {@link #withStreamReservation(Request.Decide, Work)} under a new key. */
+  public <T, E extends Exception> T withStreamReservation(
+      String workspace, Amounts amounts, Duration ttl, Work<T, E> work) throws E {
+    return withReservation(workspace, amounts, ttl, hold -> work.run(hold.countingFromZero()));
+  }
+
+  /** A reservation that counts from zero: it bills only what {@link Reservation#use} adds up. */
+  public <T, E extends Exception> T withStreamReservation(Request.Decide reserve, Work<T, E> work)
+      throws E {
+    return withReservation(reserve, hold -> work.run(hold.countingFromZero()));
+  }
+
+  public <T> CompletableFuture<T> withStreamReservationAsync(
+      Request.Decide reserve, Function<Reservation, CompletionStage<T>> work) {
+    return withReservationAsync(reserve, work.compose(Reservation::countingFromZero));
+  }
+
+  /** {@link #withStreamReservation}, with reads for {@link Reservation#usage}. */
+  public <T, E extends Exception> T withStreamReservationAndUsage(
+      Request.Decide reserve, Work<T, E> work) throws E {
+    return withReservationAndUsage(reserve, hold -> work.run(hold.countingFromZero()));
+  }
+
+  public <T> CompletableFuture<T> withStreamReservationAndUsageAsync(
+      Request.Decide reserve, Function<Reservation, CompletionStage<T>> work) {
+    return withReservationAndUsageAsync(reserve, work.compose(Reservation::countingFromZero));
+  }
+
   /** Creates a limit or changes its size; answered by {@link Answer.Limit}. */
   public Answer putLimit(String workspace, String name, LimitSpec spec, long size) {
     return send(newPut(workspace, name, spec, size));
@@ -187,16 +221,21 @@ public final class TallyhallClient implements AutoCloseable {
   /**
    * Takes no more calls, settles the open reservations, waits for the calls under way, and
    * disconnects.
+   *
+   * @throws UnbilledException after all that, if it had to give up on a commit or record
    */
   @Override
   public synchronized void close() {
     checkMayBlock();
     if (!closed) {
       closed = true;
-      holds.close();
+      List<Request.Decide> unbilled = holds.close();
       room.acquireUninterruptibly(maxCalls);
       loop.execute(client::close);
       threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+      if (!unbilled.isEmpty()) {
+        throw new UnbilledException(unbilled);
+      }
     }
   }
 
@@ -253,7 +292,7 @@ public final class TallyhallClient implements AutoCloseable {
     // Whoever gave an owner may try again as that owner, and must find the hold still there.
     boolean pursues = !ownerGiven && holds.size() < MAX_HOLDS_TO_PURSUE;
     Request.Decide owned = stamped(ownerGiven ? reserve : reserve.ownedBy(newKey()));
-    HoldKeeper keeper = new HoldKeeper(this, owned, withUsage);
+    HoldKeeper keeper = new HoldKeeper(this, owned, withUsage, minIdleMs);
     if (holds.run(keeper, () -> keeper.keep(pursues)) == null) {
       throw new IllegalStateException("the client is closed");
     }

@@ -3,6 +3,7 @@ package io.tallyhall.client;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
@@ -13,6 +14,7 @@ import io.tallyhall.api.Status;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Ways out of a scoped reservation that a real cluster cannot be made to produce on demand. */
 class ReservationTest {
   private static final Request.Decide RESERVE = Request.Decide.reserve("w", "k", tokens(9), 60_000);
+  private static final Request.Decide BRIEF = Request.Decide.reserve("w", "k", tokens(9), 500);
   private static final Duration SHORT = Duration.ofSeconds(2);
 
   @Test
@@ -129,6 +132,101 @@ class ReservationTest {
       healed.set(true);
       assertThat(filler.join().allowed()).isTrue();
     }
+  }
+
+  @Test
+  void closingThrowsWhatItGaveUpAndLaterWorkLeavesThatCommitsRecordKeyFree() throws Exception {
+    Answer busy = new Answer.Retry(Status.BUSY, "busy", 50, null);
+    try (var node = new ScriptedNode(r -> op(r) == Op.COMMIT ? busy : agree(r))) {
+      var client = new TallyhallClient(node.settings().withTimeout(SHORT));
+      TallyhallClient.Work<Integer, RuntimeException> work =
+          hold -> {
+            hold.use("tokens", 4);
+            assertThat(catchThrowableOfType(UnbilledException.class, client::close).bills())
+                .map(bill -> bill.firstSentAt(0))
+                .containsExactly(Request.Decide.commit("w", "k", tokens(4)));
+            hold.use("tokens", 2);
+            return 7;
+          };
+      assertThatThrownBy(() -> client.withReservation(RESERVE, work))
+          .isInstanceOf(RefusedException.class)
+          .hasMessageContaining("UNKNOWN");
+      assertThat(bills(node)).endsWith(Reservation.recordKey(Reservation.recordKey("k")) + " 2");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void abandonedWorkIsBilledAndSoIsWhatFollows(boolean streams) throws Exception {
+    Semaphore billed = new Semaphore(0);
+    try (var node =
+            new ScriptedNode(
+                r -> {
+                  billed.release(op(r) == Op.COMMIT || op(r) == Op.RECORD ? 1 : 0);
+                  return agree(r);
+                });
+        var client = new TallyhallClient(node.settings(), 0)) {
+      TallyhallClient.Work<Integer, InterruptedException> work =
+          hold -> {
+            for (int amount = 1; amount <= 2; amount++) {
+              hold.use("tokens", amount);
+              assertThat(billed.tryAcquire(30, SECONDS)).isTrue();
+            }
+            hold.use("tokens", 3);
+            return 7;
+          };
+      assertThat(
+              streams
+                  ? client.withStreamReservation(BRIEF, work)
+                  : client.withReservation(BRIEF, work))
+          .isEqualTo(7);
+      String second = Reservation.recordKey("k");
+      assertThat(bills(node))
+          .containsExactly("k 1", second + " 2", Reservation.recordKey(second) + " 3");
+    }
+  }
+
+  @Test
+  void silenceKeepsTheHoldIfItWasAnnouncedOrNothingWasCounted() throws Exception {
+    Semaphore extended = new Semaphore(0);
+    try (var node =
+            new ScriptedNode(
+                r -> {
+                  extended.release(op(r) == Op.EXTEND ? 1 : 0);
+                  return agree(r);
+                });
+        var client = new TallyhallClient(node.settings(), 0)) {
+      client.withReservation(
+          BRIEF,
+          hold -> {
+            assertThat(extended.tryAcquire(6, 30, SECONDS)).isTrue();
+            hold.extend(Duration.ofMinutes(10));
+            hold.use("tokens", 4);
+            assertThat(extended.tryAcquire(7, 30, SECONDS)).isTrue();
+            assertThat(bills(node)).isEmpty();
+            return 7;
+          });
+      assertThat(bills(node)).containsExactly("k 4");
+    }
+  }
+
+  @Test
+  void aStreamThatEndsLaterCountsFromZero() throws Exception {
+    try (var node = new ScriptedNode(ReservationTest::agree);
+        var client = new TallyhallClient(node.settings())) {
+      client
+          .withStreamReservationAsync(RESERVE, hold -> CompletableFuture.completedFuture(7))
+          .get(30, SECONDS);
+      assertThat(bills(node)).containsExactly("k 0");
+    }
+  }
+
+  private static List<String> bills(ScriptedNode node) {
+    return node.received.stream()
+        .map(Request.Decide.class::cast)
+        .filter(r -> r.op() == Op.COMMIT || r.op() == Op.RECORD)
+        .map(r -> r.key() + " " + r.amounts().get("tokens"))
+        .toList();
   }
 
   private static Answer agree(Request request) {
