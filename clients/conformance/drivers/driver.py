@@ -52,7 +52,12 @@ def remaining(hold: Any) -> int | None:
 
 
 async def scope(
-    client: Any, steps: list[str], gate: str = "", cancel_after_ms: int = 0, **fields: Any
+    client: Any,
+    steps: list[str],
+    gate: str = "",
+    cancel_after_ms: int = 0,
+    streams: bool = False,
+    **fields: Any,
 ) -> object:
     result: dict[str, object] = {"status": "returned", "ran": False}
     if cancel_after_ms:
@@ -60,7 +65,8 @@ async def scope(
     try:
         async with AsyncExitStack() as stack:
             enter = stack.enter_async_context if IS_ASYNC else stack.enter_context
-            hold = await finish(enter(client.reservation(**fields)))
+            reservation = client.stream_reservation if streams else client.reservation
+            hold = await finish(enter(reservation(**fields)))
             result["ran"] = True
             before = remaining(hold)
             for step in steps:

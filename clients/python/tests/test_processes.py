@@ -2,15 +2,20 @@
 
 import asyncio
 import json
+import socket
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any
 
+import httpx
 import pytest
 from script import ALLOWED, COMMITTED, ONE
-from tallyhall import Answer, AsyncClient
+from tallyhall import Answer, AsyncClient, Client
+from tallyhall._batching import batch
 
 
 class Node(ThreadingHTTPServer):
@@ -133,6 +138,32 @@ def test_the_async_client_keeps_a_urls_path_and_password_and_obeys_a_proxy(
         ("/v1/charge", "Basic YTpi"),
         ("http://a.invalid/v1/charge", None),
     ]
+
+
+@pytest.mark.parametrize("login", ["", "a:b@"], ids=["direct", "through httpx"])
+def test_a_look_up_that_outlasts_an_attempt_only_delays_the_async_client(
+    node: Node, monkeypatch: pytest.MonkeyPatch, login: str
+) -> None:
+    look_up = socket.getaddrinfo
+
+    def look_up_slowly(_: object, *more: Any, **options: Any) -> object:
+        time.sleep(0.6)
+        return look_up("127.0.0.1", *more, **options)
+
+    async def charge() -> Answer:
+        async with AsyncClient(f"http://{login}localhost:{node.server_port}", timeout=30) as client:
+            return await client.charge("w", ONE)
+
+    monkeypatch.setattr(batch, "_MAX_SECONDS", 0.4)
+    monkeypatch.setattr(socket, "getaddrinfo", look_up_slowly)
+    assert asyncio.run(charge())
+
+
+@pytest.mark.parametrize("kind", [Client, AsyncClient])
+def test_an_authority_that_a_transport_would_ignore_is_refused(kind: Any) -> None:
+    transport = httpx.HTTPTransport() if kind is Client else httpx.AsyncHTTPTransport()
+    with pytest.raises(ValueError, match="ignores ca"):
+        kind("https://a.invalid", ca="ca.pem", transport=transport)
 
 
 def test_an_async_client_serves_one_loop_after_another(node: Node) -> None:

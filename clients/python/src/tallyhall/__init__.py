@@ -1,6 +1,16 @@
 """The client for Tallyhall. It resends safely by itself, and fails closed."""
 
-from tallyhall._answers import Amounts, Answer, Limit, Period, Refused, Status, Usage
+from tallyhall._answers import (
+    Amounts,
+    Answer,
+    Bill,
+    Limit,
+    Period,
+    Refused,
+    Status,
+    Unbilled,
+    Usage,
+)
 from tallyhall._async import AsyncClient
 from tallyhall._blocking import Client
 from tallyhall._hold_keeper import record_key
@@ -11,12 +21,14 @@ __all__ = [
     "Answer",
     "AsyncClient",
     "AsyncReservation",
+    "Bill",
     "Client",
     "Limit",
     "Period",
     "Refused",
     "Reservation",
     "Status",
+    "Unbilled",
     "Usage",
     "record_key",
 ]

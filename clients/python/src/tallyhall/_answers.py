@@ -102,6 +102,27 @@ class Refused(Exception):
         return "{}: {}".format(*self.args)
 
 
+@dataclass(frozen=True)
+class Bill:
+    """The commit or record that a scope's work needs. Making it twice bills once."""
+
+    call: Literal["commit", "record"]
+    workspace: str
+    key: str
+    amounts: Amounts
+
+
+class Unbilled(Exception):
+    """The client is closed, and these `bills` may not have reached the cluster."""
+
+    def __init__(self, bills: list[Bill]) -> None:
+        super().__init__(bills)
+        self.bills = bills
+
+    def __str__(self) -> str:
+        return f"closing gave up on work that may be unbilled: {self.bills}"
+
+
 _FIELDS: dict[type, set[str]] = {
     kind: {each.name for each in fields(kind)} for kind in (Answer, Usage, Limit)
 }

@@ -12,11 +12,11 @@ from urllib.request import getproxies
 import httpx
 
 from tallyhall._answers import Amounts, Answer
-from tallyhall._base import BaseClient
+from tallyhall._base import BaseClient, unbilled_noted_on
 from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
-from tallyhall._hold_keeper import HoldKeeper, KeeperSteps, Result, Wait
+from tallyhall._hold_keeper import HoldKeeper, KeeperSteps, Result, Wait, check_billed
 from tallyhall._http.async_sender import AsyncSender, HttpxPool, Pool
 from tallyhall._http.direct_pool import DirectPool
 from tallyhall._reservations import AsyncReservation, Awaited
@@ -46,7 +46,7 @@ class AsyncClient(BaseClient[Awaited]):
         timeout: float = 10,
         transport: httpx.AsyncBaseTransport | None = None,
     ) -> None:
-        super().__init__(urls, token, ca, timeout)
+        super().__init__(urls, token, ca, timeout, has_transport=transport is not None)
         self._transport = transport
         self._loops: dict[tuple[int, asyncio.AbstractEventLoop], _LoopState] = {}
 
@@ -70,7 +70,13 @@ class AsyncClient(BaseClient[Awaited]):
         keeper = self._new_keeper(
             workspace, amounts, asyncio.Event, owner=owner, keepers=keepers, **options
         )
-        hold = AsyncReservation(self, keeper)
+        loop = asyncio.get_running_loop()
+
+        def resume() -> None:
+            # `use` may be called on any thread.
+            loop.call_soon_threadsafe(self._start, keeper, keeper.bill_rest())
+
+        hold = AsyncReservation(self, keeper, resume)
         try:
             self._start(keeper, keeper.steps())
             await keeper.started.wait()
@@ -85,25 +91,47 @@ class AsyncClient(BaseClient[Awaited]):
             raise
         await self._end(hold, keeper, None)
 
+    @asynccontextmanager
+    async def stream_reservation(
+        self,
+        workspace: str,
+        amounts: Amounts,
+        *,
+        ttl: float = 60,
+        key: str | None = None,
+        owner: str | None = None,
+        include_usage: bool = False,
+    ) -> AsyncIterator[AsyncReservation]:
+        """A `reservation` that counts from zero: it bills only what `use` adds up."""
+        async with self.reservation(
+            workspace, amounts, ttl=ttl, key=key, owner=owner, include_usage=include_usage
+        ) as hold:
+            hold._count_from_zero()
+            yield hold
+
     async def aclose(self) -> None:
-        """Takes no more calls, settles this loop's open reservations, and disconnects."""
+        """Takes no more calls, settles this loop's open reservations, and disconnects.
+
+        Then raises `Unbilled` if it had to give up on a commit or record.
+        """
         self._closed = True
         state = self._loop_state()
-        for keeper in state.kept.values():
+        keepers = dict.fromkeys(state.kept.values())
+        for keeper in keepers:
             keeper.close()
         if state.kept:
             await asyncio.wait(state.kept)
         await state.sender.pool.aclose()
+        check_billed(keepers)
 
     async def __aenter__(self) -> Self:
         return self
 
-    async def __aexit__(self, *_: object) -> None:
-        await self.aclose()
+    async def __aexit__(self, _: object, failure: BaseException | None, __: object) -> None:
+        with unbilled_noted_on(failure):
+            await self.aclose()
 
-    def _start(
-        self, keeper: HoldKeeper[asyncio.Event], steps: KeeperSteps[None]
-    ) -> asyncio.Task[None]:
+    def _start(self, keeper: HoldKeeper[asyncio.Event], steps: KeeperSteps[None]) -> None:
         async def keep() -> None:
             try:
                 await self._drive(steps, keeper)
@@ -113,8 +141,9 @@ class AsyncClient(BaseClient[Awaited]):
         kept = self._loop_state().kept
         task = asyncio.create_task(keep(), name="tallyhall-hold")
         kept[task] = keeper
-        task.add_done_callback(lambda done: kept.pop(done).stopped())
-        return task
+        stopped = keeper.on_stop()
+        task.add_done_callback(kept.pop)
+        task.add_done_callback(lambda _: stopped())
 
     async def _end(
         self,
@@ -124,17 +153,12 @@ class AsyncClient(BaseClient[Awaited]):
     ) -> None:
         if keeper.pid != os.getpid():
             return
-        outlived = hold._end(succeeded=failure is None)
-        rest = self._start(keeper, keeper.record_rest()) if outlived else None
-
-        async def settled() -> None:
-            await (asyncio.wait([rest]) if rest else keeper.reported.wait())
-
+        hold._end(succeeded=failure is None)
         try:
-            await settled()
+            await keeper.reported.wait()
         except asyncio.CancelledError:
             # A second cancellation leaves the settlement to the keeper's task.
-            await settled()
+            await keeper.reported.wait()
             raise
         hold._check_settled(failure)
 
@@ -188,5 +212,7 @@ class AsyncClient(BaseClient[Awaited]):
         has_proxy = getproxies().keys() & {"http", "https", "all"}
         if self._transport or has_proxy or any(httpx.URL(url).userinfo for url in urls):
             settings = self._httpx_settings
-            return HttpxPool(partial(httpx.AsyncClient, transport=self._transport, **settings))
+            return HttpxPool(
+                urls, partial(httpx.AsyncClient, transport=self._transport, **settings)
+            )
         return DirectPool(urls, self._headers, self._tls)

@@ -2,13 +2,14 @@
 
 import ssl
 import uuid
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from os import PathLike
 from typing import Any
 
 import httpx
 
-from tallyhall._answers import Amounts
+from tallyhall._answers import Amounts, Unbilled
 from tallyhall._batching.window import MAX_BATCHES
 from tallyhall._calls import CallBuilder, Calls, Result
 from tallyhall._hold_keeper import MAX_KEEPERS_FOR_FOLLOW_UP, Event, HoldKeeper
@@ -19,6 +20,17 @@ from tallyhall._resending import Resender
 _POOL_LIMITS = httpx.Limits(max_keepalive_connections=2 * MAX_BATCHES, keepalive_expiry=30)
 
 
+@contextmanager
+def unbilled_noted_on(failure: BaseException | None) -> Iterator[None]:
+    """So that closing does not replace the exception that ended the client's block."""
+    try:
+        yield
+    except Unbilled as unbilled:
+        if failure is None:
+            raise
+        failure.add_note(str(unbilled))
+
+
 class BaseClient(Calls[Result]):
     def __init__(
         self,
@@ -26,7 +38,14 @@ class BaseClient(Calls[Result]):
         token: str | None,
         ca: str | PathLike[str] | None,
         timeout: float,
+        *,
+        has_transport: bool,
     ) -> None:
+        if ca and has_transport:
+            raise ValueError(
+                "httpx ignores ca beside a transport; give the transport "
+                "verify=ssl.create_default_context(cafile=...) instead"
+            )
         self._nodes = Nodes(urls)
         self._resender = Resender(timeout)
         self._headers = {"Content-Type": "application/json"}

@@ -13,13 +13,16 @@ from typing import Self
 import httpx
 
 from tallyhall._answers import Amounts, Answer
-from tallyhall._base import BaseClient
+from tallyhall._base import BaseClient, unbilled_noted_on
 from tallyhall._batching.batcher import Batcher
 from tallyhall._batching.entry import Attempt
 from tallyhall._call import Call
-from tallyhall._hold_keeper import HoldKeeper, KeeperSteps, Result, Wait
+from tallyhall._hold_keeper import HoldKeeper, KeeperSteps, Result, Wait, check_billed
 from tallyhall._http.blocking_sender import BlockingSender
 from tallyhall._reservations import Reservation
+
+# The garbage collector closes a dropped generator on any thread, even one that the keeper needs.
+_GENERATOR_EXIT_SECONDS = 1.0
 
 # The holds that are being kept, by the threads that keep them.
 _kept: dict[threading.Thread, tuple["Client", HoldKeeper[threading.Event]]] = {}
@@ -41,7 +44,7 @@ class Client(BaseClient[Answer]):
         timeout: float = 10,
         transport: httpx.BaseTransport | None = None,
     ) -> None:
-        super().__init__(urls, token, ca, timeout)
+        super().__init__(urls, token, ca, timeout, has_transport=transport is not None)
         self._transport = transport
         self._senders = {os.getpid(): self._new_sender()}
 
@@ -64,9 +67,9 @@ class Client(BaseClient[Answer]):
         keeper = self._new_keeper(
             workspace, amounts, threading.Event, owner=owner, keepers=len(_kept), **options
         )
-        hold = Reservation(self, keeper)
+        hold = Reservation(self, keeper, partial(self._resume, keeper))
         try:
-            self._start(keeper)
+            self._start(keeper, keeper.steps())
             keeper.started.wait()
             hold._check_open()
         except BaseException:
@@ -79,22 +82,45 @@ class Client(BaseClient[Answer]):
             raise
         self._end(hold, keeper, None)
 
+    @contextmanager
+    def stream_reservation(
+        self,
+        workspace: str,
+        amounts: Amounts,
+        *,
+        ttl: float = 60,
+        key: str | None = None,
+        owner: str | None = None,
+        include_usage: bool = False,
+    ) -> Iterator[Reservation]:
+        """A `reservation` that counts from zero: it bills only what `use` adds up."""
+        with self.reservation(
+            workspace, amounts, ttl=ttl, key=key, owner=owner, include_usage=include_usage
+        ) as hold:
+            hold._count_from_zero()
+            yield hold
+
     def close(self) -> None:
-        """Takes no more calls, settles the open reservations, and disconnects."""
+        """Takes no more calls, settles the open reservations, and disconnects.
+
+        Then raises `Unbilled` if it had to give up on a commit or record.
+        """
         self._closed = True
-        _settle_holds(self)
+        keepers = _settle_holds(self)
         self._sender().close()
+        check_billed(keepers)
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, _: object, failure: BaseException | None, __: object) -> None:
+        with unbilled_noted_on(failure):
+            self.close()
 
-    def _start(self, keeper: HoldKeeper[threading.Event]) -> None:
+    def _start(self, keeper: HoldKeeper[threading.Event], steps: KeeperSteps[None]) -> None:
         def keep() -> None:
             try:
-                self._keep(keeper, keeper.steps())
+                self._keep(keeper, steps)
             finally:
                 del _kept[thread]
 
@@ -105,23 +131,29 @@ class Client(BaseClient[Answer]):
         _kept[thread] = (self, keeper)
         thread.start()
 
+    def _resume(self, keeper: HoldKeeper[threading.Event]) -> None:
+        # No thread can start while the interpreter exits.
+        (self._keep if keeper.is_closing else self._start)(keeper, keeper.bill_rest())
+
     def _end(
         self, hold: Reservation, keeper: HoldKeeper[threading.Event], failure: BaseException | None
     ) -> None:
         # A process that was forked inside the block leaves the hold to its parent.
         if keeper.pid == os.getpid():
-            if hold._end(succeeded=failure is None):
-                self._keep(keeper, keeper.record_rest())
-            keeper.reported.wait()
+            hold._end(succeeded=failure is None)
+            keeper.reported.wait(
+                _GENERATOR_EXIT_SECONDS if isinstance(failure, GeneratorExit) else None
+            )
             hold._check_settled(failure)
 
     def _keep(self, keeper: HoldKeeper[threading.Event], steps: KeeperSteps[None]) -> None:
+        stopped = keeper.on_stop()
         try:
             self._drive(steps, keeper.woken)
         except Exception as error:
             keeper.error = error
         finally:
-            keeper.stopped()
+            stopped()
 
     def _run(self, call: Call) -> Answer:
         self._check_not_closed()
@@ -160,12 +192,13 @@ class Client(BaseClient[Answer]):
 
 
 @atexit.register
-def _settle_holds(only: Client | None = None) -> None:
-    threads = []
+def _settle_holds(only: Client | None = None) -> list[HoldKeeper[threading.Event]]:
+    keepers = {}
     for thread, (client, keeper) in _kept.copy().items():
         if only in (None, client) and keeper.pid == os.getpid():
             keeper.close()
-            threads.append(thread)
-    for thread in threads:
+            keepers[thread] = keeper
+    for thread in keepers:
         if thread.is_alive():
             thread.join()
+    return list(dict.fromkeys(keepers.values()))

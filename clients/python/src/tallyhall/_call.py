@@ -5,8 +5,8 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 _SETTLEMENTS = {"commit", "release", "extend", "record"}
-# Repeating one of these gives the same answer. A read or an extension depends on when it is made.
-_JOINABLE = {"charge", "reserve", "commit", "release", "record"}
+# A repeat of one of these is a replay. `clients/conformance/joins.csv` has the rules of joining.
+_JOINABLE = {"charge", "reserve", "commit", "record"}
 
 
 class Call:

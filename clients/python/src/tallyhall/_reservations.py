@@ -2,7 +2,7 @@
 
 import os
 import threading
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from datetime import datetime
 from typing import Any, Generic
 
@@ -16,7 +16,11 @@ _MAX_AMOUNT = 2**53 - 1
 
 
 class _Hold(Generic[Result]):
-    def __init__(self, calls: Calls[Result], keeper: HoldKeeper[Any]) -> None:
+    def __init__(
+        self, calls: Calls[Result], keeper: HoldKeeper[Any], resume: Callable[[], None]
+    ) -> None:
+        """`resume` runs the keeper's `bill_rest`."""
+        self._resume = resume
         self._calls = calls
         self._keeper = keeper
         self._lock = threading.Lock()
@@ -54,7 +58,14 @@ class _Hold(Generic[Result]):
             total = keeper.used.get(meter, 0) + amount
             if total > _MAX_AMOUNT:
                 raise ValueError(f"the total used must be at most {_MAX_AMOUNT}, not {total}")
+            keeper.still_working()
             keeper.used = {**keeper.used, meter: total}
+        if keeper.resumes():
+            self._resume()
+
+    def _count_from_zero(self) -> None:
+        for meter in self._keeper.amounts:
+            self.use(meter, 0)
 
     def _check_open(self) -> None:
         reserved = self._keeper.reserved
@@ -64,14 +75,17 @@ class _Hold(Generic[Result]):
             problem = "the hold has already ended" if reserved.allowed else "nothing was reserved"
             raise Refused(problem, reserved)
 
-    def _extended(self, answer: Answer) -> None:
+    def _extended(self, answer: Answer, ttl: float) -> None:
         if answer.status != "extended":
             raise Refused("the hold was not extended", answer)
         self._keeper.extended(answer)
+        self._keeper.still_working(ttl)
 
-    def _end(self, *, succeeded: bool) -> bool:
+    def _end(self, *, succeeded: bool) -> None:
         with self._lock:
-            return self._keeper.end(succeeded=succeeded)
+            self._keeper.end(succeeded=succeeded)
+        if self._keeper.resumes():
+            self._resume()
 
     def _check_settled(self, failure: BaseException | None) -> None:
         answer, error = self.settlement, self._keeper.error
@@ -93,11 +107,13 @@ class Reservation(_Hold[Answer]):
     """An open hold, which extends itself. When its block ends, what `use` added up is committed.
 
     Without `use`, a block that succeeded commits the whole hold, and one that raised releases it.
+    A block that has counted and then falls silent for a minute and a time to live is settled as
+    abandoned. If it goes on after all, the rest is recorded.
     """
 
     def extend(self, ttl: float) -> None:
         """Keeps the hold for at least `ttl` seconds from now, or raises `Refused`."""
-        self._extended(self._calls.extend(self._keeper.workspace, self.key, ttl))
+        self._extended(self._calls.extend(self._keeper.workspace, self.key, ttl), ttl)
 
 
 class AsyncReservation(_Hold[Awaited]):
@@ -105,4 +121,4 @@ class AsyncReservation(_Hold[Awaited]):
 
     async def extend(self, ttl: float) -> None:
         """Keeps the hold for at least `ttl` seconds from now, or raises `Refused`."""
-        self._extended(await self._calls.extend(self._keeper.workspace, self.key, ttl))
+        self._extended(await self._calls.extend(self._keeper.workspace, self.key, ttl), ttl)

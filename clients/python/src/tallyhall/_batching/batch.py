@@ -23,8 +23,8 @@ class Batch:
         self.window, self.entries, self.node = window, entries, node
         self.unanswered = dict(enumerate(entries))
         self.unanswered_by_workspace = Counter(entry.workspace for entry in entries)
-        deadline = max(attempt.deadline for entry in entries for attempt in entry.attempts)
-        self.timeout = min(deadline - now, _MAX_SECONDS)
+        self.deadline = max(attempt.deadline for entry in entries for attempt in entry.attempts)
+        self.timeout = min(self.deadline - now, _MAX_SECONDS)
         if len(entries) == 1:
             [entry] = entries
             self.method, self.path = entry.call.method, entry.call.path

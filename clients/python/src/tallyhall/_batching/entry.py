@@ -7,7 +7,7 @@ from typing import Protocol
 from tallyhall._answers import UNDECIDED, Answer
 from tallyhall._call import Call
 
-_REPLAYABLE = {"allowed", "denied", "voided", "committed", "released", "expired"}
+_REPLAYABLE = {"allowed", "denied", "voided", "committed", "expired"}
 
 
 class Waiter(Protocol):
@@ -80,20 +80,26 @@ class Entry:
         return bool(waiting)
 
     def end(self, answer: Answer) -> list[Attempt]:
-        """Answers the attempts, and returns those that must be sent by themselves.
-
-        A refusal such as `no_limit` may be older than an attempt that joined after the send.
-        """
+        """Answers the attempts, and returns those that must ask again."""
         unanswered = []
-        is_final = answer.status in _REPLAYABLE
         for attempt in self.attempts:
-            if attempt.joined_after_send and not is_final and answer.status not in UNDECIDED:
+            if not self._speaks_for(attempt, answer):
                 unanswered.append(attempt)
-            elif is_final and attempt.call is not self.call:
+            elif answer.status in _REPLAYABLE and attempt.call is not self.call:
                 attempt.end(replace(answer, replayed=True))
             else:
                 attempt.end(answer)
         return unanswered
+
+    def _speaks_for(self, attempt: Attempt, answer: Answer) -> bool:
+        if attempt.joined_after_send:
+            # A refusal or a hold's state may have changed before the attempt began.
+            if answer.allowed:
+                return self.call.op != "reserve"
+            return answer.status in UNDECIDED or answer.status in _REPLAYABLE
+        if answer.status == "too_old":
+            return attempt.call.body.get("first_sent_at") == self.call.body.get("first_sent_at")
+        return True
 
 
 def _identity(call: Call) -> str:

@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from contextlib import AsyncExitStack
 from functools import partial
-from typing import Protocol
+from typing import Any, Protocol
 
 import httpx
 
@@ -80,7 +80,9 @@ class AsyncSender:
 class HttpxPool:
     """For what only httpx can do: a custom transport, a proxy, or a password in the URL."""
 
-    def __init__(self, new_client: Callable[[], httpx.AsyncClient]) -> None:
+    def __init__(self, urls: list[str], new_client: Callable[[], httpx.AsyncClient]) -> None:
+        self._urls = set(urls)
+        self._slow_to_connect: set[str] = set()
         self._new_client = new_client
         self._client = new_client()
 
@@ -89,10 +91,24 @@ class HttpxPool:
             client = self._client
             if client.is_closed:
                 client = await stack.enter_async_context(self._new_client())
-            response = await stack.enter_async_context(client.stream(**httpx_request(batch)))
+            try:
+                response = await stack.enter_async_context(client.stream(**self._request(batch)))
+            except httpx.ConnectTimeout:
+                self._slow_to_connect.add(batch.node)
+                raise
+            self._slow_to_connect.discard(batch.node)
             batch.begin(response.status_code, response.headers.get("content-type", ""))
             async for data in response.aiter_bytes():
                 received(data)
 
     async def aclose(self) -> None:
         await self._client.aclose()
+
+    def _request(self, batch: Batch) -> dict[str, Any]:
+        request = httpx_request(batch)
+        # Connecting includes the name's look-up. With no better node to try, it may take long.
+        if self._slow_to_connect == self._urls:
+            request["timeout"] = httpx.Timeout(
+                batch.timeout, connect=batch.deadline - time.monotonic()
+            )
+        return request

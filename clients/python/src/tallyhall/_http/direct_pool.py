@@ -4,11 +4,13 @@ import asyncio
 import ssl
 import time
 from collections.abc import Callable
+from contextlib import suppress
 
 import h11
 import httpx
 
 from tallyhall._batching.batch import Batch
+from tallyhall._http.resolver import Resolver
 
 # Below the 60 s after which common load balancers drop an idle connection.
 _MAX_IDLE_SECONDS = 30.0
@@ -21,6 +23,7 @@ class DirectPool:
         self._urls = {url: httpx.URL(url) for url in urls}
         self._headers = list(headers.items())
         self._tls = tls
+        self._resolver = Resolver()
         self._idle: dict[str, list[_Connection]] = {url: [] for url in urls}
         self._closed = False
 
@@ -61,10 +64,20 @@ class DirectPool:
 
     async def _connect(self, url: httpx.URL) -> "_Connection":
         tls = self._tls if url.scheme == "https" else None
-        _, connection = await asyncio.get_running_loop().create_connection(
-            _Connection, url.raw_host.decode(), url.port or (443 if tls else 80), ssl=tls
-        )
-        return connection
+        host = url.raw_host.decode()
+        port = url.port or (443 if tls else 80)
+
+        async def connect(address: str) -> _Connection:
+            _, connection = await asyncio.get_running_loop().create_connection(
+                _Connection, address, port, ssl=tls, server_hostname=host if tls else None
+            )
+            return connection
+
+        *others, last = await self._resolver.addresses(host, port)
+        for address in others:
+            with suppress(OSError):
+                return await connect(address)
+        return await connect(last)
 
 
 def _reuse(idle: list["_Connection"]) -> "_Connection | None":

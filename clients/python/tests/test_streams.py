@@ -1,0 +1,110 @@
+"""Scopes that count as they go, and that their framework may drop without closing."""
+
+import asyncio
+import threading
+import time
+from collections.abc import AsyncIterator, Callable, Generator
+from typing import Any
+
+import pytest
+from script import ALLOWED, AT, COMMITTED, Script
+from tallyhall import _blocking, _hold_keeper, record_key
+
+NINE = {"tokens": 9}
+TTL = 0.3
+
+
+@pytest.fixture
+def script(monkeypatch: pytest.MonkeyPatch) -> Script:
+    monkeypatch.setattr(_hold_keeper, "MIN_IDLE_SECONDS", 0)
+    extended = {"status": "extended", "expires_at": AT}
+    return Script(ALLOWED, lambda body: extended if "ttl_ms" in body else COMMITTED)
+
+
+def bills(script: Script) -> list[tuple[str, Any]]:
+    bodies = script.bodies()
+    return [(each["key"], each["amounts"]["tokens"]) for each in bodies if "ttl_ms" not in each]
+
+
+def until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + 30
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+
+
+# Settled when dropped, again when dropped a second time, and the rest at the end.
+BILLS = [("k", 1), (record_key("k"), 2), (record_key(record_key("k")), 3)]
+
+
+@pytest.mark.parametrize("scope", ["reservation", "stream_reservation"])
+def test_an_abandoned_stream_is_billed_and_so_is_what_follows(script: Script, scope: str) -> None:
+    client = script.client()
+
+    def reply() -> Generator[None, None, None]:
+        with getattr(client, scope)("w", NINE, key="k", ttl=TTL) as hold:
+            for amount in (1, 2):
+                hold.use("tokens", amount)
+                yield
+            hold.use("tokens", 3)
+
+    stream = reply()
+    for count in (1, 2):
+        next(stream)
+        until(lambda: all(owner is not client for owner, _ in _blocking._kept.copy().values()))
+        assert bills(script) == BILLS[:count]
+    assert list(stream) == []
+    assert bills(script) == BILLS
+
+
+def test_an_abandoned_async_stream_is_billed_and_so_is_what_follows(script: Script) -> None:
+    async def reply() -> AsyncIterator[None]:
+        async with script.async_client().stream_reservation("w", NINE, key="k", ttl=TTL) as hold:
+            hold.use("tokens", 1)
+            yield
+            await asyncio.to_thread(hold.use, "tokens", 2)
+            yield
+            hold.use("tokens", 3)
+
+    async def read() -> None:
+        count = 0
+        async for _ in reply():
+            count += 1
+            await asyncio.to_thread(until, lambda n=count: len(bills(script)) == n)  # type: ignore[misc]
+
+    asyncio.run(read())
+    assert bills(script) == BILLS
+
+
+@pytest.mark.parametrize("announces", [True, False])
+def test_silence_keeps_the_hold_if_it_was_announced_or_nothing_was_counted(
+    script: Script, announces: bool
+) -> None:
+    with script.client().reservation("w", NINE, key="k", ttl=TTL) as hold:
+        if announces:
+            hold.extend(600)
+            hold.use("tokens", 9)
+        until(lambda: script.calls().count("extend") > 6)
+        assert bills(script) == []
+    assert bills(script) == [("k", 9)]
+
+
+def test_a_generator_can_be_collected_on_a_thread_that_its_keeper_needs() -> None:
+    script = Script(ALLOWED, COMMITTED)
+    client = script.client()
+
+    def reply() -> Generator[None, None, None]:
+        with client.stream_reservation("w", NINE, key="k") as hold:
+            hold.use("tokens", 1)
+            yield
+
+    def collect() -> None:
+        with client._sender()._changed:
+            stream.close()
+
+    next(stream := reply())
+    (collector := threading.Thread(target=collect, daemon=True)).start()
+    collector.join(30)
+    assert not collector.is_alive()
+    client.close()
+    assert bills(script) == [("k", 1)]

@@ -1,0 +1,87 @@
+"""Work that cannot be billed is never dropped in silence."""
+
+import asyncio
+
+import pytest
+from script import ALLOWED, BUSY, COMMITTED, LOST, Script, refusal
+from tallyhall import Bill, Refused, Unbilled, record_key
+
+NINE = {"tokens": 9}
+COMMIT = Bill("commit", "w", "k", {"tokens": 4})
+
+
+@pytest.mark.parametrize(
+    ("outcomes", "bill"),
+    [
+        ([BUSY], COMMIT),
+        ([LOST], COMMIT),
+        ([{"status": "expired"}, BUSY], Bill("record", "w", record_key("k"), {"tokens": 4})),
+    ],
+)
+def test_closing_raises_and_logs_what_it_gave_up(
+    outcomes: list[object], bill: Bill, caplog: pytest.LogCaptureFixture
+) -> None:
+    client = Script(ALLOWED, *outcomes).client(timeout=0.1)
+    with pytest.raises(Refused), client.reservation("w", NINE, key="k") as hold:
+        hold.use("tokens", 4)
+    with pytest.raises(Unbilled) as raised:
+        client.close()
+    assert raised.value.bills == [bill]
+    assert caplog.text.count(repr(bill)) == 1
+    client.close()
+
+
+@pytest.mark.parametrize("closes", [True, False])
+def test_the_async_client_tells_even_if_its_loop_just_ends(
+    closes: bool, caplog: pytest.LogCaptureFixture
+) -> None:
+    async def work() -> None:
+        client = Script(ALLOWED, BUSY).async_client(timeout=0.1)
+        with pytest.raises(Refused):
+            async with client.reservation("w", NINE, key="k") as hold:
+                hold.use("tokens", 4)
+        if closes:
+            with pytest.raises(Unbilled) as raised:
+                await client.aclose()
+            assert raised.value.bills == [COMMIT]
+
+    asyncio.run(work())
+    assert caplog.text.count(repr(COMMIT)) == 1
+
+
+def test_closing_does_not_replace_the_exception_that_ended_the_block() -> None:
+    client = Script(ALLOWED, BUSY).client(timeout=0.1)
+    with pytest.raises(Refused) as raised, client, client.reservation("w", NINE, key="k") as hold:
+        hold.use("tokens", 4)
+    assert repr(COMMIT) in raised.value.__notes__[0]
+
+
+def test_a_lost_release_is_no_bill(caplog: pytest.LogCaptureFixture) -> None:
+    with Script(ALLOWED, BUSY).client(timeout=0.1) as client:  # noqa: SIM117
+        with pytest.raises(KeyError), client.reservation("w", NINE):
+            raise KeyError
+    assert not caplog.records
+
+
+def test_a_refused_bill_is_logged(caplog: pytest.LogCaptureFixture) -> None:
+    client = Script(ALLOWED, refusal("unauthorized")).client()
+    with pytest.raises(Refused), client.reservation("w", NINE, key="k") as hold:
+        hold.use("tokens", 4)
+    assert repr(COMMIT) in caplog.text
+
+
+def test_work_after_a_lost_commit_is_recorded_under_a_key_that_the_commit_cannot_need() -> None:
+    script = Script(ALLOWED, lambda body: BUSY if body["key"] == "k" else COMMITTED)
+    client = script.client(timeout=0.1)
+
+    def work() -> None:
+        with client.reservation("w", NINE, key="k") as hold:
+            hold.use("tokens", 4)
+            with pytest.raises(Unbilled):
+                client.close()
+            hold.use("tokens", 2)
+
+    with pytest.raises(Refused):
+        work()
+    last = script.bodies()[-1]
+    assert (last["key"], last["amounts"]) == (record_key(record_key("k")), {"tokens": 2})
