@@ -20,27 +20,24 @@ async function scope(client, fields) {
   const result = { status: "returned", ran: false };
   const remaining = (hold) => hold.usage?.find(({ name }) => name === "tokens").remaining;
   try {
-    const [hold, before] = await client.withReservation(
-      workspace,
-      amounts,
-      options,
-      async (hold) => {
-        result.ran = true;
-        const actions = {
-          use: () => hold.use("tokens", 1),
-          extend: () => hold.extend(90_000),
-          wait: () => wait(fields.gate),
-          close: () => client.close(),
-          twin: async () =>
-            Object.assign(result, { twin: await scope(client, { ...fields, steps: [] }) }),
-          fail: () => Promise.reject(FAILURE),
-        };
-        for (const step of fields.steps) {
-          await actions[step]();
-        }
-        return [hold, remaining(hold)];
-      },
-    );
+    const [hold, before] = await client[
+      fields.streams ? "withStreamReservation" : "withReservation"
+    ](workspace, amounts, options, async (hold) => {
+      result.ran = true;
+      const actions = {
+        use: () => hold.use("tokens", 1),
+        extend: () => hold.extend(90_000),
+        wait: () => wait(fields.gate),
+        close: () => client.close(),
+        twin: async () =>
+          Object.assign(result, { twin: await scope(client, { ...fields, steps: [] }) }),
+        fail: () => Promise.reject(FAILURE),
+      };
+      for (const step of fields.steps) {
+        await actions[step]();
+      }
+      return [hold, remaining(hold)];
+    });
     return { ...result, remaining: includeUsage && [before, remaining(hold)] };
   } catch (error) {
     if (error instanceof RefusedError) {

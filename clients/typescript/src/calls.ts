@@ -74,7 +74,7 @@ export class Calls {
     return this.#decide("reserve", { workspace, amounts }, options);
   }
 
-  /** Semaphore a hold into usage: these amounts of every reserved meter, or else all of it. */
+  /** Turns a hold into usage: these amounts of every reserved meter, or else all of it. */
   commit(
     workspace: string,
     key: string,

@@ -2,8 +2,10 @@ import type { Amounts } from "./answers.js";
 import { Calls } from "./calls.js";
 import { HoldKeeper } from "./hold-keeper.js";
 import type { ClientOptions, ScopeOptions } from "./options.js";
+import { flatten } from "./request.js";
 import { Resender } from "./resender.js";
 import { Reservation } from "./reservation.js";
+import { UnbilledError } from "./unbilled.js";
 
 /** Above this many unsettled holds, a reserve that ended `unknown` is left to expire. */
 const MAX_KEEPERS_FOR_FOLLOW_UP = 1_000;
@@ -41,26 +43,52 @@ export class Client extends Calls {
     if (typeof options !== "object" || typeof work !== "function") {
       throw new TypeError("withReservation takes a workspace, amounts, options and the work");
     }
-    const { signal, owner = crypto.randomUUID(), ...rest } = options;
+    const { signal, owner = crypto.randomUUID(), ...rest } = flatten(options);
     signal?.throwIfAborted();
     // A caller that gave an owner may resume the hold later, so it must not be released.
     const followsUp = options.owner === undefined && this.#keepers.size < MAX_KEEPERS_FOR_FOLLOW_UP;
     const keeper = new HoldKeeper(
       this.#keeperCalls,
+      this.#keepers,
       workspace,
       amounts,
       { ...rest, owner },
       followsUp,
     );
-    this.#keepers.add(keeper);
-    void keeper.stopped.then(() => this.#keepers.delete(keeper));
     return Reservation.run(keeper, signal, work);
   }
 
-  /** Takes no more calls, and settles the open reservations. Await it before the process exits. */
+  /** A `withReservation` that counts from zero: it bills only what `use` adds up. */
+  async withStreamReservation<T>(
+    workspace: string,
+    amounts: Amounts,
+    options: ScopeOptions = {},
+    work: (hold: Reservation) => T | Promise<T>,
+  ): Promise<T> {
+    if (typeof work !== "function") {
+      throw new TypeError("withStreamReservation takes a workspace, amounts, options and the work");
+    }
+    const meters = Object.keys(flatten(Object(amounts)));
+    return this.withReservation(workspace, amounts, options, (hold) => {
+      for (const meter of meters) {
+        hold.use(meter, 0);
+      }
+      return work(hold);
+    });
+  }
+
+  /**
+   * Takes no more calls, and settles the open reservations. Await it before the process exits.
+   * Throws `UnbilledError` if it had to give up on a commit or record.
+   */
   async close(): Promise<void> {
     this.#closed = true;
-    await Promise.all([...this.#keepers].map((keeper) => keeper.close()));
+    const keepers = [...this.#keepers];
+    await Promise.all(keepers.map((keeper) => keeper.close()));
+    const bills = keepers.flatMap((keeper) => keeper.unbilled);
+    if (bills.length > 0) {
+      throw new UnbilledError(bills);
+    }
   }
 
   #checkNotClosed(): void {

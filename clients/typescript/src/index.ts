@@ -5,3 +5,4 @@ export { recordKey } from "./hold-keeper.js";
 export type * from "./options.js";
 export type { Reservation } from "./reservation.js";
 export { RefusedError } from "./reservation.js";
+export { type Bill, UnbilledError } from "./unbilled.js";

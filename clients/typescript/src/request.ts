@@ -1,5 +1,5 @@
 /**
- * Semaphore arguments into a request. JSON and URLs drop or convert what they cannot carry, so types
+ * Turns arguments into a request. JSON and URLs drop or convert what they cannot carry, so types
  * are checked here. The node checks the values.
  */
 
@@ -18,8 +18,8 @@ export interface Call {
 }
 
 const SETTLEMENTS: Op[] = ["commit", "release", "extend", "record"];
-/** Repeating one of these gives the same answer. A read or an extension depends on its time. */
-const JOINABLE: Op[] = ["charge", "reserve", "commit", "release", "record"];
+/** A repeat of one of these is a replay. `clients/conformance/joins.csv` has the rules. */
+const JOINABLE: Op[] = ["charge", "reserve", "commit", "record"];
 
 /** Becomes an `invalid` answer, as if a node had refused the request. */
 export class InvalidArgument extends Error {}
@@ -57,18 +57,39 @@ export function fieldsOf(given: object, names: readonly Argument[], fields: Fiel
   if (!isRecord(given)) {
     refuse(`options must be an object, not ${show(given)}`);
   }
-  for (const name of Object.keys(given)) {
+  const values = flatten(given) as Fields;
+  for (const name of Object.keys(values)) {
     if (!names.includes(name as Argument)) {
       refuse(`${name} is not an option of this call`);
     }
   }
   for (const name of names) {
-    const value = (given as Fields)[name];
+    const value = values[name];
     if (value !== undefined) {
       fields[WIRE_NAMES[name]] = encode(name, value);
     }
   }
   return fields;
+}
+
+/**
+ * A plain copy with every property that the object's type shows, apart from methods. Spreading and
+ * JSON would drop those that are inherited or not enumerable, such as a class's getters.
+ */
+export function flatten<T extends object>(given: T): T {
+  const copy = { ...given } as Fields;
+  let owner: object | null = given;
+  for (; owner !== null && owner !== Object.prototype; owner = Object.getPrototypeOf(owner)) {
+    for (const name of Object.getOwnPropertyNames(owner)) {
+      if (!(name in copy)) {
+        const value = (given as Fields)[name];
+        if (typeof value !== "function") {
+          copy[name] = value;
+        }
+      }
+    }
+  }
+  return copy as T;
 }
 
 /** Refuses a segment that would change which endpoint the URL means. */
@@ -123,7 +144,7 @@ function encode(name: Argument, value: unknown): unknown {
     if (!isRecord(value)) {
       refuse(`${name} must be an object of numbers, not ${show(value)}`);
     }
-    const copy: Fields = { ...(value as object) };
+    const copy = flatten(value as object) as Fields;
     for (const meter of Object.keys(copy)) {
       if (!Number.isFinite(copy[meter])) {
         refuse(`${name}.${meter} must be a number, not ${show(copy[meter])}`);

@@ -1,5 +1,5 @@
 import type { Decision, Extension, Usage } from "./answers.js";
-import { type Bill, type HoldKeeper, isBilled, isOpen } from "./hold-keeper.js";
+import { type HoldKeeper, isBilled, isOpen, type Settled } from "./hold-keeper.js";
 
 /** A scoped reservation could not start, be extended or be settled. */
 export class RefusedError extends Error {
@@ -7,7 +7,7 @@ export class RefusedError extends Error {
 
   constructor(
     problem: string,
-    readonly answer: Decision | Extension | Bill,
+    readonly answer: Decision | Extension | Settled,
   ) {
     super(`${problem}: ${JSON.stringify(answer)}`);
   }
@@ -16,6 +16,8 @@ export class RefusedError extends Error {
 /**
  * An open hold, which extends itself. When the work ends, what `use` added up is committed.
  * Without `use`, work that succeeded commits the whole hold, and work that threw releases it.
+ * Work that has counted and then falls silent for a minute and a time to live is settled as
+ * abandoned. If it goes on after all, the rest is recorded.
  */
 export class Reservation {
   readonly #keeper: HoldKeeper;
@@ -48,7 +50,7 @@ export class Reservation {
     }
     await keeper.end(true);
     if (!isBilled(keeper.settlement)) {
-      throw new RefusedError("the hold was not settled", keeper.settlement as Bill);
+      throw new RefusedError("the hold was not settled", keeper.settlement as Settled);
     }
     return result;
   }
@@ -62,7 +64,7 @@ export class Reservation {
   }
 
   /** After the work: the commit or record, with any `shortfall`, or the release. */
-  get settlement(): Bill | undefined {
+  get settlement(): Settled | undefined {
     return this.#keeper.settlement;
   }
 
@@ -88,6 +90,7 @@ export class Reservation {
       throw new RangeError(`the total used must be at most ${Number.MAX_SAFE_INTEGER}`);
     }
     used.set(meter, total);
+    this.#keeper.stillWorking();
   }
 
   /** Keeps the hold for at least `ttlMs` from now, or throws `RefusedError`. */
@@ -96,6 +99,7 @@ export class Reservation {
     if (answer.status !== "extended") {
       throw new RefusedError("the hold was not extended", answer);
     }
+    this.#keeper.stillWorking(ttlMs);
   }
 }
 

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client } from "tallyhall";
-import { ALLOWED, ONE, scripted } from "./script.js";
+import { ALLOWED, COMMITTED, ONE, scripted } from "./script.js";
 
 const DAY = { limit: 1, period: "day" };
 
@@ -25,6 +25,31 @@ test("an amount that is no number is refused by name", async () => {
   for (const amounts of [null, 5, [5], new Map([["tokens", 5]]), Promise.resolve(ONE)]) {
     await assertInvalid(/amounts must/, (client) => client.commit("w", "k", amounts));
   }
+});
+
+test("amounts and options count wherever the object keeps them", async () => {
+  class Cost {
+    requests = 1;
+    get tokens() {
+      return 5;
+    }
+    describe() {}
+  }
+  const hidden = Object.defineProperty({ requests: 1 }, "tokens", { value: 5 });
+  const inherited = Object.assign(Object.create({ requests: 9, tokens: 5 }), { requests: 1 });
+  const options = Object.create({ key: "k" });
+  for (const amounts of [new Cost(), hidden, inherited]) {
+    const { sent, client } = scripted(60_000, ALLOWED, ALLOWED, COMMITTED);
+    await client.charge("w", amounts, options);
+    await client.withReservation("w", amounts, options, () => {});
+    const expected = ["k", { requests: 1, tokens: 5 }];
+    assert.deepEqual(
+      sent.map(({ body }) => [body.key, body.amounts]),
+      Array(3).fill(expected),
+    );
+  }
+  await assertInvalid(/amounts.tokens/, (c) => c.charge("w", Object.create({ tokens: "1" })));
+  await assertInvalid(/finishonly/, (c) => c.charge("w", ONE, Object.create({ finishonly: true })));
 });
 
 test("a name must be text that a path can carry", async () => {

@@ -119,3 +119,12 @@ test("redirects are refused in the way that edge runtimes support", async () => 
   await client.charge("w", ONE);
   assert.equal(sent[0].redirect, "manual");
 });
+
+test("a request gets longer only while no node responds, as behind a slow look-up", async (t) => {
+  const timeouts = t.mock.method(AbortSignal, "timeout").mock;
+  const { client } = scripted(600_000, ...Array(5).fill(LOST), ALLOWED);
+  assert.ok((await client.charge("w", ONE)).allowed);
+  assert.ok((await client.charge("w", ONE)).allowed);
+  const allowedMs = timeouts.calls.map((call) => call.arguments[0]);
+  assert.deepEqual(allowedMs, [2_250, 2_250, 6_750, 6_750, 20_000, 20_000, 2_250]);
+});

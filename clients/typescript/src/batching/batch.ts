@@ -3,8 +3,6 @@ import { pathOf } from "../request.js";
 import type { Entry } from "./entry.js";
 
 const NDJSON = "application/x-ndjson";
-/** A little more than the 2 s after which a node answers that it could not decide. */
-const MAX_MS = 2_250;
 const REFUSALS_OF_A_BATCH = ["moving", "busy", "unknown", "invalid", "unauthorized", "forbidden"];
 
 export interface Http {
@@ -35,11 +33,13 @@ export class Batch {
     return this.#entries.length > 1 || this.#entries.some(({ attempts }) => attempts.length > 1);
   }
 
-  /** The listener hears of each entry once, whatever the network does. */
-  async send(http: Http): Promise<void> {
+  /** The listener hears of each entry once, whatever the network does. True if a response began. */
+  async send(http: Http, maxMs: number): Promise<boolean> {
+    let responded = false;
     let failure: unknown = "the response ended early";
     try {
-      const response = await this.#request(http);
+      const response = await this.#request(http, maxMs);
+      responded = true;
       const isStream = response.headers.get("content-type")?.startsWith(NDJSON);
       if (isStream && response.status === 200 && response.body && this.#entries.length > 1) {
         await this.#readLines(response.body);
@@ -50,9 +50,10 @@ export class Batch {
       failure = error;
     }
     this.#answerRest(() => readFailure(failure, this.#node));
+    return responded;
   }
 
-  #request({ fetch, headers: common }: Http): Promise<Response> {
+  #request({ fetch, headers: common }: Http, maxMs: number): Promise<Response> {
     const headers = new Headers(common);
     const { call, content, changeId } = (this.#entries[0] as Entry).first;
     let [path, body] = [pathOf(call), content];
@@ -71,7 +72,7 @@ export class Batch {
         deadline = Math.max(deadline, attempt.deadline);
       }
     }
-    const timeoutMs = Math.ceil(Math.min(Math.max(deadline - performance.now(), 1), MAX_MS));
+    const timeoutMs = Math.ceil(Math.min(Math.max(deadline - performance.now(), 1), maxMs));
     return fetch(this.#node + path, {
       method: call.method,
       headers,

@@ -3,6 +3,7 @@ import { type AnyAnswer, isUndecided } from "../replies.js";
 import { isFinishOnly, joinKeyOf } from "../request.js";
 import { Batch, type Http } from "./batch.js";
 import { type Attempt, drop, Entry } from "./entry.js";
+import { Patience } from "./patience.js";
 import { Window } from "./window.js";
 
 const MAX_BATCH_SIZE = 500;
@@ -18,6 +19,7 @@ const MAX_TIMER_MS = 60_000;
 export class Batcher {
   readonly #nodes: Nodes;
   readonly #http: Http;
+  readonly #patience: Patience;
   readonly #batched = new Window(MAX_BATCH_SIZE, (entry) => this.#forget(entry));
   readonly #single = new Window(1, (entry) => this.#forget(entry));
   /** The latest entry under each key. Of two different requests with one key, one can be joined. */
@@ -31,6 +33,7 @@ export class Batcher {
   constructor(nodes: Nodes, http: Http) {
     this.#nodes = nodes;
     this.#http = http;
+    this.#patience = new Patience(nodes.urls);
   }
 
   readonly add = (attempt: Attempt): void => {
@@ -109,7 +112,8 @@ export class Batcher {
       }
     });
     this.#underWay.add(batch);
-    await batch.send(this.#http);
+    const maxMs = this.#patience.ms;
+    this.#patience.learn(node, maxMs, await batch.send(this.#http, maxMs));
     this.#underWay.delete(batch);
     window.releaseBatch(entries);
     this.#flushSoon();

@@ -1,7 +1,7 @@
 import { type AnyAnswer, isUndecided, undecided } from "../replies.js";
 import { type Call, workspaceOf } from "../request.js";
 
-const REPLAYABLE = new Set(["allowed", "denied", "voided", "committed", "released", "expired"]);
+const REPLAYABLE = new Set(["allowed", "denied", "voided", "committed", "expired"]);
 
 /** One try of a call. Times are those of `performance.now`. */
 export interface Attempt {
@@ -73,20 +73,31 @@ export class Entry {
     return next;
   }
 
-  /** A refusal such as `no_limit` may be older than an attempt that joined after the send. */
-  end(answer: AnyAnswer, sendAgain: (attempt: Attempt) => void): void {
+  end(answer: AnyAnswer, askAgain: (attempt: Attempt) => void): void {
     for (const attempt of this.attempts) {
-      if (attempt.call === this.first.call) {
+      if (!this.#speaksFor(attempt, answer)) {
+        attempt.joinedAfterSend = false;
+        askAgain(attempt);
+      } else if (attempt.call === this.first.call) {
         attempt.end(answer);
       } else if (REPLAYABLE.has(answer.status)) {
         attempt.end({ ...structuredClone(answer), replayed: true });
-      } else if (attempt.joinedAfterSend && !isUndecided(answer)) {
-        attempt.joinedAfterSend = false;
-        sendAgain(attempt);
       } else {
         attempt.end({ ...answer });
       }
     }
+  }
+
+  #speaksFor({ call, joinedAfterSend }: Attempt, answer: AnyAnswer): boolean {
+    if (joinedAfterSend) {
+      // A refusal or a hold's state may have changed before the attempt began.
+      const showsHold = call.op === "reserve" && answer.status === "allowed";
+      return !showsHold && (REPLAYABLE.has(answer.status) || isUndecided(answer));
+    }
+    return (
+      answer.status !== "too_old" ||
+      call.body?.first_sent_at === this.first.call.body?.first_sent_at
+    );
   }
 }
 
