@@ -48,6 +48,42 @@ A commit that gave up after 10 s lost its work, and nothing tried again. The sco
 its keeper resends for an hour. The scope then says `unknown` even if every attempt was `busy`, since `busy` promises
 that nothing will be charged.
 
+Closing ends that hour early, and at first said nothing: the caller had been told not to bill again, and then nobody did.
+
+| Option | Verdict |
+|---|---|
+| Closing waits out the hour | A supervisor kills the process long before, and the bill is lost as silently. |
+| Write the bills to a file | A library would have to choose a folder, and containers lose it. |
+| `close` returns the bills | Java's `AutoCloseable` and Python's `with` drop the result. |
+| `close` throws them, and every bill given up on is logged | Chosen. The log covers exits that have no caller to throw to. |
+
+Work that went on after such a close was dropped too, since its key depended on how the first settlement had ended. It now
+takes the record key twice, which leaves the first free for whoever makes the lost commit later and finds it expired.
+
+## Abandoned streams
+
+When a caller hangs up, Starlette drops a plain generator without closing it. Its scope ended only when the collector found it, and the
+keeper extended the hold meanwhile. We had assumed that work always ends. A promise or a future that never completes does the same.
+
+| Option | Verdict |
+|---|---|
+| Run the collector, or watch for the hold to be collected | A library should not pause the program, and one live reference defeats it. |
+| See whether the generator's frame is suspended | Python only, and a suspended async generator may just be waiting for its model. |
+| Stop extending every scope after a while | Work that costs its whole hold shows no progress, and may rightly take hours. |
+| Settle counting work after one silent time to live | The example's is 3 s, and a model can think for longer. |
+| The same, but after a minute at least | Chosen. |
+
+None of the first four was built. A wrong guess of abandonment costs the hold's protection but no money: the next `use` starts
+the keeper again, and it records the rest. In between it has no thread or timer, so streams that never come back leak nothing.
+
+The collector can close a generator on any thread, including one that holds the sender's lock. Waiting there for the settlement
+would never end, so after `GeneratorExit` the blocking scope waits for a second at most.
+
+## A reply with no tokens
+
+A scope with no `use` commits its whole hold, so a loop over an empty reply cost 4,000 tokens and a reply of one token cost 1. Changing
+that default would make work free for every program that relies on it. So streams have a scope of their own, which counts from zero, and the docs lead with it.
+
 ## What a kill loses
 
 A killed process takes its sums with it. Committing as the work goes would take a write for every few tokens, so the

@@ -45,13 +45,13 @@ class Gateway:
     def __init__(self, cluster: Cluster, folder: Path) -> None:
         self._model = ThreadingHTTPServer(("127.0.0.1", 0), _Model)
         threading.Thread(target=self._model.serve_forever, daemon=True).start()
-        self._log = folder / "deliveries.jsonl"
+        self.log = folder / "deliveries.jsonl"
         self._settings = {
             "TALLYHALL_URL": ",".join(node["http"] for node in cluster.nodes),
             "TALLYHALL_TOKEN": cluster.token,
             "NODE_EXTRA_CA_CERTS": str(cluster.ca),
             "PORT": "0",
-            "DELIVERY_LOG": str(self._log),
+            "DELIVERY_LOG": str(self.log),
         }
         self.model_url = f"http://127.0.0.1:{self._model.server_port}"
 
@@ -76,6 +76,6 @@ class Gateway:
     def delivered(self) -> Counter[tuple[str, str]]:
         """Tokens by workspace and key, by the gateway's own log."""
         tokens: Counter[tuple[str, str]] = Counter()
-        for entry in map(json.loads, self._log.read_text().split("\n")[:-1]):
+        for entry in map(json.loads, self.log.read_text().split("\n")[:-1]):
             tokens[entry["workspace"], entry["key"]] += entry.get("tokens", 0)
         return tokens

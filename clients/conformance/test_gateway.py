@@ -1,5 +1,6 @@
 """The example gateway, on the installed TypeScript client."""
 
+import json
 import signal
 import time
 from collections.abc import Iterator
@@ -91,6 +92,24 @@ def test_what_was_not_delivered_is_not_billed(
     with pytest.raises(httpx.HTTPError):
         httpx.request(method, gateway.chat, params=query).raise_for_status()
     assert cluster.figures(workspace) == (used, 0)
+
+
+def test_an_empty_reply_costs_nothing(gateway: Gateway, cluster: Cluster, workspace: str) -> None:
+    gateway.start(MODEL_URL=gateway.model_url)
+    assert httpx.get(gateway.chat, params={"workspace": workspace}).raise_for_status().text == ""
+    assert cluster.figures(workspace) == (0, 0)
+
+
+def test_the_whole_lines_of_a_damaged_log_are_billed(
+    gateway: Gateway, cluster: Cluster, workspace: str
+) -> None:
+    cluster.post("/v1/reserve", workspace=workspace, key="k", amounts={"tokens": 10})
+    line = json.dumps({"workspace": workspace, "key": "k", "tokens": 1}) + "\n"
+    torn = line[:20]
+    gateway.log.write_text(f"{line}{torn}\0\0\0{line}{torn}\nnull\n{line}{torn}")
+    gateway.start()
+    assert cluster.figures(workspace) == (3, 0)
+    assert json.loads(gateway.log.read_text().splitlines()[-1])["billed"]
 
 
 def test_a_gateway_that_is_stopped_bills_its_open_streams_first(

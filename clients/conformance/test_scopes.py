@@ -51,6 +51,17 @@ def test_a_scope_settles_itself(
     assert cluster.figures(workspace) == (used, 0)
 
 
+@pytest.mark.parametrize(
+    ("steps", "ending", "used"),
+    [([], "returned", 0), (["use"], "returned", 1), (["fail"], "failed", 0)],
+)
+def test_a_stream_counts_from_zero(
+    client: Driver, cluster: Cluster, workspace: str, steps: list[str], ending: str, used: int
+) -> None:
+    assert client("scope", workspace, **HOLD, steps=steps, streams=True)["status"] == ending
+    assert cluster.figures(workspace) == (used, 0)
+
+
 def test_a_scope_does_not_start_when_denied(client: Driver, workspace: str) -> None:
     answer = client("scope", workspace, amounts={"tokens": 101}, ttl_ms=60_000, steps=[])
     assert answer == {"status": "denied", "ran": False}

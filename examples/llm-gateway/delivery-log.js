@@ -8,11 +8,14 @@ import { recordKey } from "tallyhall";
 export class DeliveryLog {
   #file;
   #unbilled = new Map();
+  /** False if the file may end in half a line, which must not swallow the next. */
+  #endsWithLine;
 
   constructor(path) {
     this.#file = openSync(path, "a");
-    for (const line of readFileSync(path, "utf8").split("\n").filter(Boolean)) {
-      const { workspace, key, tokens, billed } = JSON.parse(line);
+    const text = readFileSync(path, "utf8");
+    this.#endsWithLine = text === "" || text.endsWith("\n");
+    for (const { workspace, key, tokens, billed } of entriesOf(text)) {
       const id = JSON.stringify([workspace, key]);
       if (billed) {
         this.#unbilled.delete(id);
@@ -28,7 +31,12 @@ export class DeliveryLog {
   }
 
   billed(workspace, key) {
-    this.#append({ workspace, key, billed: true });
+    try {
+      this.#append({ workspace, key, billed: true });
+    } catch (error) {
+      // Without the mark, the next start only repeats the bill under the same key.
+      console.error(`a billed stream was not marked in the log: ${error.message}`);
+    }
   }
 
   /**
@@ -54,6 +62,29 @@ export class DeliveryLog {
   }
 
   #append(entry) {
-    appendFileSync(this.#file, `${JSON.stringify(entry)}\n`);
+    const start = this.#endsWithLine ? "" : "\n";
+    this.#endsWithLine = false;
+    appendFileSync(this.#file, `${start}${JSON.stringify(entry)}\n`);
+    this.#endsWithLine = true;
+  }
+}
+
+/** A power cut or a full disk can leave half a line, or zeros in place of lines. */
+function* entriesOf(text) {
+  for (const line of text.replaceAll("\0", "\n").split("\n").filter(Boolean)) {
+    const entry = parse(line);
+    if (entry?.key !== undefined && (entry.billed || Number.isInteger(entry.tokens))) {
+      yield entry;
+    } else {
+      console.error(`skipped a damaged line of the log: ${JSON.stringify(line.slice(0, 200))}`);
+    }
+  }
+}
+
+function parse(line) {
+  try {
+    return JSON.parse(line);
+  } catch {
+    return undefined;
   }
 }

@@ -3,7 +3,7 @@ import { RefusedError } from "tallyhall";
 
 /** Short, so that a gateway that dies frees its holds soon. The client keeps extending them. */
 const HOLD_MS = 3_000;
-/** A caller or a model that stalls would otherwise keep its hold for a day. */
+/** A caller or a model that stalls would otherwise keep its connection for good. */
 const IDLE_MS = 30_000;
 
 const CODES = {
@@ -45,14 +45,12 @@ export function createGateway(tallyhall, modelUrl, log) {
     let stream;
     let isWhole = false;
     try {
-      await tallyhall.withReservation(
+      await tallyhall.withStreamReservation(
         workspace,
         { tokens: question.max_tokens },
         options,
         async (hold) => {
           stream = hold;
-          // With no use at all, an empty reply would be billed for the whole hold.
-          hold.use("tokens", 0);
           for await (const token of ask(modelUrl, question, signal)) {
             await deliver(response, `${token} `, signal);
             hold.use("tokens", 1);

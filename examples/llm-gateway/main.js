@@ -32,7 +32,10 @@ for (const signal of ["SIGINT", "SIGTERM"]) {
   process.once(signal, async () => {
     // Each stream ends as if its caller had hung up, and is billed for what it delivered.
     gateway.close().closeAllConnections();
-    await tallyhall.close();
+    await tallyhall.close().catch(() => {
+      console.error(`The next start bills these streams from ${DELIVERY_LOG}.`);
+      process.exitCode = 1;
+    });
     setImmediate(() => process.exit());
   });
 }
