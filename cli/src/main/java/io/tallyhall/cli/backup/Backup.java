@@ -220,7 +220,12 @@ public final class Backup {
     long keptSinceMs = copy.timeMs() - map.retentionMs() - RecordStore.MARGIN_MS;
     records.addAll(
         earlier.spare(new RecordSpan(copy.bounds(), keptSinceMs, copy.forgottenThroughMs())));
-    return keep(copy, Source.WHOLE, new LogEntry(leader.info().lastTerm(), barrier.index()));
+    // After a split since the nodes were asked, the term is another range's.
+    boolean knowsTerm = leader.info().range() == barrier.range();
+    return keep(
+        copy,
+        Source.WHOLE,
+        knowsTerm ? new LogEntry(leader.info().lastTerm(), barrier.index()) : null);
   }
 
   /** Keeps all the keys that the folder had there, since no survivor is known to have them. */
