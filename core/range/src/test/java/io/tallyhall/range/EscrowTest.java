@@ -17,6 +17,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EscrowTest {
   private static final long FEBRUARY_MS = Instant.parse("2027-02-01T00:00:00Z").toEpochMilli();
@@ -244,15 +246,35 @@ class EscrowTest {
   }
 
   @Test
-  void holdersAreFundedAheadAgainSoonAfterOneHugeCharge() {
+  void holdersAreFundedAheadAgainRightAfterOneHugeCharge() {
     Rig rig = Rig.withLimit(1_000_000_000, 4);
     rig.charge(rig.keyIn(1), 999_000_000);
-    rig.pass(10_000);
     rig.charge(rig.keyIn(2), 100);
-    rig.pass(300);
     rig.delivers = _ -> false;
 
     assertThat(rig.charge(rig.keyIn(2), 100).status()).isEqualTo(Status.ALLOWED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void oneHugeChargeAmidSmallOnesGathersNothingWhereverItLands(int range) {
+    Rig rig = Rig.withLimit(1_000_000_000, 4);
+    rig.charge(rig.keyIn(3), 600_000_000);
+    for (int i = 0; i < 20; i++) {
+      rig.charge(rig.keyIn(i % 3), 100);
+      rig.pass(50);
+    }
+    long round = rig.balance(0).round();
+    assertThat(round).as("scattered").isEven();
+    long fromThePool = rig.balance(0).free() - 1_000_000;
+    assertThat(rig.charge(rig.keyIn(range), fromThePool).status()).isEqualTo(Status.ALLOWED);
+
+    for (int i = 0; i < 20; i++) {
+      rig.charge(rig.keyIn(i % 3), 100);
+      rig.pass(50);
+      assertThat(rig.balance(0).round()).isEqualTo(round);
+    }
+    rig.assertSound();
   }
 
   private static Rig withTenLeft() {

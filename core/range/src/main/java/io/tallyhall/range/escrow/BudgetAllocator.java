@@ -12,18 +12,25 @@ import java.util.Map;
 final class BudgetAllocator {
   private BudgetAllocator() {}
 
+  /** No holder gets more than half of an equal share of a pool, so the pool runs out last. */
+  static long shareOf(long pool, KnownHolders holders) {
+    return pool / (2L * holders.size());
+  }
+
   /**
-   * No holder gets more than half of an equal share of a pool, so the pool runs out last.
-   *
    * @param pools what each scattered pool will have; reduced by what is given
    */
   static List<Command.Give> topUps(
-      Account account, List<EscrowMessage.Report> reports, Map<Budget, Long> pools, int holders) {
+      Account account,
+      List<EscrowMessage.Report> reports,
+      Map<Budget, Long> pools,
+      KnownHolders holders) {
     List<Command.Give> gifts = new ArrayList<>();
     for (EscrowMessage.Report report : reports) {
       for (EscrowMessage.BudgetStatus status : report.statuses()) {
         Budget budget = status.budget();
-        long target = Math.min(status.want(), pools.getOrDefault(budget, 0L) / (2L * holders));
+        long share = shareOf(pools.getOrDefault(budget, 0L), holders);
+        long target = Math.min(holders.wantOf(report.holder(), status), share);
         long has =
             status.counters().free()
                 + status.link().dueFrom(account.peek(budget).link(report.holder()).given());

@@ -17,24 +17,50 @@ final class DemandEstimate {
 
   private static final double MEMORY_MS = 1_000;
 
-  /** By limit: a sum of amounts that fades over about {@link #MEMORY_MS}. */
-  private double[] recent = new double[1];
+  /** One limit's sums of amounts, which fade over about {@link #MEMORY_MS}. */
+  private static final class Recent {
+    /** For home, which takes every amount from the pool, so that any may be huge. */
+    double atHome;
 
-  void note(LimitSet plan, Cost cost) {
-    for (int limit : plan.limitsOn(cost)) {
-      note(limit, plan.amountOn(limit, cost));
+    /** For other holders, whose allotments are small beside the pool. */
+    double elsewhere;
+
+    long lastAmount = 1;
+
+    /** One huge amount is no rate, so it counts only as far as earlier ones bear it out. */
+    void add(long amount, boolean claimed) {
+      double borneOut = Math.min((double) amount, Math.max(atHome, (double) lastAmount));
+      atHome += borneOut;
+      elsewhere += claimed ? borneOut : (double) amount;
+      lastAmount = Math.max(1, amount);
     }
   }
 
-  void note(int limit, long amount) {
-    if (recent.length <= limit) {
-      recent = Arrays.copyOf(recent, limit + 1);
+  private Recent[] recent = {};
+
+  /** What a holder wants free that has lately granted so much. */
+  static long wantAfter(double granted) {
+    return Math.min(Rules.MAX_AMOUNT, (long) (granted * HORIZON_MS / MEMORY_MS));
+  }
+
+  /** For what the holder had free. */
+  void note(LimitSet plan, Cost cost) {
+    for (int limit : plan.limitsOn(cost)) {
+      of(limit).add(plan.amountOn(limit, cost), false);
     }
-    recent[limit] += (double) amount;
+  }
+
+  /** For what a claim took from the pool. */
+  void note(int limit, long amount) {
+    of(limit).add(amount, true);
   }
 
   void fade(long elapsedNanos) {
-    Arrays.setAll(recent, limit -> recent[limit] * MEMORY_MS / (MEMORY_MS + elapsedNanos / 1e6));
+    double kept = MEMORY_MS / (MEMORY_MS + elapsedNanos / 1e6);
+    for (Recent sums : recent) {
+      sums.atHome *= kept;
+      sums.elsewhere *= kept;
+    }
   }
 
   /** For the current periods, and for the next ones when they are about to start. */
@@ -58,8 +84,17 @@ final class DemandEstimate {
             limit -> want(account, limit) > 0 && !account.hasPeriod(limit, nowMs + HORIZON_MS));
   }
 
+  private Recent of(int limit) {
+    if (recent.length <= limit) {
+      Recent[] known = recent;
+      recent = new Recent[limit + 1];
+      Arrays.setAll(recent, i -> i < known.length ? known[i] : new Recent());
+    }
+    return recent[limit];
+  }
+
   private long want(Account account, int limit) {
-    long want = Math.min(Rules.MAX_AMOUNT, (long) (recent[limit] * HORIZON_MS / MEMORY_MS));
+    long want = wantAfter(account.isHome() ? recent[limit].atHome : recent[limit].elsewhere);
     return want > 0 && account.plan().limit(limit).live() ? want : 0;
   }
 }

@@ -7,6 +7,7 @@ import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,6 +32,9 @@ final class GatherPolicy {
     long gatheredAtNanos;
     long shortAtNanos;
 
+    /** Since it was last short, a claim has been paid that left less than it took. */
+    boolean oneClaimTookMost;
+
     /** A claim on it got {@code AGAIN}, and it has not become exact since. */
     boolean mustBecomeExact;
   }
@@ -38,6 +42,10 @@ final class GatherPolicy {
   private final ProposalPipeline pipeline;
   private final KnownHolders holders;
   private final Map<Budget, BudgetActivity> active = new LinkedHashMap<>();
+
+  /** Gathered for one huge claim, and since the last step found ample for the claims after it. */
+  private final Set<Budget> plentiful = new HashSet<>();
+
   private boolean claimedSinceCensus;
   private long censusAtNanos;
 
@@ -63,6 +71,11 @@ final class GatherPolicy {
       if (unpaid) {
         activity.shortAtNanos = now;
         activity.mustBecomeExact |= verdict.kind() == Verdict.Kind.AGAIN;
+        activity.oneClaimTookMost = false;
+      } else if (pool.isGathered() && line.need() > pool.free()) {
+        activity.oneClaimTookMost = true;
+      } else if (activity.oneClaimTookMost && isPlentyFor(line.need(), pool)) {
+        plentiful.add(budget);
       }
     }
   }
@@ -77,6 +90,11 @@ final class GatherPolicy {
 
   boolean awaitsExactness() {
     return active.values().stream().anyMatch(activity -> activity.mustBecomeExact);
+  }
+
+  /** Whether a budget may be scattered now, without staying gathered for its usual time. */
+  boolean mayScatterEarly() {
+    return !plentiful.isEmpty();
   }
 
   boolean wantsCensus() {
@@ -128,9 +146,11 @@ final class GatherPolicy {
         activityOf(budget).gatheredAtNanos = now;
         activityOf(budget).claimedAtNanos = now;
         activityOf(budget).mustBecomeExact &= !pool.isGathered();
+        activityOf(budget).oneClaimTookMost = false;
         turning.add(budget);
       }
     }
+    plentiful.clear();
     return turning;
   }
 
@@ -145,12 +165,20 @@ final class GatherPolicy {
   private boolean shouldScatter(Budget budget, Allotment pool, long free) {
     long calmSince = pipeline.node().nanos() - STAY_NANOS;
     BudgetActivity activity = activityOf(budget);
-    if (pool.pool().owed() > 0 || activity.shortAtNanos > calmSince) {
+    boolean early =
+        plentiful.contains(budget) && activity.oneClaimTookMost && !activity.mustBecomeExact;
+    if (pool.pool().owed() > 0 || (activity.shortAtNanos > calmSince && !early)) {
       return false;
     }
     return pool.period().endMs() <= pipeline.nowMs()
-        || (activity.gatheredAtNanos <= calmSince
+        || ((activity.gatheredAtNanos <= calmSince || early)
             && free > holders.demandPerMs(budget) * SCATTER_FROM_MS_OF_DEMAND);
+  }
+
+  /** Whether every holder could be funded ahead for requests of that size. */
+  private boolean isPlentyFor(long need, Allotment pool) {
+    return need > 0
+        && BudgetAllocator.shareOf(pool.free(), holders) >= DemandEstimate.wantAfter((double) need);
   }
 
   private boolean isGatheredNow(Account account, Budget budget) {

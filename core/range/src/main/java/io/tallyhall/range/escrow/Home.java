@@ -136,8 +136,11 @@ public final class Home {
 
   void judged(Account account, Position holder, Claim claim, Verdict verdict) {
     gathering.judged(account, claim, verdict);
+    holders.judged(holder, claim, verdict);
     if (verdict.kind() == Verdict.Kind.AGAIN) {
       toldAgain.add(holder);
+      stepSoon();
+    } else if (gathering.mayScatterEarly()) {
       stepSoon();
     }
   }
@@ -217,15 +220,15 @@ public final class Home {
     if (complete != null && settling) {
       commands.add(new Command.Settle(home, workspace, complete.planVersion));
     }
-    boolean gathers = turnRounds(account, pools, commands);
-    commands.addAll(BudgetAllocator.topUps(account, reports, pools, holders.size()));
+    boolean turns = turnRounds(account, pools, commands);
+    commands.addAll(BudgetAllocator.topUps(account, reports, pools, holders));
     commands.forEach(pipeline::submit);
     // Only the end of a plan change makes a census wait for the log.
     if (!settling) {
       census.finish(account, complete);
     }
     stepping = true;
-    Runnable end = () -> endStep(reports, settling ? complete : null, gathers);
+    Runnable end = () -> endStep(reports, settling ? complete : null, turns);
     if (commands.isEmpty() && !pipeline.periods().isLogging()) {
       end.run();
     } else {
@@ -233,7 +236,7 @@ public final class Home {
     }
   }
 
-  /** Leaves in {@code pools} only those that will be scattered. Returns whether it gathers one. */
+  /** Leaves in {@code pools} only those that will be scattered. Returns whether it turns one. */
   private boolean turnRounds(Account account, Map<Budget, Long> pools, List<Command> commands) {
     List<Budget> turning = gathering.toTurn(account, pools);
     for (Budget budget : turning) {
@@ -244,7 +247,7 @@ public final class Home {
     pools
         .keySet()
         .removeIf(budget -> account.peek(budget).isGathered() != turning.contains(budget));
-    return turning.stream().anyMatch(budget -> !account.peek(budget).isGathered());
+    return !turning.isEmpty();
   }
 
   private List<Command> creditReturns(
@@ -266,7 +269,7 @@ public final class Home {
   }
 
   private void endStep(
-      List<EscrowMessage.Report> served, @Nullable CensusRound settled, boolean gathered) {
+      List<EscrowMessage.Report> served, @Nullable CensusRound settled, boolean turned) {
     stepping = false;
     Account account = account();
     if (account == null) {
@@ -283,7 +286,7 @@ public final class Home {
       toldAgain.clear();
     }
     // A census tells the holders of a new round. One that is under way cannot make that exact.
-    if (gathered || census.shouldBegin(account)) {
+    if (turned || census.shouldBegin(account)) {
       census.begin(account);
     }
     if (stepWanted) {

@@ -5,6 +5,8 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.claims.Claim;
+import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +22,8 @@ final class KnownHolders {
   private static final class HolderState {
     long planVersion;
     long heardAtNanos;
+    long grantedAtNanos;
+    List<Claim.Line> lastGranted = List.of();
     List<EscrowMessage.BudgetStatus> statuses = List.of();
   }
 
@@ -50,6 +54,28 @@ final class KnownHolders {
     state.planVersion = Math.max(state.planVersion, report.planVersion());
     state.heardAtNanos = pipeline.node().nanos();
     state.statuses = report.statuses();
+  }
+
+  void judged(Position holder, Claim claim, Verdict verdict) {
+    if (verdict.kind() == Verdict.Kind.GRANTED) {
+      HolderState state = stateOf(holder);
+      state.lastGranted = claim.lines();
+      state.grantedAtNanos = pipeline.node().nanos();
+    }
+  }
+
+  /** A lone claim is no demand, and makes nothing scarce, but what can be spared follows it. */
+  long wantOf(Position holder, EscrowMessage.BudgetStatus status) {
+    HolderState state = stateOf(holder);
+    long want = status.want();
+    if (pipeline.node().nanos() - state.grantedAtNanos < DEMAND_KEPT_NANOS) {
+      for (Claim.Line line : state.lastGranted) {
+        if (line.limit() == status.budget().limit()) {
+          want = Math.max(want, DemandEstimate.wantAfter((double) line.need()));
+        }
+      }
+    }
+    return want;
   }
 
   /** How fast the holders that have reported lately use that budget. */
