@@ -46,6 +46,33 @@ class MoveTest {
     cluster.assertComplete(learner);
   }
 
+  /** Over a slow link each such offer would keep the next range's out, and so on for ever. */
+  @Test
+  void aLateOfferOfATransferThatWasClosedTakesNoRoom() {
+    cluster.add(0, 50);
+    List<TestCluster.Packet> offers = new ArrayList<>();
+    cluster.loses =
+        packet -> {
+          if (packet.isSnapshot(SnapshotMessage.Kind.OFFER)) {
+            offers.add(packet);
+          }
+          return packet.isSnapshot(SnapshotMessage.Kind.END);
+        };
+    cluster.lead(RANGE, host -> host.addLearner(RANGE, d.id));
+    cluster.run(1_000);
+    d.kill();
+    d.start();
+    List<TestCluster.Packet> answers = new ArrayList<>();
+    cluster.loses =
+        packet ->
+            packet.from() == d.id && packet.topic() == Peers.Topic.SNAPSHOT && answers.add(packet);
+    cluster.run(500);
+    cluster.send(offers.getLast());
+    cluster.run(10);
+
+    assertThat(answers).isNotEmpty().allMatch(p -> p.isSnapshot(SnapshotMessage.Kind.CLOSED));
+  }
+
   @Test
   void snapshotsAskedForByANodeThatHasDiedDoNotHoldUpOthers() {
     List<Position> points = LongStream.range(1, 40).mapToObj(Tally::position).toList();

@@ -15,7 +15,9 @@ import io.tallyhall.replication.state.GroupConfig;
 import io.tallyhall.replication.state.SnapshotHeader;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -24,6 +26,8 @@ import org.slf4j.LoggerFactory;
 /** Admits incoming snapshots: one for a group, a few for the node, and none that is out of date. */
 public final class SnapshotReceiver implements IncomingSnapshot.Destination {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotReceiver.class);
+
+  private static final int MAX_CLOSED = 256;
 
   private final HostContext host;
   private final ReplicaRegistry replicas;
@@ -34,6 +38,12 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
 
   /** By group: records have been imported through this entry, though its state has not come. */
   private final Map<Long, Long> importedThrough = new HashMap<>();
+
+  /**
+   * Transfers whose senders have been told to give up. Over a slow link their repeated offers still
+   * arrive, and would take the room of those that are meant.
+   */
+  private final SequencedSet<Long> closed = new LinkedHashSet<>();
 
   private long refusedForMemory;
 
@@ -53,11 +63,18 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
   public void receive(long from, SnapshotMessage chunk) {
     IncomingSnapshot snapshot = byGroup.get(chunk.group());
     if (snapshot == null || snapshot.transfer() != chunk.transfer()) {
-      snapshot = chunk.kind() == Kind.OFFER ? admit(from, chunk) : null;
+      snapshot =
+          chunk.kind() == Kind.OFFER && !closed.contains(chunk.transfer())
+              ? admit(from, chunk)
+              : null;
     } else if (snapshot.isOver()) {
       snapshot = null;
     }
     if (snapshot == null) {
+      closed.add(chunk.transfer());
+      if (closed.size() > MAX_CLOSED) {
+        closed.removeFirst();
+      }
       chunk.closed().send(host.peers(), from);
     } else {
       snapshot.receive(chunk);
