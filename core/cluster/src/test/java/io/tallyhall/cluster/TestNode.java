@@ -18,6 +18,7 @@ import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.raft.RaftClock;
 import io.tallyhall.replication.ReplicationSettings;
 import io.tallyhall.replication.host.ReplicaHost;
 import io.tallyhall.storage.StorageSettings;
@@ -135,7 +136,8 @@ final class TestNode implements Clock {
               ranges,
               DirectoryState.factory(),
               ReplicationSettings.DEFAULTS,
-              cluster.pastRuns());
+              cluster.pastRuns(),
+              RaftClock.UNUSED);
     } catch (IOException e) {
       cluster = null;
       throw new UncheckedIOException(e);

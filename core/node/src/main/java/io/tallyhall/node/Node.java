@@ -65,7 +65,8 @@ public final class Node {
             tuning.wrapRanges().apply(ranges.machines()),
             DirectoryState.factory(),
             tuning.replication(),
-            cluster.pastRuns());
+            cluster.pastRuns(),
+            new WitnessedClock(cluster.agreedClock(), environment.clock(), this::clusterFormat));
     ranges.start(host.memory(), tuning.expiringAtOnce());
     backups = new BackupService(environment, cluster, host, ranges, records);
     host.listen(

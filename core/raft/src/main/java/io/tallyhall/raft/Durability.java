@@ -1,7 +1,9 @@
 package io.tallyhall.raft;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 
 /** Writes a replica's vote and log through its host, and holds back what must wait for the sync. */
 final class Durability {
@@ -10,9 +12,13 @@ final class Durability {
 
   private record Held(long ticket, long node, Message message) {}
 
+  /** Waits for the entry at {@code index} to be stored, and then for its sync. */
+  private record Deferred(long index, long node, Message message) {}
+
   private final RaftHost host;
   private final RaftLog log;
   private final List<Held> held = new ArrayList<>();
+  private final Queue<Deferred> deferred = new ArrayDeque<>();
   private Vote vote;
   private long voteTicket;
   private long lastTicket;
@@ -45,13 +51,31 @@ final class Durability {
     return voteTicket <= syncedTicket;
   }
 
+  /** Stores the entry too, unless an earlier one has yet to be stored. */
   void append(Entry entry) {
-    lastTicket = host.write(entry);
-    log.append(entry, lastTicket);
+    log.append(entry);
+    if (log.stored() == entry.index() - 1) {
+      storeThrough(entry.index());
+    }
+  }
+
+  void storeThrough(long index) {
+    log.storeThrough(index, this::write);
+    while (!deferred.isEmpty() && deferred.element().index() <= log.stored()) {
+      Deferred next = deferred.remove();
+      sendAfter(lastTicket, next.node(), next.message());
+    }
+  }
+
+  /** Safe because this replica has neither counted those entries nor reported them. */
+  void dropUnstored() {
+    log.dropUnstored();
+    deferred.clear();
   }
 
   void commit(long index) {
     long before = log.committed();
+    storeThrough(index);
     log.commit(index);
     if (log.membershipAt(index).since().index() > before) {
       lastTicket = host.writeCommitted(index);
@@ -72,7 +96,11 @@ final class Durability {
   }
 
   void sendAfterAllWrites(long node, Message message) {
-    sendAfter(lastTicket, node, message);
+    if (log.stored() == log.lastIndex()) {
+      sendAfter(lastTicket, node, message);
+    } else if (deferred.size() < MAX_HELD_MESSAGES) {
+      deferred.add(new Deferred(log.lastIndex(), node, message));
+    }
   }
 
   void persisted(long ticket) {
@@ -83,6 +111,11 @@ final class Durability {
       held.clear();
       waiting.forEach(one -> sendAfter(one.ticket(), one.node(), one.message()));
     }
+  }
+
+  private long write(Entry entry) {
+    lastTicket = host.write(entry);
+    return lastTicket;
   }
 
   private void sendAfter(long ticket, long node, Message message) {

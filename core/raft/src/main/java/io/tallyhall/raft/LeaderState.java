@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.raft.Membership.Change;
 import io.tallyhall.raft.Message.Accepted;
 import io.tallyhall.raft.Message.Rejected;
+import io.tallyhall.raft.Message.Witnessed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -59,6 +60,22 @@ final class LeaderState {
     long index = log.lastIndex() + 1;
     durability.append(new Entry(term, index, kind, command));
     return index;
+  }
+
+  /** Proposes an entry that is stored only once a quorum has witnessed this leader's time. */
+  long offer(int kind, byte[] command) {
+    long index = log.lastIndex() + 1;
+    log.append(new Entry(term, index, kind, command));
+    followers.forEach(Progress::offer);
+    return index;
+  }
+
+  void witnessed(long from, Witnessed reply) {
+    Progress follower = find(from);
+    if (follower != null && reply.term() == term) {
+      follower.witnessed(reply);
+      storeWitnessed(follower.witnessedIndex());
+    }
   }
 
   boolean changeMembership(Change change, long node) {
@@ -121,6 +138,7 @@ final class LeaderState {
     Progress follower = find(from);
     if (follower != null) {
       follower.accepted(reply);
+      storeWitnessed(follower.witnessedIndex());
       advanceCommit();
     }
   }
@@ -178,6 +196,18 @@ final class LeaderState {
       through = follower.droppableThrough(through, keepBytes);
     }
     return through;
+  }
+
+  /** A witness of {@code highest} may also complete a quorum for an earlier entry. */
+  private void storeWitnessed(long highest) {
+    while (log.stored() < Math.min(highest, log.lastIndex()) && isWitnessed(log.stored() + 1)) {
+      durability.storeThrough(log.stored() + 1);
+    }
+  }
+
+  private boolean isWitnessed(long index) {
+    return log.membership()
+        .isQuorum(voter -> voter == self || requireNonNull(find(voter)).witnessedIndex() >= index);
   }
 
   private LogId nextId() {

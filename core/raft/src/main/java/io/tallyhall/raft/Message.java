@@ -75,6 +75,32 @@ public sealed interface Message {
   /** Gives a {@link Seal}'s value to that run: the one that is stopping, or the first one after. */
   record SealGrant(long incarnation, long value) implements Message {}
 
+  /**
+   * An append from a leader that has yet to store its entries after {@code stored}. The receiver
+   * takes those only if {@code leaderMillis} is recent; see {@link TimeWitnesses}.
+   */
+  record Offer(Append append, long stored, long last, long leaderMillis) implements Message {
+    /** The append without the entries that need a witness. */
+    Append storedPart() {
+      List<Entry> entries = append.entries().stream().filter(e -> e.index() <= stored).toList();
+      return new Append(
+          append.term(), append.round(), append.previous(), entries, append.committed());
+    }
+  }
+
+  /** Answers an offer at once, before any sync. */
+  record Witnessed(long term, long last, boolean recent) implements Message {}
+
+  /** Asks for the receiver's time of day. {@code tick} lets the asker time the round trip. */
+  record TimeQuestion(long term, long number, long tick) implements Message {}
+
+  record TimeAnswer(TimeQuestion question, long millis) implements Message {}
+
+  /** The message itself, or the append inside an offer. */
+  default Message unwrapped() {
+    return this instanceof Offer offer ? offer.append() : this;
+  }
+
   default void write(ByteWriter out) {
     MessageCodec.write(this, out);
   }

@@ -6,13 +6,17 @@ import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.raft.Message.Accepted;
 import io.tallyhall.raft.Message.Append;
 import io.tallyhall.raft.Message.Handover;
+import io.tallyhall.raft.Message.Offer;
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Rejected;
 import io.tallyhall.raft.Message.Report;
 import io.tallyhall.raft.Message.SealGrant;
 import io.tallyhall.raft.Message.SealRequest;
+import io.tallyhall.raft.Message.TimeAnswer;
+import io.tallyhall.raft.Message.TimeQuestion;
 import io.tallyhall.raft.Message.VoteReply;
 import io.tallyhall.raft.Message.VoteRequest;
+import io.tallyhall.raft.Message.Witnessed;
 
 /** The wire form of a {@link Message}: a tag, then its fields in order. The frame is versioned. */
 final class MessageCodec {
@@ -26,14 +30,25 @@ final class MessageCodec {
   private static final int REPORT = 7;
   private static final int SEAL_REQUEST = 8;
   private static final int SEAL_GRANT = 9;
+  private static final int OFFER = 10;
+  private static final int WITNESSED = 11;
+  private static final int TIME_QUESTION = 12;
+  private static final int TIME_ANSWER = 13;
 
   private MessageCodec() {}
 
   static void write(Message message, ByteWriter out) {
     switch (message) {
-      case Append m -> {
-        m.previous().write(out.u8(APPEND).varint(m.term()).varint(m.round()));
-        out.list(m.entries(), Entry::write).varint(m.committed());
+      case Append m -> writeAppend(m, out.u8(APPEND));
+      case Offer m -> {
+        writeAppend(m.append(), out.u8(OFFER));
+        out.varint(m.stored()).varint(m.last()).fixed64(m.leaderMillis());
+      }
+      case Witnessed m -> out.u8(WITNESSED).varint(m.term()).varint(m.last()).bool(m.recent());
+      case TimeQuestion m -> writeTimeQuestion(m, out.u8(TIME_QUESTION));
+      case TimeAnswer m -> {
+        writeTimeQuestion(m.question(), out.u8(TIME_ANSWER));
+        out.fixed64(m.millis());
       }
       case Accepted m -> {
         out.u8(ACCEPTED).varint(m.term()).varint(m.round()).fixed64(m.incarnation());
@@ -70,6 +85,10 @@ final class MessageCodec {
     int tag = in.u8();
     return switch (tag) {
       case APPEND -> readAppend(in);
+      case OFFER -> new Offer(readAppend(in), in.varint(), in.varint(), in.fixed64());
+      case WITNESSED -> new Witnessed(in.varint(), in.varint(), in.bool());
+      case TIME_QUESTION -> readTimeQuestion(in);
+      case TIME_ANSWER -> new TimeAnswer(readTimeQuestion(in), in.fixed64());
       case ACCEPTED -> new Accepted(in.varint(), in.varint(), in.fixed64(), in.varint(), in.bool());
       case REJECTED ->
           new Rejected(in.varint(), in.varint(), in.fixed64(), LogId.read(in), in.bool());
@@ -98,6 +117,19 @@ final class MessageCodec {
 
   private static Question readQuestion(ByteReader in) {
     return new Question(in.fixed64(), in.varint());
+  }
+
+  private static void writeTimeQuestion(TimeQuestion question, ByteWriter out) {
+    out.varint(question.term()).varint(question.number()).varint(question.tick());
+  }
+
+  private static TimeQuestion readTimeQuestion(ByteReader in) {
+    return new TimeQuestion(in.varint(), in.varint(), in.varint());
+  }
+
+  private static void writeAppend(Append append, ByteWriter out) {
+    append.previous().write(out.varint(append.term()).varint(append.round()));
+    out.list(append.entries(), Entry::write).varint(append.committed());
   }
 
   private static Append readAppend(ByteReader in) {

@@ -2,7 +2,9 @@ package io.tallyhall.raft;
 
 import io.tallyhall.raft.Message.Accepted;
 import io.tallyhall.raft.Message.Append;
+import io.tallyhall.raft.Message.Offer;
 import io.tallyhall.raft.Message.Rejected;
+import io.tallyhall.raft.Message.Witnessed;
 import java.util.List;
 
 /** What a leader knows of one follower's log, and what it sends there next. */
@@ -30,6 +32,11 @@ final class Progress {
 
   /** Replies from earlier rounds may come from a run of the follower that has since ended. */
   private long firstTrustedRound;
+
+  private long witnessed;
+
+  /** It found the last offer old and would refuse the next, so it gets entries once stored. */
+  private boolean findsOffersOld;
 
   private long stoppingRun = UNKNOWN;
   private long probeRound;
@@ -62,6 +69,23 @@ final class Progress {
   /** What this follower adds to a quorum. */
   long countedIndex() {
     return counts ? matched : 0;
+  }
+
+  /** It takes only entries that are stored, or whose time it has witnessed. */
+  long witnessedIndex() {
+    return Math.max(witnessed, matched);
+  }
+
+  void witnessed(Witnessed reply) {
+    findsOffersOld = !reply.recent();
+    if (reply.recent()) {
+      witnessed = Math.max(witnessed, reply.last());
+    }
+  }
+
+  /** A new entry needs a witness, even if it cannot be sent here yet. */
+  void offer() {
+    heartbeatDue |= findsOffersOld && !needsSnapshot;
   }
 
   boolean countsWithin(int ticks) {
@@ -165,8 +189,9 @@ final class Progress {
       needsSnapshot = true;
       sent = log.base().index();
     }
-    while (!needsSnapshot && sent < log.lastIndex() && inFlightBytes() < MAX_IN_FLIGHT_BYTES) {
-      send(log.entriesAfter(sent, MAX_APPEND_BYTES));
+    long last = findsOffersOld ? log.stored() : log.lastIndex();
+    while (!needsSnapshot && sent < last && inFlightBytes() < MAX_IN_FLIGHT_BYTES) {
+      send(log.entriesAfter(sent, Math.min(MAX_APPEND_BYTES, log.bytesBetween(sent, last))));
     }
     if (heartbeatDue) {
       send(List.of());
@@ -178,7 +203,12 @@ final class Progress {
   }
 
   private void send(List<Entry> entries) {
-    host.send(node, new Append(term, round, log.idAt(sent), entries, log.committed()));
+    var append = new Append(term, round, log.idAt(sent), entries, log.committed());
+    host.send(
+        node,
+        log.stored() == log.lastIndex()
+            ? append
+            : new Offer(append, log.stored(), log.lastIndex(), host.clock().leaderMillis()));
     sent += entries.size();
     heartbeatDue = false;
   }

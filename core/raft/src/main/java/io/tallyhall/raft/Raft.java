@@ -62,6 +62,24 @@ public interface Raft {
   /** Only while {@link #canPropose}. Returns the index; the entry's term is {@link #term}. */
   long propose(int kind, byte[] command);
 
+  /**
+   * As {@link #propose}, for an entry that rests on this node's time. If that is behind, the entry
+   * is never committed, provided that the host heeds {@link #mustConfirmTime}.
+   */
+  long proposeStamped(int kind, byte[] command);
+
+  /** While true, the host starts a request only once {@link #askTime} has confirmed the time. */
+  boolean mustConfirmTime();
+
+  /** Asks the voters for their time, and returns the question's number. */
+  long askTime();
+
+  /** On a leader: its time is now no earlier than the true time at which it asked that question. */
+  boolean isTimeConfirmed(long question);
+
+  /** The last entry given to {@link RaftHost#write}. Later ones must not reach this node's disk. */
+  long stored();
+
   /** The host knows from elsewhere that this entry is committed. The log need not hold it. */
   void learnCommitted(LogId id);
 

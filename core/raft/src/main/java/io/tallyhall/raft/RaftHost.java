@@ -10,6 +10,10 @@ public interface RaftHost {
   /** May leave at once: the replica itself holds back whatever must wait for a sync. */
   void send(long node, Message message);
 
+  default RaftClock clock() {
+    return RaftClock.UNUSED;
+  }
+
   /** Replaces any entry written earlier at this index or beyond. */
   long write(Entry entry);
 

@@ -2,17 +2,30 @@ package io.tallyhall.raft;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The entries in memory, the memberships among them, and how far they are synced, committed and
- * applied. Always {@code base <= applied <= committed <= last} and {@code base <= synced <= last}.
+ * applied. Always {@code base <= applied <= committed <= last} and {@code base <= synced <= stored
+ * <= last}.
  */
 final class RaftLog {
   private static final int ENTRY_OVERHEAD_BYTES = 96;
 
-  /** {@code end} is a running total of bytes, so that any stretch is measured by subtraction. */
-  private record Slot(Entry entry, long ticket, long end) {}
+  private static final class Slot {
+    final Entry entry;
+
+    /** A running total of bytes, so that any stretch is measured by subtraction. */
+    final long end;
+
+    long ticket;
+
+    Slot(Entry entry, long end) {
+      this.entry = entry;
+      this.end = end;
+    }
+  }
 
   private final ChunkedList<Slot> slots = new ChunkedList<>();
 
@@ -21,6 +34,7 @@ final class RaftLog {
 
   private LogId base;
   private long baseEnd;
+  private long stored;
   private long synced;
   private long committed;
   private long applied;
@@ -28,7 +42,8 @@ final class RaftLog {
   RaftLog(RaftStart start) {
     base = start.base();
     memberships.add(start.membership());
-    start.entries().forEach(entry -> append(entry, 0));
+    start.entries().forEach(this::append);
+    stored = lastIndex();
     synced = lastIndex();
     committed = start.committed();
     applied = base.index();
@@ -81,7 +96,7 @@ final class RaftLog {
   List<Entry> entriesAfter(long index, long maxBytes) {
     List<Entry> entries = new ArrayList<>();
     for (long at = index; at < lastIndex() && bytesBetween(index, at) < maxBytes; at++) {
-      entries.add(slot(at + 1).entry());
+      entries.add(slot(at + 1).entry);
     }
     return entries;
   }
@@ -92,7 +107,7 @@ final class RaftLog {
   }
 
   /** Replaces everything from the entry's index on. */
-  void append(Entry entry, long ticket) {
+  void append(Entry entry) {
     long previous = entry.index() - 1;
     if (previous < committed || previous > lastIndex()) {
       throw new AssertionError(
@@ -102,9 +117,27 @@ final class RaftLog {
       truncateAfter(previous);
     }
     long end = endOf(previous) + entry.command().length + ENTRY_OVERHEAD_BYTES;
-    slots.add(new Slot(entry, ticket, end));
+    slots.add(new Slot(entry, end));
     if (entry.kind() == Entry.MEMBERSHIP) {
       memberships.add(entry.membership());
+    }
+  }
+
+  /** The last entry that the host has been given to write. */
+  long stored() {
+    return stored;
+  }
+
+  void storeThrough(long index, ToLongFunction<Entry> write) {
+    while (stored < Math.min(index, lastIndex())) {
+      Slot next = slot(++stored);
+      next.ticket = write.applyAsLong(next.entry);
+    }
+  }
+
+  void dropUnstored() {
+    if (stored < lastIndex()) {
+      truncateAfter(stored);
     }
   }
 
@@ -113,7 +146,7 @@ final class RaftLog {
   }
 
   void markSynced(long ticket) {
-    while (synced < lastIndex() && slot(synced + 1).ticket() <= ticket) {
+    while (synced < stored && slot(synced + 1).ticket <= ticket) {
       synced++;
     }
   }
@@ -131,7 +164,7 @@ final class RaftLog {
   }
 
   @Nullable Entry nextCommitted() {
-    return applied < committed ? slot(++applied).entry() : null;
+    return applied < committed ? slot(++applied).entry : null;
   }
 
   Membership membership() {
@@ -167,12 +200,14 @@ final class RaftLog {
     if (contains(last)) {
       dropThrough(last.index());
       synced = Math.max(synced, last.index());
+      stored = Math.max(stored, synced);
     } else {
       slots.keepFirst(0);
       memberships.clear();
       memberships.add(membership);
       base = last;
       synced = last.index();
+      stored = synced;
     }
     applied = last.index();
     commit(applied);
@@ -182,6 +217,7 @@ final class RaftLog {
     slots.keepFirst(offset(index));
     memberships.removeIf(membership -> membership.since().index() > index);
     synced = Math.min(synced, index);
+    stored = Math.min(stored, index);
   }
 
   private void dropThrough(long index) {
@@ -193,11 +229,11 @@ final class RaftLog {
   }
 
   private long termAt(long index) {
-    return index == base.index() ? base.term() : slot(index).entry().term();
+    return index == base.index() ? base.term() : slot(index).entry.term();
   }
 
   private long endOf(long index) {
-    return index <= base.index() ? baseEnd : slot(index).end();
+    return index <= base.index() ? baseEnd : slot(index).end;
   }
 
   private Slot slot(long index) {

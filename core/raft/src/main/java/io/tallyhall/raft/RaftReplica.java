@@ -3,13 +3,17 @@ package io.tallyhall.raft;
 import io.tallyhall.raft.Message.Accepted;
 import io.tallyhall.raft.Message.Append;
 import io.tallyhall.raft.Message.Handover;
+import io.tallyhall.raft.Message.Offer;
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Rejected;
 import io.tallyhall.raft.Message.Report;
 import io.tallyhall.raft.Message.SealGrant;
 import io.tallyhall.raft.Message.SealRequest;
+import io.tallyhall.raft.Message.TimeAnswer;
+import io.tallyhall.raft.Message.TimeQuestion;
 import io.tallyhall.raft.Message.VoteReply;
 import io.tallyhall.raft.Message.VoteRequest;
+import io.tallyhall.raft.Message.Witnessed;
 import io.tallyhall.raft.RaftStart.Mode;
 import java.util.Collection;
 import java.util.List;
@@ -33,6 +37,7 @@ final class RaftReplica implements Raft {
   private final HeldSeals heldSeals;
   private final CleanStop stop;
   private final Reports reports;
+  private final TimeWitnesses witnesses;
   private @Nullable LeaderState leadership;
   private @Nullable FollowerState following;
 
@@ -56,6 +61,7 @@ final class RaftReplica implements Raft {
     stop = new CleanStop(self, log, durability);
     reports = new Reports(self, log, durability, recovery);
     heldSeals = new HeldSeals(log, durability, random);
+    witnesses = new TimeWitnesses(node, log, durability, host);
     switch (start.mode()) {
       case LEADING -> lead();
       case FOLLOWING -> election.heardFrom(vote.votedFor());
@@ -68,9 +74,22 @@ final class RaftReplica implements Raft {
     if (stop.isStopped()) {
       return;
     }
-    forcedReconfiguration.hear(from, message);
+    forcedReconfiguration.hear(from, message.unwrapped());
     switch (message) {
       case Append append -> receiveAppend(from, append);
+      case Offer offer -> receiveOffer(from, offer);
+      case Witnessed reply -> {
+        if (leadership != null) {
+          leadership.witnessed(from, reply);
+        }
+      }
+      case TimeQuestion question ->
+          durability.sendNow(from, new TimeAnswer(question, host.clock().witnessMillis()));
+      case TimeAnswer answer -> {
+        if (leadership != null) {
+          witnesses.hear(from, answer);
+        }
+      }
       case Accepted reply -> {
         if (observe(reply.term()) && leadership != null) {
           leadership.accepted(from, reply);
@@ -122,7 +141,7 @@ final class RaftReplica implements Raft {
       recovery.askSkipped();
     }
     if (leadership != null) {
-      if (!leadership.tick(heartbeat)) {
+      if (!leadership.tick(heartbeat) || !witnesses.tick(heartbeat)) {
         stepDown();
       }
       return;
@@ -161,10 +180,14 @@ final class RaftReplica implements Raft {
 
   @Override
   public void flush() {
+    if (leadership != null && witnesses.hasLeapt()) {
+      stepDown();
+    }
     if (leadership != null) {
       Progress successor = leadership.readySuccessor();
       if (successor == null) {
         leadership.flush();
+        witnesses.flush();
       } else {
         handOver(successor);
       }
@@ -196,13 +219,42 @@ final class RaftReplica implements Raft {
 
   @Override
   public long propose(int kind, byte[] command) {
+    return proposer(kind).propose(kind, command);
+  }
+
+  @Override
+  public long proposeStamped(int kind, byte[] command) {
+    return witnesses.offers() ? proposer(kind).offer(kind, command) : propose(kind, command);
+  }
+
+  @Override
+  public boolean mustConfirmTime() {
+    return leadership != null && witnesses.asksFirst();
+  }
+
+  @Override
+  public long askTime() {
+    return witnesses.ask();
+  }
+
+  @Override
+  public boolean isTimeConfirmed(long question) {
+    return leadership != null && witnesses.isConfirmed(question);
+  }
+
+  @Override
+  public long stored() {
+    return log.stored();
+  }
+
+  private LeaderState proposer(int kind) {
     if (kind < Entry.FIRST_HOST_KIND || kind > MAX_KIND) {
       throw new IllegalArgumentException(kind + " is not a kind that a host may propose");
     }
     if (leadership == null || !leadership.canPropose()) {
       throw new IllegalStateException("this replica of " + self.group() + " cannot propose now");
     }
-    return leadership.propose(kind, command);
+    return leadership;
   }
 
   @Override
@@ -428,6 +480,12 @@ final class RaftReplica implements Raft {
     return log.bytesBetween(log.base().index(), log.lastIndex());
   }
 
+  private void receiveOffer(long from, Offer offer) {
+    boolean recent = TimeWitnesses.isRecent(offer.leaderMillis(), host.clock().witnessMillis());
+    durability.sendNow(from, new Witnessed(offer.append().term(), offer.last(), recent));
+    receiveAppend(from, recent ? offer.append() : offer.storedPart());
+  }
+
   private void receiveAppend(long from, Append append) {
     if (!observe(append.term())) {
       durability.sendAfterVote(
@@ -494,6 +552,7 @@ final class RaftReplica implements Raft {
     int electionTicks = election.leaderlessTicks();
     election.heardFrom(self.node());
     firstTermLed = Math.min(firstTermLed, term());
+    witnesses.beginTerm();
     leadership = new LeaderState(self.node(), log, durability, host, electionTicks);
   }
 
@@ -507,6 +566,7 @@ final class RaftReplica implements Raft {
 
   private void stepDown() {
     leadership = null;
+    durability.dropUnstored();
     election.reset();
   }
 }

@@ -35,6 +35,12 @@ final class Timeouts {
   /** How long a leader waits for a successor's answer and drains for the handover. */
   static final int TRANSFER = 10;
 
+  /** How long a leader waits for a quorum to witness an entry before it steps down. */
+  static final int WITNESS = 20;
+
+  /** A quorum that answers within this would find a leader's offers recent. */
+  static final int QUICK_WITNESS = 8;
+
   /** How long the log is kept for a follower that has just been sent a snapshot. */
   static final int CATCH_UP = 600;
 

@@ -31,6 +31,10 @@ final class TestGroup {
   int jitterMillis;
   int lossPercent;
   int snapshotMillis = 20;
+  int delayMillis = 1;
+
+  /** Whether followers check their leader's time. */
+  boolean witnessesTime;
 
   private final EventQueue events = new EventQueue();
 
@@ -104,6 +108,10 @@ final class TestGroup {
     node(envelope.to()).receive(envelope.from(), envelope.message());
   }
 
+  long millis() {
+    return events.now();
+  }
+
   void run(int millis) {
     events.runFor(millis);
   }
@@ -132,7 +140,7 @@ final class TestGroup {
     if (blocked.test(envelope) || chance(lossPercent)) {
       return;
     }
-    after(1 + random.nextInt(jitterMillis + 1), () -> deliver(envelope));
+    after(delayMillis + random.nextInt(jitterMillis + 1), () -> deliver(envelope));
     if (chance(lossPercent)) {
       after(random.nextInt(3_000), () -> deliver(envelope));
     }

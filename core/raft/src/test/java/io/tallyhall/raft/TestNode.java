@@ -12,12 +12,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The smallest host that does all of a host's duties, for one group. */
-final class TestNode implements RaftHost {
+final class TestNode implements RaftHost, RaftClock {
   final long id;
   final List<String> applied = new ArrayList<>();
   TestDisk disk = new TestDisk();
   int syncMillis = 1;
   int snapshotsShipped;
+  long clockErrorMillis;
+  long leaps;
 
   private final TestGroup group;
   private @Nullable Raft raft;
@@ -103,7 +105,8 @@ final class TestNode implements RaftHost {
   }
 
   long propose(String command) {
-    long index = raft().propose(Entry.FIRST_HOST_KIND, command.getBytes(StandardCharsets.UTF_8));
+    long index =
+        raft().proposeStamped(Entry.FIRST_HOST_KIND, command.getBytes(StandardCharsets.UTF_8));
     turn();
     return index;
   }
@@ -128,7 +131,8 @@ final class TestNode implements RaftHost {
     if (up && raft == null) {
       if (message instanceof Message.Question question && !removedBy.equals(Membership.NONE)) {
         send(from, Message.Report.ofDropped(question, removedBy));
-      } else if (message instanceof Message.Question || message instanceof Message.Append) {
+      } else if (message instanceof Message.Question
+          || message.unwrapped() instanceof Message.Append) {
         open(RaftStart.empty(Vote.NONE, removedBy));
       }
     }
@@ -138,6 +142,31 @@ final class TestNode implements RaftHost {
   @Override
   public void send(long node, Message message) {
     group.send(id, node, message);
+  }
+
+  @Override
+  public RaftClock clock() {
+    return this;
+  }
+
+  @Override
+  public boolean isWitnessed() {
+    return group.witnessesTime;
+  }
+
+  @Override
+  public long leaderMillis() {
+    return group.millis() + clockErrorMillis;
+  }
+
+  @Override
+  public long witnessMillis() {
+    return leaderMillis();
+  }
+
+  @Override
+  public long leaps() {
+    return leaps;
   }
 
   @Override

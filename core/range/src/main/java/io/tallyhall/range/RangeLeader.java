@@ -16,7 +16,9 @@ import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeCall;
 import io.tallyhall.range.leader.RangeLoadMeter;
 import io.tallyhall.range.leader.Rate;
+import io.tallyhall.range.leader.TimeGate;
 import io.tallyhall.replication.LedRange;
+import io.tallyhall.replication.Replica;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 /** A range while this node leads it: admits calls and hands each to the part that answers it. */
 final class RangeLeader implements LedRange {
   private final ProposalPipeline pipeline;
+  private final TimeGate timeGate;
   private final Intake intake;
   private final Escrow escrow;
   private final KeyCalls keyCalls;
@@ -33,7 +36,8 @@ final class RangeLeader implements LedRange {
   private RangeLoadMeter load;
   private long stalledUntilNanos = Long.MIN_VALUE;
 
-  RangeLeader(ProposalPipeline pipeline) {
+  RangeLeader(ProposalPipeline pipeline, Replica replica) {
+    timeGate = new TimeGate(pipeline, replica);
     this.pipeline = pipeline;
     intake = new Intake(pipeline, this::start);
     escrow = new Escrow(pipeline);
@@ -60,6 +64,8 @@ final class RangeLeader implements LedRange {
     load.count(call);
     if (pipeline.isCongested()) {
       pipeline.refuseAsBusy(call, "busy: the range's log is behind");
+    } else if (timeGate.isClosed()) {
+      timeGate.hold(call, intake::offer);
     } else {
       intake.offer(call);
     }
@@ -94,6 +100,14 @@ final class RangeLeader implements LedRange {
   }
 
   void receive(Position to, byte[] message) {
+    if (timeGate.isClosed()) {
+      timeGate.holdMessage(to, message, this::startMessage);
+    } else {
+      startMessage(to, message);
+    }
+  }
+
+  private void startMessage(Position to, byte[] message) {
     if (pipeline.knowsTime() && !isLoading()) {
       sweeper.sweep();
       escrow.receive(to, message);

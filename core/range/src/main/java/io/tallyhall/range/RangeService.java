@@ -197,7 +197,7 @@ public final class RangeService {
   }
 
   RangeLeader lead(Ledger ledger, Replica replica) {
-    RangeLeader leader = new RangeLeader(new ProposalPipeline(ledger, replica, context));
+    RangeLeader leader = new RangeLeader(new ProposalPipeline(ledger, replica, context), replica);
     byFirstPosition.put(ledger.bounds().first(), leader);
     byRange.put(replica.group(), leader);
     leaderIndex = null;

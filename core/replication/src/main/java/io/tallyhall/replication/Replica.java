@@ -9,6 +9,19 @@ public interface Replica {
   /** False while leadership is being handed over, or the log has no room. */
   boolean canPropose();
 
+  /**
+   * Whether a new request must wait for {@link #afterTimeIsConfirmed}. Usually it need not, because
+   * the followers check this node's time as they take the entry.
+   */
+  default boolean mustConfirmTime() {
+    return false;
+  }
+
+  /** Runs once this node's time is known to have reached the present, or it has ceased to lead. */
+  default void afterTimeIsConfirmed(Runnable action) {
+    action.run();
+  }
+
   /** Only while {@link #canPropose}. Never applies the command before returning. */
   void propose(byte[] command, Object proposal);
 }

@@ -8,6 +8,7 @@ import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.platform.fake.FakeMachine;
 import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.raft.RaftClock;
 import io.tallyhall.replication.host.ReplicaHost;
 import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.StorageSettings;
@@ -67,7 +68,8 @@ final class TestNode implements Peers, ReplicaListener {
               maker,
               maker,
               cluster.settings,
-              past);
+              past,
+              RaftClock.UNUSED);
       host.listen(this);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

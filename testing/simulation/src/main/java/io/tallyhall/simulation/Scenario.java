@@ -48,7 +48,11 @@ record Scenario(int nodes, int replicas, long latencyNanos, int rounds, List<Fau
     if (nodes == 1) {
       // A single node has no peers to correct its clock or rebuild its disk.
       faults.removeIf(
-          fault -> fault.losesData() || fault == Fault.CLOCK_JUMP || fault == Fault.SLEEP);
+          fault ->
+              fault.losesData()
+                  || fault == Fault.CLOCK_JUMP
+                  || fault == Fault.SLEEP
+                  || fault == Fault.SUSPENSION);
     }
     return new Scenario(
         nodes,

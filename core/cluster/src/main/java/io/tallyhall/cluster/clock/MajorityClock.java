@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
  * monotonic clock stood still. It cannot tell which, so the time is unknown until a peer is asked.
  *
  * <p>A pause that stops both clocks shows only when a peer's message seems to come from the future.
+ * Until then the followers of this node's ranges refuse what it stamps.
  *
  * <p>Even a majority is not believed about a jump beyond the {@link JumpLimit}.
  */
@@ -48,6 +49,7 @@ public final class MajorityClock implements AgreedClock {
   private boolean known;
   private long offset;
   private long ownOffset;
+  private long leaps;
   private long highestOffset = JumpLimit.NEVER_KNOWN;
   private JumpLimit jumpLimit = JumpLimit.NONE;
   private long peersStampMillis;
@@ -75,6 +77,11 @@ public final class MajorityClock implements AgreedClock {
   @Override
   public long millis() {
     return offset + clock.monotonicMillis();
+  }
+
+  /** How often the time has been put forward by more than agreeing clocks differ. */
+  public long leaps() {
+    return leaps;
   }
 
   /** The listener runs when a known time is put in doubt, and should arrange fresh samples. */
@@ -237,6 +244,7 @@ public final class MajorityClock implements AgreedClock {
     }
     proposedJump = null;
     known = true;
+    leaps += agreed - offset > AGREEMENT_MILLIS ? 1 : 0;
     offset = agreed;
     // A time that no stamp has confirmed must not make a later jump to it believable.
     highestOffset = unchecked ? agreed : Math.max(highestOffset, agreed);

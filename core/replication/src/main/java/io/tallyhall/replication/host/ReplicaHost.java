@@ -9,6 +9,7 @@ import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Raft;
+import io.tallyhall.raft.RaftClock;
 import io.tallyhall.raft.VouchOutcome;
 import io.tallyhall.replication.PastRuns;
 import io.tallyhall.replication.ReplicaListener;
@@ -99,14 +100,16 @@ public final class ReplicaHost {
       StateMachine.Factory ranges,
       StateMachine.Factory directory,
       ReplicationSettings settings,
-      PastRuns past)
+      PastRuns past,
+      RaftClock raftClock)
       throws IOException {
     StateMachineFactories machines = new StateMachineFactories(ranges, directory);
     SnapshotFiles snapshotFiles = new SnapshotFiles(environment);
     StartupReplay replay = new StartupReplay(machines, snapshotFiles);
     SharedLog log = replay.run(environment, storage, peers.self(), past, records.check());
     HostContext host =
-        new HostContext(environment, peers, records, new ReplicaLog(log), machines, settings);
+        new HostContext(
+            environment, peers, records, new ReplicaLog(log), machines, settings, raftClock);
     ReplicaHost replicaHost = new ReplicaHost(host, log, replay, snapshotFiles);
     replicaHost.start();
     return replicaHost;

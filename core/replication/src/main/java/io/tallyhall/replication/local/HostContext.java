@@ -2,6 +2,7 @@ package io.tallyhall.replication.local;
 
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.RaftClock;
 import io.tallyhall.replication.ReplicationSettings;
 import io.tallyhall.replication.persistence.ReplicaLog;
 import io.tallyhall.replication.state.StateMachineFactories;
@@ -15,7 +16,8 @@ public record HostContext(
     RecordStore records,
     ReplicaLog replicaLog,
     StateMachineFactories machines,
-    ReplicationSettings settings) {
+    ReplicationSettings settings,
+    RaftClock raftClock) {
 
   public long self() {
     return peers.self();

@@ -9,6 +9,7 @@ import io.tallyhall.raft.LogId;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Message;
 import io.tallyhall.raft.Raft;
+import io.tallyhall.raft.RaftClock;
 import io.tallyhall.raft.RaftHost;
 import io.tallyhall.raft.RaftStart;
 import io.tallyhall.raft.Seal;
@@ -51,6 +52,8 @@ public final class LocalReplica implements Replica, RaftHost {
 
   private record Proposal(long index, Object token) {}
 
+  private record AwaitingTime(long question, Runnable action) {}
+
   /** A replica that is catching up must not hold up the groups that this node leads. */
   private static final int APPLY_BYTES_PER_TURN = 64 << 10;
 
@@ -59,6 +62,7 @@ public final class LocalReplica implements Replica, RaftHost {
   private final Owner owner;
   private final Raft raft;
   private final Queue<Proposal> proposals = new ArrayDeque<>();
+  private final Queue<AwaitingTime> awaitingTime = new ArrayDeque<>();
   private final RecordMarks recordMarks = new RecordMarks();
   private @Nullable AppliedState state;
 
@@ -148,7 +152,22 @@ public final class LocalReplica implements Replica, RaftHost {
     if (command.length > MAX_COMMAND_BYTES) {
       throw new IllegalArgumentException("a command of " + command.length + " bytes is too long");
     }
-    proposals.add(new Proposal(drive().propose(AppliedState.COMMAND, command), proposal));
+    proposals.add(new Proposal(drive().proposeStamped(AppliedState.COMMAND, command), proposal));
+  }
+
+  @Override
+  public boolean mustConfirmTime() {
+    return raft.mustConfirmTime();
+  }
+
+  @Override
+  public void afterTimeIsConfirmed(Runnable action) {
+    awaitingTime.add(new AwaitingTime(drive().askTime(), action));
+  }
+
+  @Override
+  public RaftClock clock() {
+    return group == Groups.DIRECTORY ? RaftClock.UNUSED : host.raftClock();
   }
 
   public boolean proposeSplit(List<Position> points) {
@@ -221,6 +240,9 @@ public final class LocalReplica implements Replica, RaftHost {
       follow();
       leadIfServing();
     }
+    while (!awaitingTime.isEmpty() && raft.isTimeConfirmed(awaitingTime.element().question())) {
+      awaitingTime.remove().action().run();
+    }
     raft.flush();
     return split;
   }
@@ -280,6 +302,9 @@ public final class LocalReplica implements Replica, RaftHost {
       leadingTerm = 0;
       proposals.clear();
       requireNonNull(state).machine().follow();
+      while (!awaitingTime.isEmpty()) {
+        awaitingTime.remove().action().run();
+      }
     }
   }
 
@@ -327,7 +352,9 @@ public final class LocalReplica implements Replica, RaftHost {
             raft.vote(),
             applied,
             raft.appliedMembership(),
-            List.copyOf(raft.entriesAfter(applied.index())),
+            raft.entriesAfter(applied.index()).stream()
+                .filter(e -> e.index() <= raft.stored())
+                .toList(),
             raft.committed());
     return new SavedReplica(group, state == null ? null : state.config(), start);
   }

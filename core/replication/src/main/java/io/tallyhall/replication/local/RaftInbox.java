@@ -21,7 +21,7 @@ public final class RaftInbox implements Peers.Listener {
     RaftEnvelope envelope = RaftEnvelope.decode(bytes);
     Message message = envelope.message();
     if (!host.replicaLog().hasRoom()
-        && message instanceof Message.Append append
+        && message.unwrapped() instanceof Message.Append append
         && !append.entries().isEmpty()) {
       return;
     }
@@ -50,7 +50,8 @@ public final class RaftInbox implements Peers.Listener {
       deliver(replicas.startEmpty(group), held.from(), envelope);
       return;
     }
-    if (held.message() instanceof Message.Append || held.message() instanceof Message.Question) {
+    if (held.message().unwrapped() instanceof Message.Append
+        || held.message() instanceof Message.Question) {
       deliver(replicas.startEmpty(group), held.from(), envelope);
     }
   }

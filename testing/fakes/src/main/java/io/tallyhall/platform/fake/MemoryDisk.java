@@ -103,6 +103,11 @@ public final class MemoryDisk implements Disk {
     requireNonNull(files.get(name), name).flipBit(offset, random.nextInt(Byte.SIZE));
   }
 
+  /** Whether a flipped bit is still in some file. */
+  public boolean holdsRot() {
+    return files.values().stream().anyMatch(MemoryFile::holdsRot);
+  }
+
   /** A backup, with every file as it is now. */
   public MemoryDisk copy() {
     MemoryDisk copy = new MemoryDisk(new SplittableRandom(random.nextLong()));

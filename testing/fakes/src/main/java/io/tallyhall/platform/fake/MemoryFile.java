@@ -4,7 +4,9 @@ import io.tallyhall.platform.inmemory.HeapFile;
 import java.io.EOFException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,10 @@ final class MemoryFile {
   }
 
   private final List<Change> unsynced = new ArrayList<>();
+
+  /** By offset, the value that rot left there. */
+  private final Map<Integer, Byte> rotten = new HashMap<>();
+
   private HeapFile seen = new HeapFile();
   private HeapFile durable = new HeapFile();
 
@@ -70,9 +76,15 @@ final class MemoryFile {
 
   void flipBit(int offset, int bit) {
     seen.content().array()[offset] ^= (byte) (1 << bit);
+    rotten.put(offset, seen.content().array()[offset]);
     if (offset < durable.size()) {
       durable.content().array()[offset] ^= (byte) (1 << bit);
     }
+  }
+
+  boolean holdsRot() {
+    return rotten.entrySet().stream()
+        .anyMatch(at -> at.getKey() < size() && seen.content().get(at.getKey()) == at.getValue());
   }
 
   /** What a backup of the running machine would hold. */
@@ -80,6 +92,7 @@ final class MemoryFile {
     MemoryFile copy = new MemoryFile();
     copy.seen = copyOf(seen);
     copy.durable = copyOf(seen);
+    copy.rotten.putAll(rotten);
     return copy;
   }
 

@@ -56,6 +56,8 @@ public enum Fault {
   NEW_RETENTION,
   /** A pause during which the monotonic clock stands still, as when a machine sleeps. */
   SLEEP,
+  /** A pause that stops both clocks. The time of day is put right only later. */
+  SUSPENSION,
   /** Everything freezes for up to a few minutes, so periods end and holds expire. */
   FREEZE_EVERYWHERE;
 

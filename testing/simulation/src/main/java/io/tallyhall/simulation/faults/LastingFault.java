@@ -40,8 +40,8 @@ public final class LastingFault {
   /** For when an earlier fault strikes late, such as rot that was not yet read. */
   private static final Demand NONE = new Demand("nothing", Set.of(), false, () -> {});
 
-  /** A slow node's longest delay, and the gap between its heartbeats. */
-  private static final long LONGEST_SILENCE_MS = 4_000;
+  /** A slow node is silent for its delay, and for this gap between its heartbeats. */
+  private static final long HEARTBEAT_GAP = SECOND;
 
   private final World world;
   private final SimulatedCluster cluster;
@@ -73,9 +73,7 @@ public final class LastingFault {
     running.removeIf(machine -> machine.process() == null);
     // An idle node may not have met its failing sync yet, and would crash beside a dead peer.
     running.forEach(machine -> machine.disk().cancelSyncFailure());
-    // Callers may know only the founders, so those must not all be among the dead.
-    int founders = cluster.machines().getFirst().settings().founders();
-    if (Math.min(founders, running.size()) < cluster.replicas() || !isSound()) {
+    if (running.size() < cluster.replicas() || !isSound()) {
       return Optional.empty();
     }
     return switch (fault) {
@@ -89,10 +87,14 @@ public final class LastingFault {
 
   private Demand slowBesideDead(Fault fault) {
     Machine slow = takeOne();
-    Runnable end = fault == Fault.STEADY_DELAY ? slowness.delay(slow) : slowness.starve(slow);
-    load(random.between(0, 2 * SECOND));
     // A slow node that is given up for dead counts as lost, and only a minority may be lost.
-    if (random.chance(0.8) && cluster.deadAfterMillis() > LONGEST_SILENCE_MS) {
+    long tolerated = cluster.deadAfterMillis() * MILLI - HEARTBEAT_GAP;
+    boolean besideDead = random.chance(0.8) && tolerated > Slowness.LEAST;
+    long most = besideDead ? tolerated : Long.MAX_VALUE;
+    Runnable end =
+        fault == Fault.STEADY_DELAY ? slowness.delay(slow, most) : slowness.starve(slow, most);
+    load(random.between(0, 2 * SECOND));
+    if (besideDead) {
       cutAMinority();
     }
     return new Demand(fault.name(), groups(), true, end);
@@ -111,6 +113,7 @@ public final class LastingFault {
       if (!world.runUntil(machine::isReady, 10 * SECOND) || !hasRecovered(machine)) {
         break;
       }
+      boolean rotten = machine.disk().holdsRot();
       boolean[] clean = {false};
       SimulatedProcess stopping = machine.process();
       machine.stopCleanly(() -> clean[0] = true);
@@ -123,7 +126,7 @@ public final class LastingFault {
       processes.put(machine, machine.process());
       world.runUntil(machine::isReady, 10 * SECOND);
       boolean damaged = machine.replicas().stream().anyMatch(ReplicaView::damaged);
-      if (!clean[0] || (damaged && machine.hasHadRot())) {
+      if (!clean[0] || (damaged && rotten)) {
         return NONE;
       }
     }
@@ -177,14 +180,23 @@ public final class LastingFault {
 
   private void cutAMinority() {
     for (int left = cluster.replicas() / 2; left > 0; left--) {
-      Machine dead = takeOne();
+      Machine dead = takeOne(running.stream().filter(m -> !isSoleFounder(m)).toList());
       world.trace(() -> dead.name() + " stays without power");
       dead.cutPower();
     }
   }
 
+  /** It may be the only node that callers know. */
+  private static boolean isSoleFounder(Machine machine) {
+    return machine.settings().founders() == 1;
+  }
+
   private Machine takeOne() {
-    Machine machine = random.pick(running);
+    return takeOne(running);
+  }
+
+  private Machine takeOne(List<Machine> candidates) {
+    Machine machine = random.pick(candidates);
     running.remove(machine);
     return machine;
   }

@@ -206,7 +206,7 @@ public final class Nemesis {
         };
     undos.add(undo);
     boolean staged = fault == Fault.OLD_DISK_AT_A_SPLIT || fault == Fault.OLD_DISK_AT_A_HANDOVER;
-    long least = staged ? 3 * SECOND : 5 * MILLI;
+    long least = staged ? 3 * SECOND : fault == Fault.SUSPENSION ? SECOND / 2 : 5 * MILLI;
     world.after(random.scaleBetween(least, 6 * SECOND), () -> undo(undo));
   }
 
@@ -268,6 +268,7 @@ public final class Nemesis {
           until(() -> world.setEveryClockAhead(YEAR_MS), () -> world.setEveryClockAhead(0));
       case NEW_RETENTION -> until(() -> changeRetention(target), target::start);
       case SLEEP -> wrongClock.sleep();
+      case SUSPENSION -> new Suspension(world, cluster).of(wrongClock, anyMachine());
       case FREEZE_EVERYWHERE -> once(this::freeze);
     };
   }

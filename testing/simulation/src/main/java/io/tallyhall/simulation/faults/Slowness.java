@@ -11,6 +11,8 @@ import java.util.function.BooleanSupplier;
 
 /** Makes a machine slow without stopping it. Each call returns what ends the fault. */
 final class Slowness {
+  static final long LEAST = 100 * MILLI;
+
   private static final long RUNS_FOR = 30 * MILLI;
 
   private final World world;
@@ -24,7 +26,11 @@ final class Slowness {
   }
 
   Runnable delay(Machine machine) {
-    long roundTrip = random.between(100 * MILLI, 3 * SECOND);
+    return delay(machine, Long.MAX_VALUE);
+  }
+
+  Runnable delay(Machine machine, long mostNanos) {
+    long roundTrip = random.between(LEAST, Math.min(mostNanos, 3 * SECOND));
     long out = roundTrip * random.pickInt(0, 1, 1, 2) / 2;
     world.trace(
         () ->
@@ -34,7 +40,11 @@ final class Slowness {
   }
 
   Runnable starve(Machine machine) {
-    long pause = random.between(100 * MILLI, 2 * SECOND);
+    return starve(machine, Long.MAX_VALUE);
+  }
+
+  Runnable starve(Machine machine, long mostNanos) {
+    long pause = random.between(LEAST, Math.min(mostNanos, 2 * SECOND));
     world.trace(() -> machine.name() + " runs after every " + pause / MILLI + " ms");
     boolean[] over = {false};
     starve(machine, pause, () -> over[0]);

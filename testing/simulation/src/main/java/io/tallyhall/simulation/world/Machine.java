@@ -147,16 +147,21 @@ public final class Machine {
 
   /** As {@link #pause}, but the process's monotonic clock misses the time that passes. */
   public Runnable sleep() {
+    return sleep(false);
+  }
+
+  /** As {@link #sleep}, but the time of day stands still too, and stays behind until it is set. */
+  public Runnable suspend() {
+    return sleep(true);
+  }
+
+  private Runnable sleep(boolean withTheWallClock) {
     SimulatedProcess sleeper = process;
     if (sleeper == null || sleeper.isPaused()) {
       return () -> {};
     }
-    sleeper.sleep();
+    sleeper.sleep(withTheWallClock);
     return sleeper::resume;
-  }
-
-  public boolean hasHadRot() {
-    return rots > 0;
   }
 
   /** Only while no process runs. */
@@ -227,6 +232,10 @@ public final class Machine {
 
   ZoneTable zones() {
     return zones;
+  }
+
+  void loseTime(long millis) {
+    clockJumpMs -= millis;
   }
 
   long clockErrorMs() {

@@ -48,6 +48,7 @@ public final class SimulatedProcess implements Workers, Clock {
   private boolean paused;
   private long nanosOrigin;
   private long asleepSince = NEVER;
+  private boolean wallClockSleeps;
   private long turnAt = NEVER;
 
   SimulatedProcess(World world, Machine machine) {
@@ -195,14 +196,17 @@ public final class SimulatedProcess implements Workers, Clock {
     return paused;
   }
 
-  void sleep() {
+  void sleep(boolean withTheWallClock) {
     pause();
+    wallClockSleeps = withTheWallClock;
     asleepSince = world.nanos();
   }
 
   void resume() {
     if (asleepSince != NEVER) {
-      nanosOrigin -= world.nanos() - asleepSince;
+      long slept = world.nanos() - asleepSince;
+      nanosOrigin -= slept;
+      machine.loseTime(wallClockSleeps ? slept / MILLI : 0);
       asleepSince = NEVER;
     }
     paused = false;

@@ -1,0 +1,146 @@
+package io.tallyhall.raft;
+
+import io.tallyhall.raft.Message.TimeAnswer;
+import io.tallyhall.raft.Message.TimeQuestion;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Keeps a leader whose clock has stood still, as on a suspended machine, from deciding by it. The
+ * leader cannot notice that itself, so a quorum has to witness its time, in one of two ways.
+ *
+ * <p><b>Offering</b> costs no round trip. A stamped entry travels with the leader's time, and a
+ * follower takes it only if that is recent. The leader stores it only once a quorum has said so,
+ * because whatever any disk holds may be committed in a later term.
+ *
+ * <p>Over slow links nothing looks recent. So a term begins by <b>asking first</b>: the host starts
+ * a request only after a quorum has shown that the leader's time is no earlier than the request.
+ */
+final class TimeWitnesses {
+  /** More than nodes that agree on the time differ by, and less than a stamp may be off. */
+  private static final long MAX_LAG_MILLIS = 700;
+
+  private static final long NO_QUESTION = 0;
+
+  private final long self;
+  private final RaftLog log;
+  private final Durability durability;
+  private final RaftHost host;
+
+  /** By voter, the newest question whose answer confirmed this leader's time. */
+  private final Map<Long, Long> confirmations = new HashMap<>();
+
+  private boolean offering;
+  private long leapsBeforeOffering;
+  private long ticks;
+  private long asked;
+  private long wanted;
+  private long confirmed;
+  private boolean questionDue;
+  private long storedAtLastTick;
+  private int stuckTicks;
+
+  /** Outlasts a term, so that a leader that lost one by offering does not lose the next too. */
+  private long slowUntilTick;
+
+  TimeWitnesses(long self, RaftLog log, Durability durability, RaftHost host) {
+    this.self = self;
+    this.log = log;
+    this.durability = durability;
+    this.host = host;
+  }
+
+  static boolean isRecent(long leaderMillis, long witnessMillis) {
+    return witnessMillis - leaderMillis <= MAX_LAG_MILLIS;
+  }
+
+  void beginTerm() {
+    confirmations.clear();
+    offering = false;
+    confirmed = asked;
+    wanted = NO_QUESTION;
+    questionDue = true;
+    stuckTicks = 0;
+  }
+
+  boolean offers() {
+    return offering && !isAlone();
+  }
+
+  boolean asksFirst() {
+    return !offering && host.clock().isWitnessed() && !isAlone();
+  }
+
+  /** Returns the number of a question that has yet to be sent. */
+  long ask() {
+    questionDue = true;
+    wanted = asked + 1;
+    return wanted;
+  }
+
+  boolean isConfirmed(long question) {
+    return question <= confirmed || !asksFirst();
+  }
+
+  /** Requests under way were judged by the old time, and no witness would show that any more. */
+  boolean hasLeapt() {
+    return offers() && host.clock().leaps() != leapsBeforeOffering;
+  }
+
+  void flush() {
+    if (questionDue && asksFirst()) {
+      var question = new TimeQuestion(durability.term(), ++asked, ticks);
+      durability.sendToOthers(self, log.membership().voters(), question);
+    }
+    questionDue = false;
+  }
+
+  void hear(long from, TimeAnswer answer) {
+    TimeQuestion question = answer.question();
+    long number = question.number();
+    if (offering
+        || question.term() != durability.term()
+        || number <= confirmed
+        || !isRecent(host.clock().leaderMillis(), answer.millis())) {
+      return;
+    }
+    confirmations.merge(from, number, Math::max);
+    if (!log.membership()
+        .isQuorum(node -> node == self || confirmations.getOrDefault(node, 0L) >= number)) {
+      return;
+    }
+    confirmed = number;
+    stuckTicks = 0;
+    if (ticks - question.tick() > Timeouts.QUICK_WITNESS) {
+      noteSlowness();
+    } else if (ticks >= slowUntilTick) {
+      offering = true;
+      leapsBeforeOffering = host.clock().leaps();
+    }
+  }
+
+  /** Returns false if this leader has waited too long for its time to be witnessed. */
+  boolean tick(boolean heartbeat) {
+    ticks++;
+    questionDue |= heartbeat;
+    boolean stuck =
+        offering
+            ? log.stored() < log.lastIndex() && log.stored() == storedAtLastTick
+            : !isConfirmed(wanted);
+    storedAtLastTick = log.stored();
+    stuckTicks = stuck ? stuckTicks + 1 : 0;
+    if (stuckTicks < (offering ? Timeouts.WITNESS : Timeouts.LONGEST)) {
+      return true;
+    }
+    noteSlowness();
+    return false;
+  }
+
+  private void noteSlowness() {
+    slowUntilTick = ticks + Timeouts.PROMPT;
+  }
+
+  private boolean isAlone() {
+    return log.membership().voters().size() == 1;
+  }
+}

@@ -1,0 +1,136 @@
+package io.tallyhall.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TimeWitnessTest {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void anEntryTakesNoLongerForBeingWitnessed(int voters) {
+    assertThat(commitMillis(witnessed(voters))).isEqualTo(commitMillis(new TestGroup(voters)));
+  }
+
+  @Test
+  void nothingAboutTimeIsSentUntilEveryNodeReadsIt() {
+    TestGroup group = new TestGroup(3);
+    List<TestGroup.Envelope> sent = group.record();
+    group.commit(1, "a");
+    group.run(1_000);
+
+    assertThat(group.raft(1).mustConfirmTime()).isFalse();
+    assertThat(sent)
+        .extracting(TestGroup.Envelope::message)
+        .hasOnlyElementsOfTypes(Message.Append.class, Message.Accepted.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatALeaderThatIsBehindStampsIsNeverCommittedEvenIfItLeadsAgain(boolean crashes) {
+    TestGroup group = witnessed(3);
+    group.isolate(3);
+    group.node(1).clockErrorMillis = -1_000;
+    group.node(1).propose("stale");
+    group.run(200);
+    if (crashes) {
+      group.node(1).crash(group.node(1).disk.unsynced());
+      group.node(1).restart();
+    }
+    group.await(() -> !group.node(1).isServing());
+
+    group.node(1).clockErrorMillis = 0;
+    group.heal();
+    group.commit(group.awaitLeader().id, "fresh");
+    group.run(1_000);
+    assertThat(group.node(1).applied).containsExactly("fresh");
+  }
+
+  @Test
+  void puttingTheClockRightDoesNotSaveWhatItStamped() {
+    TestGroup group = witnessed(3);
+    group.node(1).clockErrorMillis = -20_000;
+    group.node(1).propose("stale");
+    group.run(20);
+    group.node(1).clockErrorMillis = 0;
+    group.node(1).leaps++;
+    group.run(200);
+
+    group.commit(group.awaitLeader().id, "fresh");
+    assertThat(group.awaitLeader().applied).containsExactly("fresh");
+  }
+
+  @Test
+  void anOfferThatOnlyWaitedIsMadeAgainInTheSameTerm() {
+    TestGroup group = witnessed(3);
+    long term = group.raft(1).term();
+    group.node(1).propose("a");
+    group.nodes.forEach(node -> node.clockErrorMillis = 5_000);
+
+    group.await(() -> group.node(1).applied.contains("a"));
+    assertThat(group.raft(1).term()).isEqualTo(term);
+  }
+
+  @Test
+  void aFollowerWhoseClockIsAheadStillGetsEveryEntry() {
+    TestGroup group = witnessed(3);
+    group.node(3).clockErrorMillis = 60_000;
+    group.commit(1, "a");
+    group.commit(1, "b");
+
+    group.await(() -> group.node(3).applied.equals(List.of("a", "b")));
+  }
+
+  @Test
+  void overSlowLinksALeaderAsksFirstAndOffersAgainOnceTheyAreQuick() {
+    TestGroup group = witnessed(3);
+    group.delayMillis = 1_000;
+    group.run(3_000);
+    TestNode leader = group.awaitLeader();
+    assertThat(leader.raft().mustConfirmTime()).isTrue();
+    long question = leader.raft().askTime();
+    assertThat(group.await(() -> leader.raft().isTimeConfirmed(question))).isGreaterThan(1_999);
+
+    leader.clockErrorMillis = -3_000;
+    long whileBehind = leader.raft().askTime();
+    group.run(4_000);
+    assertThat(leader.raft().isTimeConfirmed(whileBehind)).isFalse();
+
+    leader.clockErrorMillis = 0;
+    group.delayMillis = 1;
+    group.await(() -> leader.isServing() && !leader.raft().mustConfirmTime());
+  }
+
+  /** A replica with an old disk may have acknowledged it, and must learn that it exists. */
+  @Test
+  void aReportWaitsUntilTheOfferedEntryIsSynced() {
+    TestGroup group = witnessed(3);
+    List<TestGroup.Envelope> sent = group.record();
+    group.blocked = envelope -> envelope.message() instanceof Message.Witnessed;
+    group.nodes.stream().skip(1).forEach(node -> node.syncMillis = 100);
+    long index = group.node(1).propose("a");
+    group.node(1).receive(2, new Message.Question(7, 0));
+    group.run(50);
+    assertThat(sent).noneMatch(envelope -> envelope.message() instanceof Message.Report);
+
+    group.run(100);
+    assertThat(sent)
+        .anyMatch(e -> e.message() instanceof Message.Report r && r.last().index() == index);
+  }
+
+  private static TestGroup witnessed(int voters) {
+    TestGroup group = new TestGroup(voters);
+    group.witnessesTime = true;
+    group.await(() -> !group.raft(1).mustConfirmTime());
+    return group;
+  }
+
+  private static int commitMillis(TestGroup group) {
+    group.nodes.forEach(node -> node.syncMillis = 5);
+    group.run(1_000);
+    group.node(1).propose("a");
+    return group.await(() -> group.node(1).applied.contains("a"));
+  }
+}
