@@ -182,12 +182,12 @@ final class MemberServices {
             base.settings,
             meter,
             peerLoads);
-    admin = adminService(base, listings, placing.moveRequester, settings.testing());
+    admin = adminService(base, listings, placing.moveRequester);
     new VouchService(base.random, base.book, base.rpc, base.routes, host).serve();
   }
 
   private static AdminService adminService(
-      BaseServices base, ClusterListings listings, MoveRequester moveRequester, boolean testing) {
+      BaseServices base, ClusterListings listings, MoveRequester moveRequester) {
     return new AdminService(
         listings,
         new DirectoryChanges(base.timers, base.rpc, base.directory, base.settings),
@@ -202,8 +202,7 @@ final class MemberServices {
             listings),
         new MoveCommand(
             base.timers, base.random, base.routes, base.directory, listings, moveRequester),
-        new VouchCommand(base.book, base.rpc),
-        testing);
+        new VouchCommand(base.book, base.rpc));
   }
 
   void start() {

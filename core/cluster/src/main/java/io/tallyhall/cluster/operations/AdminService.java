@@ -26,7 +26,6 @@ public final class AdminService {
   private final SplitCommand splits;
   private final MoveCommand moves;
   private final VouchCommand vouchCommand;
-  private final boolean testing;
   private final Map<Long, Consumer<AdminReply>> unanswered = new HashMap<>();
   private long received;
 
@@ -35,14 +34,12 @@ public final class AdminService {
       DirectoryChanges changes,
       SplitCommand splits,
       MoveCommand moves,
-      VouchCommand vouchCommand,
-      boolean testing) {
+      VouchCommand vouchCommand) {
     this.listings = listings;
     this.changes = changes;
     this.splits = splits;
     this.moves = moves;
     this.vouchCommand = vouchCommand;
-    this.testing = testing;
   }
 
   public void handle(AdminRequest request, Consumer<AdminReply> caller) {
@@ -56,8 +53,8 @@ public final class AdminService {
     Consumer<AdminReply> reply =
         answer -> Optional.ofNullable(unanswered.remove(number)).ifPresent(to -> to.accept(answer));
     switch (request) {
-      case AdminRequest.Split split -> split(split, reply);
-      case AdminRequest.Move move -> move(move, reply);
+      case AdminRequest.Split split -> changes.pin(split, reply, () -> splits.run(split, reply));
+      case AdminRequest.Move move -> moves.run(move, reply);
       case AdminRequest.ListRanges list ->
           listings.ranges(
               list.workspace() == null
@@ -94,18 +91,6 @@ public final class AdminService {
     }
   }
 
-  private void split(AdminRequest.Split split, Consumer<AdminReply> reply) {
-    if (allows(split.stallMs(), reply)) {
-      changes.pin(split, reply, () -> splits.run(split, reply));
-    }
-  }
-
-  private void move(AdminRequest.Move move, Consumer<AdminReply> reply) {
-    if (allows(move.stallMs(), reply)) {
-      moves.run(move, reply);
-    }
-  }
-
   private void vouch(@Nullable String name, Scope scope, Consumer<AdminReply> reply) {
     if (name != null) {
       listings.named(name, reply, member -> vouchCommand.vouch(List.of(member), scope, reply));
@@ -115,12 +100,5 @@ public final class AdminService {
               vouchCommand.vouch(
                   all.nodes().stream().map(ListedNode::member).toList(), scope, reply));
     }
-  }
-
-  private boolean allows(long stallMillis, Consumer<AdminReply> reply) {
-    if (stallMillis > 0 && !testing) {
-      reply.accept(new Failed(Status.FORBIDDEN, "stall_ms needs a node started with --testing"));
-    }
-    return stallMillis == 0 || testing;
   }
 }
