@@ -159,9 +159,11 @@ test("leads with all the work that was billed, and names the limit that it passe
   await send("commit", "stream", 400);
 
   await open("key?workspace=burst&key=job");
-  await see(/^Charged once: 2,500 tokens\. That passed .* by 1,[56]00 tokens\.$/);
+  await see(/^Charged once: 2,500 tokens\. That passed the limit “rate” by 1,[56]00 tokens\.$/);
   await open("key?workspace=burst&key=stream");
-  await see(/^Charged once: 400 tokens, on a hold of 100 tokens\. That passed .* by 300 tokens\.$/);
+  await see(
+    /^Charged once: 400 tokens, on a hold of 100 tokens\. That passed the limit “rate” by 300 tokens\.$/,
+  );
 });
 
 test("keeps the selection, the focus and a slow click through refreshes", async () => {

@@ -82,7 +82,7 @@ export interface Found {
   expires_at?: string;
   committed?: Amounts;
   shortfall?: Amounts;
-  /** The limit that denied it. */
+  /** The limit that denied it, or in a lookup one that its work passed. */
   limit?: string;
 }
 

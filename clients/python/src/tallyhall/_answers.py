@@ -57,7 +57,8 @@ class Answer:
     """How a call ended. It is true only if the call succeeded; `status` says what happened.
 
     `key` is the request's, to resend or look up a call that ended `unknown`. `limit` names the
-    limit that denied it. `limits` holds the definitions that a call about limits returned.
+    limit that denied it, or in a lookup one that its work passed. `limits` holds the definitions
+    that a call about limits returned.
     """
 
     status: Status

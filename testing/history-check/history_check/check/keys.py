@@ -144,7 +144,8 @@ def _judge_resends(key: Key, timeline: Timeline, report: Report) -> None:
         key.breach(report, "replays", "a repeated answer is not marked", *firsts)
     if len({(a.answer.get("limit"), a.answer.get("resets_at")) for a in answers}) > 1:
         key.breach(report, "replays", "the denials differ", *answers)
-    if answers and answers[0].answer.get("limit") != key.record.get("limit"):
+    denier = None if "shortfall" in key.record else key.record.get("limit")
+    if answers and answers[0].answer.get("limit") != denier:
         key.breach(report, "replays", "the lookup names another limit", answers[0])
 
     for attempt in key.attempts:

@@ -77,7 +77,7 @@ public sealed interface Answer {
    * @param amounts what was asked for
    * @param committed what a commit or a record charged, or empty
    * @param shortfall as in {@link Committed}
-   * @param limit the name of the limit that denied it
+   * @param limit the name of the limit that denied it, or of one that its shortfall passed
    */
   record Found(
       Status decision,

@@ -36,7 +36,8 @@ class BillingCommandsTest {
     run("limits set over work 100 --period lifetime").ok();
     assertThat(run("record over job work=130").ok())
         .containsPattern("committed +work=130 +work=30");
-    assertThat(run("lookup over job").ok()).containsPattern("BILLED.*\\R+allowed +work=130 ");
+    assertThat(run("lookup over job").ok())
+        .containsPattern("BILLED.*\\R+allowed +work=130 +work=130 +work +work=30 ");
     assertThat(run("record over job work=130").ok()).contains("REPLAYED");
     assertThat(run("record over job work=1 work=2").err()).contains("each meter once");
 

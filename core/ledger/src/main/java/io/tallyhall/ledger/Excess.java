@@ -4,6 +4,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Limit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +43,7 @@ final class Excess {
         new Excess(account, hold.limits(), hold.decidedAtMs(), hold.cost(), commit.asked(), proof);
     return commit.version1()
         ? new Excess(
-            account, hold.limits(), hold.decidedAtMs(), hold.cost(), excess.fitted(), proof)
+            account, hold.limits(), hold.decidedAtMs(), hold.cost(), excess.fit().charged(), proof)
         : excess;
   }
 
@@ -59,17 +60,13 @@ final class Excess {
     return true;
   }
 
-  /** The part of the reported work that fits every limit. */
-  Cost fitted() {
-    Cost fitted = reported;
+  Fit fit() {
+    Fit fit = Fit.of(reported);
     for (int i = 0; i < limits.length; i++) {
-      long overage = on(limits[i]) - taken[i];
-      if (overage > 0) {
-        int meter = account.plan().limit(limits[i]).meter();
-        fitted = fitted.capped(meter, reported.on(meter) - overage);
-      }
+      Limit limit = account.plan().limit(limits[i]);
+      fit = fit.within(limit, reported.on(limit.meter()) - (on(limits[i]) - taken[i]));
     }
-    return fitted;
+    return fit;
   }
 
   /** The account must be ready to be changed, and {@link #isFree} true. */

@@ -3,6 +3,7 @@ package io.tallyhall.ledger;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.plan.Cost;
 import io.tallyhall.ledger.plan.LimitSet;
@@ -38,15 +39,31 @@ public sealed interface KeyRecord extends KeyState {
   sealed interface Reported extends KeyRecord {
     Cost asked();
 
+    Fit fit();
+
     /** The part of {@link #asked} that fitted every limit. */
-    Cost charged();
+    default Cost charged() {
+      return fit().charged();
+    }
+
+    Reported with(Fit fit);
   }
 
   /** {@code cost} was held. */
-  record Committed(long decidedAtMs, long expiresAtMs, Cost cost, Cost asked, Cost charged)
-      implements Reported {}
+  record Committed(long decidedAtMs, long expiresAtMs, Cost cost, Cost asked, Fit fit)
+      implements Reported {
+    @Override
+    public Committed with(Fit newFit) {
+      return new Committed(decidedAtMs, expiresAtMs, cost, asked, newFit);
+    }
+  }
 
-  record Recorded(long decidedAtMs, Cost asked, Cost charged) implements Reported {}
+  record Recorded(long decidedAtMs, Cost asked, Fit fit) implements Reported {
+    @Override
+    public Recorded with(Fit newFit) {
+      return new Recorded(decidedAtMs, asked, newFit);
+    }
+  }
 
   /** A PUT or DELETE, at {@link PastChange#positionOf} and so never under a decision's key. */
   record LimitChange(long decidedAtMs, PastChange change, long planVersion) implements KeyRecord {}
@@ -64,11 +81,23 @@ public sealed interface KeyRecord extends KeyState {
     LIMIT_CHANGE,
     CHARGE_DENIED,
     RESERVE_DENIED,
-    RECORDED
+    RECORDED,
+    /** Followed by a limit's id and a commit's or record's own kind. From cluster format 3. */
+    PASSED_LIMIT
+  }
+
+  /** This record itself, unless it has something that nodes of cluster format 2 cannot read. */
+  default KeyRecord asFormat2() {
+    return this instanceof Reported reported && reported.fit().namesLimit()
+        ? reported.with(Fit.of(reported.charged()))
+        : this;
   }
 
   /** The store keeps {@code endedAtMs} itself, so times are written relative to it. */
   default void write(long endedAtMs, ByteWriter out) {
+    if (this instanceof Reported reported && reported.fit().namesLimit()) {
+      out.u8(Kind.PASSED_LIMIT.ordinal()).varint(reported.fit().passedLimit());
+    }
     switch (this) {
       case Charged charged -> charged.cost.write(out.u8(Kind.CHARGED.ordinal()));
       case Denied denied -> {
@@ -83,19 +112,19 @@ public sealed interface KeyRecord extends KeyState {
         unused.cost.write(out);
       }
       case Committed committed -> {
-        boolean whole = committed.asked.equals(committed.charged);
+        boolean whole = committed.asked.equals(committed.charged());
         out.u8((whole ? Kind.COMMITTED : Kind.COMMITTED_SHORT).ordinal());
         out.varint(endedAtMs - committed.decidedAtMs)
             .varint(committed.expiresAtMs - committed.decidedAtMs);
         committed.cost.write(out);
         committed.asked.write(out);
         if (!whole) {
-          committed.charged.write(out);
+          committed.charged().write(out);
         }
       }
       case Recorded recorded -> {
         recorded.asked.write(out.u8(Kind.RECORDED.ordinal()));
-        recorded.charged.write(out);
+        recorded.charged().write(out);
       }
       case LimitChange made -> {
         made.change.write(out.u8(Kind.LIMIT_CHANGE.ordinal()));
@@ -106,6 +135,17 @@ public sealed interface KeyRecord extends KeyState {
 
   static KeyRecord read(long endedAtMs, ByteReader in) {
     Kind kind = in.oneOf(Kind.values());
+    if (kind != Kind.PASSED_LIMIT) {
+      return read(kind, endedAtMs, in);
+    }
+    int limit = in.upTo(LimitSet.MAX_LIMITS_EVER);
+    if (read(in.oneOf(Kind.values()), endedAtMs, in) instanceof Reported reported) {
+      return reported.with(new Fit(reported.charged(), limit));
+    }
+    throw new MalformedException("only a commit or a record can pass a limit");
+  }
+
+  private static KeyRecord read(Kind kind, long endedAtMs, ByteReader in) {
     return switch (kind) {
       case CHARGED -> new Charged(endedAtMs, Cost.read(in));
       case VERSION_1_CHARGE_DENIED, VERSION_1_RESERVE_DENIED ->
@@ -128,10 +168,15 @@ public sealed interface KeyRecord extends KeyState {
         Cost cost = Cost.read(in);
         Cost asked = Cost.read(in);
         yield new Committed(
-            decidedAtMs, expiresAtMs, cost, asked, kind == Kind.COMMITTED ? asked : Cost.read(in));
+            decidedAtMs,
+            expiresAtMs,
+            cost,
+            asked,
+            Fit.of(kind == Kind.COMMITTED ? asked : Cost.read(in)));
       }
-      case RECORDED -> new Recorded(endedAtMs, Cost.read(in), Cost.read(in));
+      case RECORDED -> new Recorded(endedAtMs, Cost.read(in), Fit.of(Cost.read(in)));
       case LIMIT_CHANGE -> new LimitChange(endedAtMs, PastChange.read(in), in.varint());
+      case PASSED_LIMIT -> throw new MalformedException("a record names one passed limit");
     };
   }
 

@@ -325,7 +325,7 @@ public final class Ledger {
     return record(
         hold.position(),
         new KeyRecord.Committed(
-            hold.decidedAtMs(), hold.expiresAtMs(), hold.cost(), commit.asked(), excess.fitted()));
+            hold.decidedAtMs(), hold.expiresAtMs(), hold.cost(), commit.asked(), excess.fit()));
   }
 
   private Outcome recordWork(Command.RecordWork work) {
@@ -342,7 +342,7 @@ public final class Ledger {
       return Outcome.Plain.SHORT;
     }
     excess.charge(upgraded);
-    return record(work.position(), new KeyRecord.Recorded(timeMs, work.cost(), excess.fitted()));
+    return record(work.position(), new KeyRecord.Recorded(timeMs, work.cost(), excess.fit()));
   }
 
   private Outcome giveBack(Hold hold, HoldState state) {
@@ -387,8 +387,12 @@ public final class Ledger {
   }
 
   private KeyRecord record(Position position, KeyRecord record) {
-    records.put(position, timeMs, record);
+    store(position, timeMs, record);
     return record;
+  }
+
+  private void store(Position position, long endedAtMs, KeyRecord record) {
+    records.put(position, endedAtMs, upgraded ? record : record.asFormat2());
   }
 
   private Outcome applyOnAccount(Command.OnAccount command) {
@@ -439,7 +443,7 @@ public final class Ledger {
   }
 
   private ClaimCommands claimCommands() {
-    return new ClaimCommands(accounts, holds, claims, records, timeMs, upgraded);
+    return new ClaimCommands(accounts, holds, claims, this::store, timeMs, upgraded);
   }
 
   private Outcome transfer(Account account, Budget budget, Consumer<Allotment> action) {

@@ -33,7 +33,7 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
       return new PendingClaim(
           position,
           new Claim(Claim.Kind.RECORD, timeMs, 0, lines),
-          new KeyRecord.Recorded(timeMs, cost, cost));
+          new KeyRecord.Recorded(timeMs, cost, Fit.of(cost)));
     }
     long expiresAtMs = admit.ttlMs() == 0 ? 0 : timeMs + admit.ttlMs();
     return new PendingClaim(
@@ -79,7 +79,7 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
                 hold.cost(),
                 due ? HoldState.EXPIRED : HoldState.RELEASED)
             : new KeyRecord.Committed(
-                hold.decidedAtMs(), hold.expiresAtMs(), hold.cost(), asked, asked));
+                hold.decidedAtMs(), hold.expiresAtMs(), hold.cost(), asked, Fit.of(asked)));
   }
 
   /** The key's state once that verdict is copied, or null if it stays as it was. */
@@ -97,16 +97,13 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
   }
 
   private KeyState withShortfall(Verdict verdict, LimitSet plan) {
-    Cost asked = ((KeyRecord.Reported) wanted).asked();
-    Cost fitted = asked;
+    KeyRecord.Reported reported = (KeyRecord.Reported) wanted;
+    Fit fit = reported.fit();
     for (int i = 0; i < claim.lines().size(); i++) {
       Claim.Line line = claim.lines().get(i);
-      fitted = fitted.capped(plan.limit(line.limit()).meter(), line.asked() - verdict.overage(i));
+      fit = fit.within(plan.limit(line.limit()), line.asked() - verdict.overage(i));
     }
-    return wanted instanceof KeyRecord.Committed commit
-        ? new KeyRecord.Committed(
-            commit.decidedAtMs(), commit.expiresAtMs(), commit.cost(), asked, fitted)
-        : new KeyRecord.Recorded(claim.timeMs(), asked, fitted);
+    return reported.with(fit);
   }
 
   void write(ByteWriter out) {

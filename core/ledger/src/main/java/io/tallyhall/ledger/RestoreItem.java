@@ -18,6 +18,12 @@ public sealed interface RestoreItem {
   /** It goes to the range that owns this. */
   Position position();
 
+  /** Whether nodes of cluster format 2 cannot read it. */
+  default boolean needsFormat3() {
+    return this instanceof OfLostKeys
+        || (this instanceof OfRecord item && !item.record.equals(item.record.asFormat2()));
+  }
+
   /** A workspace's limits, for each range that has some of its positions. */
   record OfAccount(Position position, String workspace, LimitSet plan, List<PastChange> changes)
       implements RestoreItem {

@@ -145,7 +145,8 @@ final class RestoreSteps {
           hasMeters(plan, denied.cost()) && denied.limit() < plan.limits().size();
       case KeyRecord.Voided _ -> true;
       case KeyRecord.Unused unused -> hasMeters(plan, unused.cost());
-      case KeyRecord.Reported reported -> hasMeters(plan, reported.asked());
+      case KeyRecord.Reported reported ->
+          hasMeters(plan, reported.asked()) && reported.fit().passedLimit() < plan.limits().size();
       case KeyRecord.LimitChange change -> change.planVersion() <= plan.version();
     };
   }

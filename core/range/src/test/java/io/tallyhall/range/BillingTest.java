@@ -57,6 +57,36 @@ class BillingTest {
     Answer.Found found = (Answer.Found) rig.ask(Decide.lookup(SHOP, key));
     assertThat(List.of(found.amounts(), found.committed(), found.shortfall()))
         .containsExactly(tokens(500), tokens(1_000), tokens(3_000));
+    assertThat(found.limit()).isEqualTo("rate");
+  }
+
+  @Test
+  void aLookUpNamesThePassedLimitThatHadLeastRoom() {
+    assertThat(limitPassedBy(rig, "fits", 400)).isNull();
+    assertThat(limitPassedBy(rig, rig.keyIn(ways - 1), 2_500)).isEqualTo("rate");
+    assertThat(limitPassedBy(rig, rig.keyIn(0), 20_000)).isEqualTo("rate");
+    rig.pass(61_000);
+    assertThat(limitPassedBy(rig, rig.keyIn(ways - 1), 5_000)).isEqualTo("tokens");
+  }
+
+  @Test
+  void noRecordNamesALimitWhileNodesOfFormat2MayRun() {
+    Rig old = new Rig(2);
+    old.put("tokens", 10);
+    if (ways > 1) {
+      old.split(ways);
+      old.settle();
+    }
+    assertThat(limitPassedBy(old, old.keyIn(ways - 1), 20)).isNull();
+    old.clusterFormat = 3;
+    old.pass(1_000);
+    assertThat(limitPassedBy(old, old.keyIn(ways - 1), 20)).isEqualTo("tokens");
+  }
+
+  private static String limitPassedBy(Rig rig, String key, long amount) {
+    assertThat(rig.ask(Decide.record(SHOP, key, tokens(amount))).status())
+        .isEqualTo(Status.COMMITTED);
+    return ((Answer.Found) rig.ask(Decide.lookup(SHOP, key))).limit();
   }
 
   @Test

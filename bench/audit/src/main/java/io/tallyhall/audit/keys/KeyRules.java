@@ -205,7 +205,9 @@ public final class KeyRules {
             && (key.decision == Status.VOIDED
                 || found.amounts().equals(requireNonNull(key.admission).amounts()))
             && (found.hold() != null) == key.isHold()
-            && (found.limit() != null) == (key.decision == Status.DENIED)
+            && (key.decision == Status.DENIED
+                ? found.limit() != null
+                : found.limit() == null || !found.shortfall().isEmpty())
             && key.attempts.stream()
                 .allMatch(
                     other ->

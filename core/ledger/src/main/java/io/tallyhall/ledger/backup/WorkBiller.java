@@ -2,6 +2,7 @@ package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Position;
+import io.tallyhall.ledger.Fit;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.RestoreItem;
@@ -53,17 +54,17 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
           "the backup has no limit on the meter %s of the workspace %s; give it in --limits, or take it out of the work"
               .formatted(plan.uncappedMeter(line.amounts()), line.workspace()));
     }
-    Cost fitted = asked;
+    Fit fit = Fit.of(asked);
     for (int limit : limits) {
       MergedBudget budget = budgets.at(limit, line.timeMs());
       if (inDoubt) {
         budget.unsure = true;
       } else {
         long fits = budget.bill(plan.amountOn(limit, asked), budgets.cap(budget));
-        fitted = fitted.capped(plan.limit(limit).meter(), fits);
+        fit = fit.within(plan.limit(limit), fits);
       }
     }
-    return hold == null ? recordOf(line, asked, fitted) : commitOf(line, hold, asked, fitted);
+    return hold == null ? recordOf(line, asked, fit) : commitOf(line, hold, asked, fit);
   }
 
   /** Adds the line to its periods' logged work, as the backup has it if it does. */
@@ -101,9 +102,9 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
         : ((KeyRecord.Reported) billed).asked();
   }
 
-  private RestoreItem.OfRecord recordOf(WorkLine line, Cost asked, Cost fitted) {
+  private RestoreItem.OfRecord recordOf(WorkLine line, Cost asked, Fit fit) {
     long timeMs = line.timeMs();
-    KeyRecord recorded = new KeyRecord.Recorded(timeMs, asked, fitted);
+    KeyRecord recorded = new KeyRecord.Recorded(timeMs, asked, fit);
     if (work.recordAt(line.position()) != null) {
       // A record never changes, so the work goes where the clients would put it.
       return new RestoreItem.OfRecord(work.recordPosition(line), timeMs, recorded);
@@ -113,12 +114,12 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
         timeMs,
         switch (line.op()) {
           case CHARGE -> new KeyRecord.Charged(timeMs, asked);
-          case COMMIT -> new KeyRecord.Committed(timeMs, timeMs, asked, asked, fitted);
+          case COMMIT -> new KeyRecord.Committed(timeMs, timeMs, asked, asked, fit);
           default -> recorded;
         });
   }
 
-  private static RestoreItem.OfRecord commitOf(WorkLine line, Hold hold, Cost asked, Cost fitted) {
+  private static RestoreItem.OfRecord commitOf(WorkLine line, Hold hold, Cost asked, Fit fit) {
     // The decision's time must name the periods that were charged.
     boolean samePeriods = hold.periods().stream().allMatch(each -> each.contains(line.timeMs()));
     long decidedAtMs = samePeriods ? hold.decidedAtMs() : line.timeMs();
@@ -126,6 +127,6 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
         hold.position(),
         Math.max(hold.decidedAtMs(), line.timeMs()),
         new KeyRecord.Committed(
-            decidedAtMs, Math.max(decidedAtMs, hold.expiresAtMs()), hold.cost(), asked, fitted));
+            decidedAtMs, Math.max(decidedAtMs, hold.expiresAtMs()), hold.cost(), asked, fit));
   }
 }

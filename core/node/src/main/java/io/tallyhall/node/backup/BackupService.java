@@ -46,7 +46,6 @@ public final class BackupService {
   /** How far the time of what is restored may be ahead of the cluster's. */
   public static final long MAX_CLOCK_LAG_MS = 60_000;
 
-  private static final int LOST_KEYS_FORMAT = 3;
   private static final int MAX_EXPORTS = 4;
   private static final int MAX_COMMAND_BYTES = Replica.MAX_COMMAND_BYTES / 2;
   private static final long IDLE_EXPORT_MS = 30_000;
@@ -228,8 +227,8 @@ public final class BackupService {
       reply.accept(
           new BackupReply.Failed(
               Status.CONFLICT, "the cluster's time is before the backup's; put the clocks right"));
-    } else if (cluster.transport().format().inUse() < LOST_KEYS_FORMAT
-        && command.items().stream().anyMatch(RestoreItem.OfLostKeys.class::isInstance)) {
+    } else if (cluster.transport().format().inUse() < 3
+        && command.items().stream().anyMatch(RestoreItem::needsFormat3)) {
       reply.accept(busy("this restore needs every node to run release 0.3.0 or later"));
     } else if (!command.items().isEmpty() && !records.hasRoom()) {
       reply.accept(

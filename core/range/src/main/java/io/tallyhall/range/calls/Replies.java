@@ -135,7 +135,16 @@ final class Replies {
         holdOf(state),
         committed,
         state instanceof KeyRecord.Reported record ? shortfall(record, plan) : Amounts.NONE,
-        state instanceof KeyRecord.Denied denied ? plan.limit(denied.limit()).name() : null);
+        deniedOrPassedLimit(state, plan));
+  }
+
+  private static @Nullable String deniedOrPassedLimit(KeyState state, LimitSet plan) {
+    return switch (state) {
+      case KeyRecord.Denied denied -> plan.limit(denied.limit()).name();
+      case KeyRecord.Reported reported when reported.fit().namesLimit() ->
+          plan.limit(reported.fit().passedLimit()).name();
+      default -> null;
+    };
   }
 
   /** The call that used the key. A voided key is settled as a reservation's would be. */

@@ -1,0 +1,29 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.plan.Limit;
+
+/**
+ * How much of some reported work fitted every limit.
+ *
+ * @param passedLimit the id of a limit that it passed, which had the least room on its meter
+ */
+public record Fit(Cost charged, int passedLimit) {
+  /** No limit was passed, or the record is of cluster format 2, which does not say. */
+  public static final int NO_LIMIT = -1;
+
+  public static Fit of(Cost charged) {
+    return new Fit(charged, NO_LIMIT);
+  }
+
+  /** Given that only {@code room} of the work fitted that limit. */
+  public Fit within(Limit limit, long room) {
+    return room < charged.on(limit.meter())
+        ? new Fit(charged.capped(limit.meter(), room), limit.id())
+        : this;
+  }
+
+  public boolean namesLimit() {
+    return passedLimit != NO_LIMIT;
+  }
+}
