@@ -167,7 +167,9 @@ final class GatherPolicy {
     BudgetActivity activity = activityOf(budget);
     boolean early =
         plentiful.contains(budget) && activity.oneClaimTookMost && !activity.mustBecomeExact;
-    if (pool.pool().owed() > 0 || (activity.shortAtNanos > calmSince && !early)) {
+    if (pool.pool().owed() > 0
+        || pool.isInDebt()
+        || (activity.shortAtNanos > calmSince && !early)) {
       return false;
     }
     return pool.period().endMs() <= pipeline.nowMs()
