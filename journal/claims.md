@@ -56,7 +56,11 @@ on two ranges, so a node that is barely keeping up is tipped over when gathering
 - **A record keeps its claim's time,** which may lie before the last backup. So the next backup starts at the oldest pending claim.
 - **`AGAIN` gathers at once.** The plan took a census first, in case usage alone would deny. Home now judges with the last usage proof, which
   costs nothing, so a request larger than the limit gathers nothing.
-- **Only granted amounts count as demand.** Otherwise one absurd request would keep a budget gathered for 20 s. One huge charge still does, for about 8 s.
+- **Only granted amounts count as demand.** Otherwise one absurd request would keep a budget gathered for 20 s.
+- **One amount is no rate.** One huge charge kept a budget gathered for 8 s, and `EscrowTest` had been loosened to wait for that. An amount from the pool now counts
+  only as far as the last second, or the amount before it, bears it out. Discounting every amount left holders unfunded after their first charge, and failed three tests.
+  A budget that was gathered for the huge charge is scattered once a later claim shows that the rest is ample. Scattering as soon as the charge was paid
+  would also have scattered a last 100 units.
 - **Exactness ends 500 ms after an expiry,** not 400: it is the grace that one range already gives its own holds, and the simulation's clocks pass with it.
 - **A claim in a period that home has differently gets `AGAIN`,** even a commit. The first version paid it from the nearest period, and a
   test of version 1 data under other zone rules found the usage on the wrong day.

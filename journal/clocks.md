@@ -47,3 +47,35 @@ when its clock jumps has no time, but it has no majority either.
 
 A leader with no time refuses everything, so after 3 s it hands its ranges to followers that have
 one. If none has, `status` says so.
+
+## A suspended machine
+
+A paused virtual machine can stop both clocks, and then nothing inside it shows the gap. The node learned of it from the next heartbeat, and decided
+by the old time until then: 15 of 20 seeds gave a wrong answer where no other leader could be elected meanwhile. Only a message that was sent after a
+request arrived can show that the request's stamp is right.
+
+| Option | For | Against |
+|---|---|---|
+| A lease on the time, renewed by heartbeats | Free. | The lease runs on a clock that stopped. |
+| Compare with the caller's `first_sent_at` | Free. | A resend carries the old time, a read has none, and the caller may be on the same machine. |
+| Check the followers' time in their acknowledgement | Free. | Too late: a majority has the entry. |
+| Followers refuse an old stamp | Free. | The entry is on the leader's disk. Beside a dead follower only that log can win, so it is committed in the next term, also after a crash. |
+| Ask the followers before each decision | Simple and exact. | A round trip for every call. |
+| **Followers refuse, and the leader stores an entry only once they have not** | The answer comes before the follower's sync, so both syncs end together. | One more small message for each entry and follower. |
+
+These were compared by reasoning; only the last two were built. In `TimeWitnessTest` a commit takes the same virtual time with and without witnesses.
+The cost of the extra message has not been measured on real machines.
+
+| Execution | Rule |
+|---|---|
+| An offer waits in a socket, or everything freezes. | An offer carries the leader's time at sending, not the stamp, so the next heartbeat offers it again. |
+| The clock is put right while a stale entry waits. | A leap forward ends the term, and unstored entries are dropped. |
+| A needed follower is 3 s away, so every offer looks old. | Calls wait until a question sent after them is answered with a time that the leader has reached. A term begins this way, and offers only after a quick answer. |
+| That wait makes every resend late too. | A key that has a record is replayed at once. Without this, one seed in 600 made no progress. |
+| One follower's clock is days ahead. | A refusal changes nothing. That follower gets entries once they are stored. |
+| A replica with an old disk asks what the leader has. | The report waits until offered entries are synced, since the asker may have acknowledged them. |
+
+Nodes of 0.2.0 read none of these messages, so they begin with cluster format 3. A follower that has no agreed time judges by its own clock, which errs towards refusing.
+
+A leader stores an entry only on a quorum's word, but one follower's word puts it on that follower's disk. So with five replicas, two machines
+that were suspended together can leave a stale entry on one of them. It is committed only if no leader was elected while they slept, and that follower leads next.
