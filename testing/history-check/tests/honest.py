@@ -19,7 +19,8 @@ def tokens(amount: int) -> Json:
 
 
 def usage(limit: int, used: int, held: int = 0, **more: Any) -> list[Json]:
-    figures = {"limit": limit, "used": used, "held": held, "remaining": limit - used - held}
+    remaining = max(0, limit - used - held - more.get("overage", 0))
+    figures = {"limit": limit, "used": used, "held": held, "remaining": remaining}
     period = {"period_start": at(0), "period_end": at(60), "final": False}
     return [{"name": "tokens", "overage": 0} | figures | period | more]
 

@@ -90,7 +90,7 @@ class BillingTest(unittest.TestCase):
                 assert promise in report.broken, report
 
     def test_a_denial_is_judged_beside_the_limits_own_overage(self) -> None:
-        for size, broken in ((100, False), (101, True)):
+        for size, broken in ((420, False), (421, True)):
             script = Billing()
             script.calls = {k: a for k, a in script.calls.items() if a.op != "export"}
             del script.calls["total"], script.calls["replaced"]

@@ -8,7 +8,7 @@ from history_check import history
 from history_check.check import check
 from history_check.check.report import PROMISES
 
-from . import test_billing
+from . import test_billing, test_debt
 from .doctors import Doctor, amend, ask, both, fault, repeated
 from .honest import Script, answer, at, denied, tokens, usage
 
@@ -212,7 +212,8 @@ class CheckTest(unittest.TestCase):
 
     def test_each_promise_has_a_doctored_history_and_a_row_in_the_readme(self) -> None:
         readme = (Path(__file__).parents[1] / "README.md").read_text()
-        assert {promise for promise, _, _ in DOCTORED + test_billing.DOCTORED} == set(PROMISES)
+        doctored = DOCTORED + test_billing.DOCTORED + test_debt.DOCTORED
+        assert {promise for promise, _, _ in doctored} == set(PROMISES)
         assert [name for name in PROMISES if f"\n| {name} |" not in readme] == []
 
     def test_an_attempt_in_doubt_may_have_counted(self) -> None:

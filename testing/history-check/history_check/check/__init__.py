@@ -30,7 +30,7 @@ def check(history: History) -> Report:
         limits = changes.judge(attempts, causes, report)
         if not keys.all_closed(attempts):
             continue  # That is reported, and sums over some of the keys would only mislead.
-        ledgers = Ledgers(limits, decided, attempts, timeline)
+        ledgers = Ledgers(limits, decided, timeline)
         budgets.judge(ledgers, decided, attempts, report)
         reads.judge(ledgers, decided, attempts, report)
         invoices.judge(ledgers, attempts, report)

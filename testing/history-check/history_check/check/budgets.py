@@ -16,6 +16,7 @@ def judge(ledgers: Ledgers, keys: list[Key], attempts: list[Attempt], report: Re
     for key in keys:
         if key.decision == "allowed":
             _judge_allowed(ledgers, key, report)
+            _judge_beside_debt(ledgers, key, report)
             _judge_shortfall(ledgers, key, report)
         elif key.decision == "denied":
             denials = [a for a in key.opening if a.status == "denied"] or [key.closing]
@@ -46,9 +47,23 @@ def _judge_allowed(ledgers: Ledgers, key: Key, report: Report) -> None:
                 key.breach(report, "P5", f"{limit.name}: at least {taken} of at most {size} taken")
 
 
+def _judge_beside_debt(ledgers: Ledgers, key: Key, report: Report) -> None:
+    """A hold, a charge and what fitted of an excess each needed room beside earlier overage."""
+    for limit in ledgers.binding(key.decided, *key.record["amounts"]):
+        ledger = ledgers.at(limit, key.decided_at)
+        work = Work.of(key, limit.meter, ledgers.timeline)
+        for span, amount in ((key.decided, work.held), (work.span, work.taken - work.held)):
+            owed = ledger.least_owed(span)
+            if amount > 0 and key in ledger.keys and owed > ledger.least_taken(span):
+                report.count("debt", "allowed after overage")
+                if owed + amount > (size := ledger.most_limit(span)):
+                    why = f"{limit.name}: {amount} was allowed beside {owed} of at most {size}"
+                    key.breach(report, "debt", why)
+
+
 def _room(ledger: Ledger, span: Span) -> int:
     """What P8 leaves no excuse for refusing."""
-    return ledger.least_limit(span) - ledger.most_taken(span)
+    return max(0, ledger.least_limit(span) - ledger.most_taken(span))
 
 
 def _judge_denied(
@@ -58,7 +73,7 @@ def _judge_denied(
     limits = [limit for limit in ledgers.binding(span, *amounts) if named in (None, limit.name)]
     full = [ledgers.at(limit, seconds(denial.answer["decided_at"])) for limit in limits]
     spare = [_room(ledger, span) - amounts[ledger.limit.meter] for ledger in full]
-    tight = any(-amounts[f.limit.meter] <= s for f, s in zip(full, spare, strict=True))
+    tight = any(ledger.most_taken(span) <= ledger.least_limit(span) for ledger in full)
     report.count("P8", "with bounds within the limit" if tight else None)
     fits = all(room >= 0 for room in spare)
     report.expect("P8", not fits, f"it fitted, with {spare} to spare", denial)
@@ -92,7 +107,7 @@ def _judge_check(ledgers: Ledgers, check: Attempt, span: Span, report: Report) -
     fitted: dict[str, bool] = {}
     for limit in ledgers.binding(span, *amounts):
         ledger = ledgers.at(limit, seconds(check.answer["decided_at"]))
-        spare = ledger.most_limit(span) - ledger.least_taken(span) - amounts[limit.meter]
+        spare = max(0, ledger.most_limit(span) - ledger.least_owed(span)) - amounts[limit.meter]
         fitted[limit.name] = spare >= 0 or fitted.get(limit.name, False)
         if spare < ledger.expired(span.earliest) - ledger.expired(
             span.earliest - _JUST_EXPIRED_SECONDS

@@ -5,13 +5,13 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from functools import cached_property
 
-from ..history import Attempt, Json, seconds
+from ..history import Json, seconds
 from .changes import Change, Limit
 from .faults import CLOCK_SECONDS, Timeline
 from .keys import Key, Span
 from .periods import FOREVER
 from .spending import Spending, Work
-from .sums import Highest, Total
+from .sums import Total
 
 _Period = tuple[Limit, tuple[float, float]]
 
@@ -39,28 +39,22 @@ class Evidence:
     keys: list[Key] = field(default_factory=list)
     doubtful: list[Key] = field(default_factory=list)
     """Decided while the limit was replaced, so they may count on the other one."""
-    overages: list[tuple[float, int]] = field(default_factory=list)
 
 
 class Ledger:
     def __init__(
-        self,
-        limit: Limit,
-        period: tuple[float, float],
-        evidence: Evidence,
-        timeline: Timeline,
-        shares_meter: bool,
+        self, limit: Limit, period: tuple[float, float], evidence: Evidence, timeline: Timeline
     ) -> None:
         self.limit = limit
         self.start, self.end = period
         self.keys = set(evidence.keys)
         self._all_keys = evidence.keys + evidence.doubtful
-        self._shares_meter = shares_meter
-        self._overage_seen = Highest(evidence.overages).before
+        self._upgraded = timeline.upgraded
         least = Spending(evidence.keys, limit.meter, timeline)
         most = Spending(self._all_keys, limit.meter, timeline) if evidence.doubtful else least
         self._most = most
         self.least_used, self.least_work = least.least_used, least.least_work
+        self._least_shortfall = least.least_shortfall
         self.least_taken, self.expired = least.least_taken, least.expired
         self.most_work, self.most_held = most.most_work, most.most_held
         self.quiet_from = max([self.end, *most.hold_ends])
@@ -68,24 +62,23 @@ class Ledger:
         self._superseded = [size.change.span.latest for size in self._sizes[1:]]
         self._proposed = [size.change.span.earliest for size in self._sizes]
 
-    def most_used(self, time: float) -> int:
-        if self._shares_meter:
-            # A shortfall may be another limit's, so only reads tell what this one left out.
-            return self.most_work(time) - self._overage_seen(time)
-        return self._most.most_used(time)
-
     def most_taken(self, span: Span) -> int:
-        return self.most_used(span.latest) + self.most_held(span)
+        """Overage counts, since it is a debt."""
+        return self.most_work(span.latest) + self.most_held(span)
+
+    def least_owed(self, span: Span) -> int:
+        """The work and the holds that surely stood against the limit all through the span."""
+        debt = self._least_shortfall(span.earliest) if self.has_debts(span) else 0
+        return self.least_taken(span) + debt
+
+    def has_debts(self, span: Span) -> bool:
+        """Under 0.2.0, overage was neither repaid nor in the way of anything."""
+        return span.earliest >= self._upgraded
 
     def most_left_out(self, work: Work) -> int:
         """How much of that work can have failed to fit this limit."""
-        span = work.span
-        if self._shares_meter:
-            wanted = self.most_work(span.latest) - self._overage_seen(span.earliest)
-        else:
-            wanted = self.most_used(span.latest) + work.shortfall
         # Its own hold is in the work, and must not count a second time.
-        beyond = wanted + self.most_held(span) - work.held - self.least_limit(span)
+        beyond = self.most_taken(work.span) - work.held - self.least_limit(work.span)
         return max(0, min(work.shortfall, beyond))
 
     @cached_property
@@ -123,7 +116,7 @@ class Ledger:
                 sizes.append(Size(0, last.most, last.asked, change))
             elif span.earliest < self.end + CLOCK_SECONDS:
                 asked = change.request["limit"] + granted
-                least = max(asked, self.least_taken(span))
+                least = max(asked, self.least_taken(span), min(last.least, self.least_owed(span)))
                 most = max(asked, min(last.most, self.most_taken(span)))
                 if asked >= last.asked:
                     # A raise takes nothing, even if an earlier cut stopped above it.
@@ -137,9 +130,7 @@ class Ledger:
 class Ledgers:
     """Those of one workspace."""
 
-    def __init__(
-        self, limits: list[Limit], keys: list[Key], attempts: list[Attempt], timeline: Timeline
-    ) -> None:
+    def __init__(self, limits: list[Limit], keys: list[Key], timeline: Timeline) -> None:
         self.limits = limits
         self.replaced = [name for name, n in Counter(it.name for it in limits).items() if n > 1]
         self.timeline = timeline
@@ -152,10 +143,6 @@ class Ledgers:
                     evidence = self._evidence[limit, limit.calendar.period(key.decided_at)]
                     sure = sum(other.name == limit.name for other in binding) == 1
                     (evidence.keys if sure else evidence.doubtful).append(key)
-        for attempt in attempts:
-            for row in attempt.answer.get("usage", ()):
-                if period := self._period_of(row):
-                    self._evidence[period].overages.append((attempt.ended, row["overage"]))
 
     def capping(self, *meters: str) -> list[Limit]:
         return [limit for limit in self.limits if limit.meter in meters]
@@ -185,7 +172,5 @@ class Ledgers:
 
     def _ledger(self, period: _Period) -> Ledger:
         if period not in self._ledgers:
-            limit, evidence = period[0], self._evidence[period]
-            shared = any(other.name != limit.name for other in self.capping(limit.meter))
-            self._ledgers[period] = Ledger(*period, evidence, self.timeline, shared)
+            self._ledgers[period] = Ledger(*period, self._evidence[period], self.timeline)
         return self._ledgers[period]

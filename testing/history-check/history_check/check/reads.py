@@ -46,16 +46,23 @@ def judge(ledgers: Ledgers, keys: list[Key], attempts: list[Attempt], report: Re
             by_ledger[read.ledger].append(read)
             _judge_period(read, attempt.sent < ledgers.timeline.upgraded)
             _judge_figures(read)
+            if ledger.has_debts(read.span):
+                _judge_debt(read)
             _judge_limit(read)
             _judge_final(read)
             if key := by_name.get(attempt.request.get("key")):
                 _judge_own_charge(read, key)
     for reads in by_ledger.values():
-        for promise, figure in (("P7", "used"), ("overage", "overage")):
-            highest = Highest((read.attempt.ended, read.row[figure]) for read in reads)
-            for read in reads:
-                earlier = highest.before(read.attempt.sent)
-                read.within(promise, f"{figure}, read again,", read.row[figure], earlier, FOREVER)
+        _judge_rising(reads, "P7", "used")
+        _judge_rising(reads, "overage", "used", "overage")
+
+
+def _judge_rising(reads: list[Read], promise: str, *figures: str) -> None:
+    sums = [(read, sum(read.row[figure] for figure in figures)) for read in reads]
+    highest = Highest((read.attempt.ended, total) for read, total in sums)
+    for read, total in sums:
+        earlier = highest.before(read.attempt.sent)
+        read.within(promise, f"{' + '.join(figures)}, read again,", total, earlier, FOREVER)
 
 
 def _judge_presence(ledgers: Ledgers, attempt: Attempt, report: Report) -> None:
@@ -134,7 +141,7 @@ def _judge_figures(read: Read) -> None:
     used, held = row["used"], row["held"]
     read.report.count("P7")
     read.within("P2" if closing else "P7", "used", used, ledger.least_used(span.earliest), FOREVER)
-    read.within("P1" if closing else "P7", "used", used, 0, ledger.most_used(span.latest))
+    read.within("P1" if closing else "P7", "used", used, 0, ledger.most_work(span.latest))
     read.within("P7", "used + held", used + held, ledger.least_taken(span), FOREVER)
     work, known_at = used + row["overage"], FOREVER if row["final"] else span.earliest
     least, most = ledger.least_work(known_at), ledger.most_work(span.latest)
@@ -143,8 +150,20 @@ def _judge_figures(read: Read) -> None:
     read.within("overage", "overage", row["overage"], 0, ledger.most_overage.by(span.latest))
     read.within("expiry", "held", held, 0, ledger.most_held(span))
     read.within("P5", "used + held", used + held, 0, row["limit"])
-    remaining = row["limit"] - used - held
-    read.within("P7", "remaining", row["remaining"], remaining, remaining)
+    remaining = max(0, row["limit"] - work - held)
+    most = remaining if ledger.has_debts(span) else row["limit"] - used - held
+    read.within("P7", "remaining", row["remaining"], remaining, most)
+
+
+def _judge_debt(read: Read) -> None:
+    """Overage is only what lies beyond the limit, and no open hold has been taken to repay it."""
+    ledger, row, span = read.ledger, read.row, read.span
+    work = row["used"] + row["overage"]
+    repaid = ledger.most_overage.by(span.earliest) > row["overage"]
+    read.report.count("debt", "reads after a repayment" if repaid else None)
+    beyond = (work if row["final"] else ledger.most_taken(span)) - row["limit"]
+    read.within("debt", "overage", row["overage"], 0, max(0, beyond))
+    read.within("debt", "all taken", work + row["held"], ledger.least_owed(span), FOREVER)
 
 
 def _judge_limit(read: Read) -> None:
@@ -174,7 +193,7 @@ def _judge_limit(read: Read) -> None:
 def _judge_final(read: Read) -> None:
     ledger, row, attempt, report = read.ledger, read.row, read.attempt, read.report
     if row["final"]:
-        total = ledger.most_used(FOREVER)
+        total = ledger.most_work(FOREVER)
         if total:
             report.count("final")
         read.within("final", "used", row["used"], ledger.least_used(FOREVER), total)

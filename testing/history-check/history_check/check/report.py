@@ -25,6 +25,7 @@ PROMISES = {
     "settling": "a hold ends one way, for good",
     "shortfall": "an excess is charged as far as it fits",
     "overage": "used + overage is each limit's work",
+    "debt": "freed room repays overage before anything else",
     "record": "a record counts all its work, once",
     "owner": "one owner of an open hold goes ahead",
     "extend": "a hold lives as long as was asked",

@@ -38,7 +38,7 @@ class Spending:
         self.work = work = [Work.of(key, meter, timeline) for key in keys]
         pairs = list(zip(keys, work, strict=True))
         self.least_used = Total((w.span.latest, w.taken) for w in work).by
-        self.most_used = Total((w.span.earliest, w.taken) for w in work).by
+        self.least_shortfall = Total((w.span.latest, w.shortfall) for w in work).by
         self.least_work = Total((w.span.latest, w.taken + w.shortfall) for w in work).by
         self.most_work = Total((w.span.earliest, w.taken + w.shortfall) for w in work).by
         self._opened = Total((key.decided.earliest, w.held) for key, w in pairs).by
@@ -66,7 +66,7 @@ class Spending:
         return self._opened(span.latest) - self._closed(span.earliest)
 
     def least_taken(self, span: Span) -> int:
-        """What was surely used or held all through the span."""
+        """What was surely used or held all through the span, shortfalls aside."""
         first = bisect_right(self._returns, (span.earliest, FOREVER, 0))
         last = bisect_right(self._returns, (span.latest, FOREVER, 0))
         returns = self._returns[first:last]

@@ -30,10 +30,13 @@ class Steward:
         (row,) = (row for row in usage["usage"] if row["name"] == self._limit.name)
         if change in ("grant", "raise") and row["remaining"] > self._largest_amount:
             return  # However slow the callers are, they get to the end of the budget.
+        # Half of the changes cover the debt too, or a limit in debt would never allow again.
+        debt = self._random.choice((0, row["overage"]))
         if change == "grant":
-            self._change("grant", self._path | {"amount": self._random.randint(1, self._stride)})
+            amount = debt + self._random.randint(1, self._stride)
+            self._change("grant", self._path | {"amount": amount})
         else:
-            self._resize(change, row)
+            self._resize(change, row, debt)
         if self._earlier and self._random.random() < 0.3:
             # As a copy that was held up in the network would: it must change nothing.
             self._caller.send(*self._random.choice(self._earlier[-10:]))
@@ -49,11 +52,11 @@ class Steward:
             size = request.get("limit", 0) + 1
             self._caller.send("put", self._definition | {"key": request["key"], "limit": size})
 
-    def _resize(self, change: str, row: Json) -> None:
+    def _resize(self, change: str, row: Json, debt: int) -> None:
         limit = self._caller.insist("get", self._path).answer
         granted = max(0, row["limit"] - limit["limit"])
         step = self._random.randint(1, self._stride) * (-1 if change == "cut" else 2)
-        size = max(0, row["used"] + row["held"] - granted + step)
+        size = max(0, row["used"] + row["held"] + debt - granted + step)
         if change == "nudge":
             size = limit["limit"]  # The smallest raise, which must leave a stopped cut's grants.
         elif change == "replace":
