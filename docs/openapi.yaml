@@ -1147,8 +1147,12 @@ components:
         limit: { $ref: "#/components/schemas/Amount" }
         used: { $ref: "#/components/schemas/Amount" }
         held: { $ref: "#/components/schemas/Amount" }
-        remaining: { $ref: "#/components/schemas/Amount" }
-        overage: { $ref: "#/components/schemas/Amount" }
+        remaining:
+          $ref: "#/components/schemas/Amount"
+          description: The limit less `used`, `held` and `overage`, down to 0.
+        overage:
+          $ref: "#/components/schemas/Amount"
+          description: Reported work that does not fit. Room that is freed in this period turns it into `used`.
         next_limit: { $ref: "#/components/schemas/Amount" }
         period_start: { $ref: "#/components/schemas/Instant" }
         period_end: { $ref: "#/components/schemas/End" }

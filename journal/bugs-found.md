@@ -8,6 +8,7 @@ contract. Bugs in the tests themselves are in [simulation.md](simulation.md).
 
 | Bug | Promise | Found by |
 |---|---|---|
+| Overage stayed when the holds that caused it ended. A customer at 49% of a limit was billed overage, and could spend that room again | P5, P7 | An outside trial with streams. The design was wrong, and the plain model and every judge were written from it; none asked whether a final period below its limit may have overage |
 | A leader that had just restarted served before it knew the time. It took a forgotten key for a new one | P1, P4 | Simulation, 1 seed in 2,000 |
 | For the same reason it swept no holds, and counted ones that had long expired | P7, P8 | Simulation, 1 in 2,000 |
 | The sweep skipped an overdue hold while any attempt on its key was in flight. After a stall, a charge that fitted was denied | P8 | Simulation, 1 in 6,000 |
