@@ -34,7 +34,11 @@ def _parser() -> argparse.ArgumentParser:
     add("--port", type=int, help="the first of 3 x nodes ports (any that are free)")
     add("--keep", action="store_true", help="keep the history and logs of a clean run too")
     add("--launcher", type=Path, default=Path(__file__).parents[3] / "tallyhall")
-    add("--upgrade-from", type=Path, help="an earlier release's launcher: upgrade in place of faults")
+    add(
+        "--upgrade-from",
+        type=Path,
+        help="an earlier release's launcher: upgrade in place of faults",
+    )
     return parser
 
 

@@ -3,10 +3,11 @@
 from dataclasses import replace
 
 from ..history import Attempt, seconds
+from .faults import CLOCK_SECONDS
 from .keys import Span
 from .ledger import Ledger, Ledgers
 from .periods import FOREVER
-from .reads import CLOCK_SECONDS, FINAL_SECONDS
+from .reads import FINAL_SECONDS
 from .report import Report
 
 
@@ -46,7 +47,9 @@ def _judge_window(ledgers: Ledgers, read: Attempt, report: Report) -> None:
         ledger = ledgers.at(limit, first - 0.001)
         while ledger.end < last:
             made = limit.changes[0].span.latest + CLOCK_SECONDS < ledger.end
-            if (live and made) or ("include_deleted" in read.request and ledger.least_work(read.sent)):
+            if (live and made) or (
+                "include_deleted" in read.request and ledger.least_work(read.sent)
+            ):
                 report.count("windows", None if live else "of a replaced limit")
                 report.expect("windows", ledger in shown, f"{limit.name} skips a period", read)
             ledger = ledgers.at(limit, ledger.end)
