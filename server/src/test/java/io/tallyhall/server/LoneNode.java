@@ -17,6 +17,7 @@ import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.runtime.JdkZones;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -81,6 +82,11 @@ final class LoneNode implements Clock, Workers, AutoCloseable {
 
   AdminReply admin(AdminRequest request) {
     return await(done -> node.admin(request, done));
+  }
+
+  void run(Duration time) {
+    long until = nanos + time.toNanos();
+    turnUntil(() -> nanos >= until);
   }
 
   Map<String, String> settings() {

@@ -1,0 +1,65 @@
+package io.tallyhall.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Status;
+import io.tallyhall.platform.inmemory.ManualClock;
+import io.tallyhall.server.runtime.FolderDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A folder that 0.2.0 backed up into twice, once after each workspace's calls. Never write it
+ * again. The server's {@code FormatTwoDataTest} lists those calls.
+ */
+class FormatOneBackupTest {
+  private static final Path STORED = Path.of("src/test/resources/backup-format-1");
+  private static final long AN_HOUR_LATER = Instant.parse("2027-01-05T19:28:46Z").toEpochMilli();
+
+  @Test
+  void itRestoresWhole() throws IOException {
+    MemoryAccess copy = new MemoryAccess(3, 1, AN_HOUR_LATER - new ManualClock().wallMillis());
+    try (FolderDisk folder = FolderDisk.readOnly(STORED)) {
+      Restore.run(copy, folder, _ -> {});
+    }
+    for (String workspace : List.of("restarted", "killed")) {
+      List<Decide> charges =
+          IntStream.range(0, 100)
+              .mapToObj(i -> Decide.charge(workspace, "key-" + i, tokens(2)))
+              .toList();
+      assertThat(copy.ask(charges))
+          .allMatch(answer -> answer instanceof Answer.Allowed it && it.replayed());
+      assertThat(copy.ask(Decide.commit(workspace, "over", tokens(200))))
+          .isEqualTo(new Answer.Committed(tokens(100), tokens(100), true));
+      assertThat(copy.ask(Decide.charge(workspace, "voided", tokens(1))).status())
+          .isEqualTo(Status.VOIDED);
+      assertThat(copy.ask(new Request.Grant(workspace, "monthly", "top-up", 100)))
+          .isInstanceOfSatisfying(Answer.Granted.class, it -> assertThat(it.replayed()).isTrue());
+      assertThat(copy.ask(Decide.charge(workspace, "new", tokens(1))).status())
+          .as("what was free pays the overage")
+          .isEqualTo(Status.DENIED);
+      assertThat(copy.ask(Decide.commit(workspace, "open", tokens(40))))
+          .isEqualTo(new Answer.Committed(tokens(40), Amounts.NONE, false));
+      assertThat(((Answer.Usage) copy.ask(new Request.ReadUsage(workspace, null, true))).limits())
+          .extracting(LimitUsage::name, LimitUsage::used, LimitUsage::held, LimitUsage::overage)
+          .containsExactly(
+              tuple("daily", 1_190L, 0L, 0L),
+              tuple("monthly", 1_100L, 0L, 90L),
+              tuple("seats", 3L, 0L, 0L));
+    }
+  }
+
+  private static Amounts tokens(long amount) {
+    return Amounts.of("tokens", amount);
+  }
+}
