@@ -11,6 +11,7 @@ import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -174,6 +175,47 @@ class DebtTest {
     LimitUsage row = usageAt(atMs);
     assertThat(row.closed()).isTrue();
     assertThat(List.of(row.used(), row.overage())).containsExactly(4_900L, 0L);
+  }
+
+  @Test
+  void anyStateOfFormatTwoIsOwedExactly() {
+    for (int seed = 0; seed < 40; seed++) {
+      Random random = new Random(seed);
+      rig = Rig.withLimit(1_000, ways, 2);
+      streams.clear();
+      useAtRandom(random, 40);
+      LimitUsage before = rig.usage();
+      upgrade();
+      assertRepaid(before.limit(), before.used() + before.overage(), before.held());
+
+      useAtRandom(random, 10);
+      LimitUsage after = rig.usage();
+      assertRepaid(after.limit(), after.used() + after.overage(), after.held());
+      assertRoom(after.remaining());
+      replicasAgree();
+    }
+  }
+
+  private void useAtRandom(Random random, int steps) {
+    for (int step = 0; step < steps; step++) {
+      String key = rig.keyIn(random.nextInt(ways));
+      switch (streams.isEmpty() ? 0 : random.nextInt(8)) {
+        case 0, 1, 2 -> {
+          streams.add(key);
+          rig.reserve(key, 50 + random.nextInt(200), HOUR);
+        }
+        case 3 -> rig.ask(Decide.record(SHOP, key, tokens(random.nextInt(200))));
+        case 4 -> rig.ask(Decide.commit(SHOP, streams.removeFirst(), tokens(random.nextInt(200))));
+        case 5 -> rig.ask(Decide.release(SHOP, streams.removeFirst()));
+        case 6 -> rig.ask(new Request.Grant(SHOP, "tokens", key, 1 + random.nextInt(100)));
+        default -> rig.pass(1_200);
+      }
+    }
+  }
+
+  private void assertRepaid(long limit, long work, long held) {
+    long used = Math.min(work, limit - held);
+    assertFigures(used, held, work - used, limit - held - used);
   }
 
   /** Ten holds fill the limit, and one of them runs over by 3,000. */
