@@ -112,6 +112,19 @@ All were found by the simulation's demand for progress.
 | A split workspace filled its nodes with copies of its limits, and other tenants got `busy` | The memory tests split only a workspace with one limit, and only to fill it with holds. The journal knew that a PUT was judged for home alone, and called it "not done" without working out what it allowed. See [state-bounds.md](state-bounds.md#one-figure-for-a-split-workspace). |
 | 0.2.0 called itself 0.1.0, so `pip install --upgrade` kept the old client | The number is in many files, and no check compared any of them with the changelog. The release check now does. |
 
+## Found in the clients of 0.2.0
+
+| Bug | Why it was missed |
+|---|---|
+| Python and TypeScript showed a released hold as `open` to a reserve that joined a slow one | Java had the rule, but each client had its own tests, and theirs joined only charges. All three now run one table. |
+| Closing during an outage dropped settlements in silence | Closing and outages were each tested, never together. The message said "until the client closes", and nobody asked what happens then. |
+| An abandoned stream kept its hold for a day, unbilled | In every test the work ended or the process did. None ran under a web framework. |
+| An empty reply was billed its whole hold | The example had a line to avoid it. We took that for usage, not for a trap that every user would meet. |
+| A look-up of over 2.25 s failed every call of the async Python and the TypeScript client | Tests connect by address. The slow look-up had been tested for nodes and Java only. |
+| TypeScript left out inherited amounts and options | The tests of arguments varied the values, always in an object literal. |
+| Python ignored `ca=` beside a `transport` | Transports were tested without TLS, and TLS without a transport. |
+| Half a line in the example's log kept it from starting | The tests killed the process, which tears no write. Only a power cut or a full disk does. |
+
 ## What the pattern says
 
 - The core of escrow and of Raft, which had been modelled before they were written, gave the simulation
