@@ -207,7 +207,28 @@ each time that it runs out, up to 8 s, and the questions slow down with it.
 ## A lost majority that looked like a stall
 
 Seed 38480582 at `6b0f0e9` was the simulation's mistake. Nodes there are given up for dead after as little as a second, so a delay of 3 s got one replica replaced, and a second
-was then cut off for good. A slow node is now put beside a dead one only where it cannot be taken for dead itself.
+was then cut off for good. A slow node beside a dead one is now delayed by less than would get it taken for dead.
+
+## A suspended leader
+
+A leader that woke with both clocks behind denied in an empty period, charged an ended one and made holds that were born expired, until it heard a heartbeat.
+It was missed because the first fix for [such a pause](#a-pause-that-neither-clock-saw) was tested a second after the waking, and the promises excused that second.
+The simulation's sleep let the time of day run on, so only a chance jump of the clock could imitate it. Suspension is now a fault of its own; see [clocks](clocks.md#a-suspended-machine).
+
+## Snapshots that closed each other
+
+Found by the simulation, one seed in 1,000, as followers began to refuse late entries. A receiver with no room closed a transfer, and then admitted a repeat of its offer that was
+still on a slow link. That dead transfer took the room, so the next was closed too. Fourteen ranges had no leader for a minute. A closed transfer now stays closed.
+The test of a slow voter's snapshot had one range.
+
+## Tests that had been loosened
+
+| Test | What it had come to excuse | Now |
+|---|---|---|
+| `EscrowTest` | 10 s after one huge charge | No time at all, as at first |
+| `LastingFault` | Every cluster with one founder | Only that founder is not killed |
+| `LastingFault` | Damage after a clean restart on a machine that had ever had rot | Only while a flipped bit is on its disk |
+| `LastingFault` | A slow node beside a dead one, wherever nodes are replaced within 4 s | The delay is drawn below that time |
 
 ## Runs of 100,000 new seeds
 
