@@ -1,0 +1,169 @@
+package io.tallyhall.raft;
+
+import static io.tallyhall.raft.Raft.NOBODY;
+
+import io.tallyhall.raft.Message.Accepted;
+import io.tallyhall.raft.Message.Append;
+import io.tallyhall.raft.Message.Handover;
+import io.tallyhall.raft.Message.Offer;
+import io.tallyhall.raft.Message.Question;
+import io.tallyhall.raft.Message.Rejected;
+import io.tallyhall.raft.Message.Report;
+import io.tallyhall.raft.Message.SealGrant;
+import io.tallyhall.raft.Message.SealRequest;
+import io.tallyhall.raft.Message.TimeAnswer;
+import io.tallyhall.raft.Message.TimeQuestion;
+import io.tallyhall.raft.Message.VoteReply;
+import io.tallyhall.raft.Message.VoteRequest;
+import io.tallyhall.raft.Message.Witnessed;
+
+/** Hands each of a peer's messages to the part of the replica that it concerns. */
+final class MessageDispatcher {
+  /** Before every round: marks a rejection that only carries a term. */
+  private static final long NO_ROUND = -1;
+
+  private final ReplicaId self;
+  private final RaftHost host;
+  private final RaftLog log;
+  private final Durability durability;
+  private final RestartRecovery recovery;
+  private final Election election;
+  private final ForcedReconfiguration forcedReconfiguration;
+  private final HeldSeals heldSeals;
+  private final CleanStop stop;
+  private final Reports reports;
+  private final TimeWitnesses witnesses;
+  private final Role role;
+
+  MessageDispatcher(
+      ReplicaId self,
+      RaftHost host,
+      RaftLog log,
+      Durability durability,
+      RestartRecovery recovery,
+      Election election,
+      ForcedReconfiguration forcedReconfiguration,
+      HeldSeals heldSeals,
+      CleanStop stop,
+      Reports reports,
+      TimeWitnesses witnesses,
+      Role role) {
+    this.self = self;
+    this.host = host;
+    this.log = log;
+    this.durability = durability;
+    this.recovery = recovery;
+    this.election = election;
+    this.forcedReconfiguration = forcedReconfiguration;
+    this.heldSeals = heldSeals;
+    this.stop = stop;
+    this.reports = reports;
+    this.witnesses = witnesses;
+    this.role = role;
+  }
+
+  void receive(long from, Message message) {
+    if (stop.isStopped()) {
+      return;
+    }
+    forcedReconfiguration.hear(from, message.unwrapped());
+    switch (message) {
+      case Append append -> receiveAppend(from, append);
+      case Offer offer -> receiveOffer(from, offer);
+      case Witnessed reply -> {
+        if (role.leadership() != null) {
+          role.leadership().witnessed(from, reply);
+        }
+      }
+      case TimeQuestion question ->
+          durability.sendNow(from, new TimeAnswer(question, host.clock().witnessMillis()));
+      case TimeAnswer answer -> {
+        if (role.leadership() != null) {
+          witnesses.hear(from, answer);
+        }
+      }
+      case Accepted reply -> {
+        if (role.observe(reply.term()) && role.leadership() != null) {
+          role.leadership().accepted(from, reply);
+        }
+      }
+      case Rejected reply -> {
+        if (role.observe(reply.term()) && role.leadership() != null) {
+          role.leadership().rejected(from, reply);
+        }
+      }
+      case VoteRequest request -> receiveVoteRequest(from, request);
+      case VoteReply reply -> {
+        if (!(reply.preVote() && reply.granted())) {
+          role.observe(reply.term());
+        }
+        election.count(from, reply);
+      }
+      case Handover handover -> {
+        role.observe(handover.term());
+        election.takeOver(handover);
+      }
+      case Question question -> {
+        heldSeals.askedBy(from, question);
+        reports.answer(from, question);
+      }
+      case SealRequest request -> {
+        heldSeals.grant(from, request);
+        if (role.leadership() != null) {
+          role.leadership().withFollower(from, follower -> follower.stops(request.incarnation()));
+        }
+      }
+      case SealGrant grant -> {
+        recovery.hear(from, grant);
+        stop.granted(from, grant, election.leader());
+      }
+      case Report report -> receiveReport(from, report);
+    }
+    role.settle();
+  }
+
+  private void receiveOffer(long from, Offer offer) {
+    boolean recent = TimeWitnesses.isRecent(offer.leaderMillis(), host.clock().witnessMillis());
+    durability.sendNow(from, new Witnessed(offer.append().term(), offer.last(), recent));
+    receiveAppend(from, recent ? offer.append() : offer.storedPart());
+  }
+
+  private void receiveAppend(long from, Append append) {
+    if (!role.observe(append.term())) {
+      durability.sendAfterVote(
+          from, new Rejected(durability.term(), NO_ROUND, self.incarnation(), log.last(), false));
+      return;
+    }
+    if (role.leadership() != null) {
+      throw new AssertionError(
+          "%s and node %d both lead term %d".formatted(self, from, durability.term()));
+    }
+    if (election.ignores(from)) {
+      return;
+    }
+    election.heardFrom(from);
+    role.follow(from, append);
+    recovery.calledBy(from);
+  }
+
+  private void receiveVoteRequest(long from, VoteRequest request) {
+    if (!request.preVote()) {
+      role.observe(request.term());
+    }
+    recovery.calledBy(from);
+    election.answer(from, request);
+  }
+
+  private void receiveReport(long from, Report report) {
+    // The host applies what it can before it drops the replica: a split may be among it.
+    reports.noteRemoval(report, election.leader() != NOBODY).ifPresent(role::learnCommitted);
+    if (report.question().incarnation() == self.incarnation()) {
+      if (!recovery.isDone()) {
+        role.observe(report.term());
+      }
+      if (recovery.hear(from, report)) {
+        role.askSoon();
+      }
+    }
+  }
+}

@@ -1,0 +1,252 @@
+package io.tallyhall.raft;
+
+import static io.tallyhall.raft.Raft.NOBODY;
+
+import io.tallyhall.raft.Message.Append;
+import io.tallyhall.raft.Message.Handover;
+import io.tallyhall.raft.Message.Question;
+import io.tallyhall.raft.RaftStart.Mode;
+import java.util.Collection;
+import org.jspecify.annotations.Nullable;
+
+/** Whether a replica leads or follows, and every step that can change that. */
+final class Role {
+  private final ReplicaId self;
+  private final RaftHost host;
+  private final RaftLog log;
+  private final Durability durability;
+  private final RestartRecovery recovery;
+  private final Election election;
+  private final ForcedReconfiguration forcedReconfiguration;
+  private final CleanStop stop;
+  private final TimeWitnesses witnesses;
+  private @Nullable LeaderState leadership;
+  private @Nullable FollowerState following;
+
+  /** Entries of this term or later were made since this replica started. */
+  private long firstTermLed = Long.MAX_VALUE;
+
+  private boolean questionsDue = true;
+
+  Role(
+      ReplicaId self,
+      RaftHost host,
+      RaftLog log,
+      Durability durability,
+      RestartRecovery recovery,
+      Election election,
+      ForcedReconfiguration forcedReconfiguration,
+      CleanStop stop,
+      TimeWitnesses witnesses) {
+    this.self = self;
+    this.host = host;
+    this.log = log;
+    this.durability = durability;
+    this.recovery = recovery;
+    this.election = election;
+    this.forcedReconfiguration = forcedReconfiguration;
+    this.stop = stop;
+    this.witnesses = witnesses;
+  }
+
+  void begin(RaftStart start) {
+    switch (start.mode()) {
+      case LEADING -> lead();
+      case FOLLOWING -> election.heardFrom(start.vote().votedFor());
+      case RECOVERING, DAMAGED -> {}
+    }
+  }
+
+  /** Null unless this replica leads. */
+  @Nullable LeaderState leadership() {
+    return leadership;
+  }
+
+  /** Takes entries from the leader of the current term. */
+  void follow(long from, Append append) {
+    if (following == null || !following.isCurrent()) {
+      following = new FollowerState(self, log, durability, from);
+    }
+    following.receive(append, !recovery.isAsking());
+  }
+
+  /** The next flush sends the questions of a restart. */
+  void askSoon() {
+    questionsDue = true;
+  }
+
+  void tick(long number) {
+    if (stop.isStopped()) {
+      return;
+    }
+    stop.ask();
+    boolean heartbeat = number % Timeouts.HEARTBEAT == 0;
+    if (number % Timeouts.ELECTION == 0) {
+      recovery.askSkipped();
+    }
+    if (leadership != null) {
+      if (!leadership.tick(heartbeat) || !witnesses.tick(heartbeat)) {
+        stepDown();
+      }
+      return;
+    }
+    if (forcedReconfiguration.tick()) {
+      stepDown();
+      recovery.skip();
+      forcedReconfiguration.dropTheOther();
+    }
+    election.tick();
+    questionsDue |= heartbeat && (recovery.isAsking() || election.leader() == NOBODY);
+    if (number % Timeouts.ELECTION == 0 && election.leader() == NOBODY && !log.isEmpty()) {
+      // A replica that missed its removal hears from no leader again.
+      durability.sendToOthers(self.node(), log.membership().nodes(), Question.IDLE);
+    }
+    settle();
+  }
+
+  void persisted(long ticket) {
+    durability.persisted(ticket);
+    if (leadership != null) {
+      leadership.advanceCommit();
+    }
+    settle();
+  }
+
+  void peerLost(long node) {
+    if (leadership != null) {
+      leadership.withFollower(node, Progress::lost);
+    } else {
+      election.peerLost(node);
+    }
+  }
+
+  void flush() {
+    if (leadership != null && witnesses.hasLeapt()) {
+      stepDown();
+    }
+    if (leadership != null) {
+      Progress successor = leadership.readySuccessor();
+      if (successor == null) {
+        leadership.flush();
+        witnesses.flush();
+      } else {
+        handOver(successor);
+      }
+      return;
+    }
+    if (questionsDue) {
+      questionsDue = false;
+      settle();
+      recovery.ask();
+    }
+    if (following != null) {
+      following.flush(!recovery.isAsking());
+    }
+  }
+
+  void learnCommitted(LogId id) {
+    // Whatever the same leader logged before a committed entry is committed too.
+    long index = log.lastPossibleMatch(id);
+    if (index > log.committed() && log.idAt(index).term() == id.term()) {
+      durability.commit(index);
+    }
+  }
+
+  void resign() {
+    if (leadership != null) {
+      stepDown();
+      election.standAside();
+    }
+  }
+
+  boolean install(LogId last, Membership membership) {
+    if (last.index() <= log.applied()) {
+      return false;
+    }
+    if (leadership != null || !log.contains(last)) {
+      // Leading or standing rests on the log that is being replaced.
+      stepDown();
+    }
+    observe(last.term());
+    log.install(last, membership);
+    if (following != null) {
+      following.matchCommitted();
+    }
+    questionsDue = true;
+    return true;
+  }
+
+  RaftStart childStart(Entry split, long firstLeader) {
+    Mode mode;
+    if (firstLeader == self.node() && split.term() >= firstTermLed) {
+      mode = Mode.LEADING;
+    } else if (firstLeader == self.node() || recovery.mayHaveAppliedBefore(split.index())) {
+      mode = Mode.RECOVERING;
+    } else {
+      mode = Mode.FOLLOWING;
+    }
+    return RaftStart.first(mode, log.membershipAt(split.index()), firstLeader);
+  }
+
+  @Nullable Seal stopCleanly() {
+    Seal seal = stop.tryToStop();
+    if (seal != null) {
+      stepDown();
+      following = null;
+    }
+    return seal;
+  }
+
+  VouchOutcome giveUpOn(Collection<Long> gone) {
+    VouchOutcome outcome = recovery.giveUpOn(gone);
+    questionsDue = true;
+    settle();
+    return outcome;
+  }
+
+  /** Takes on a later term. Returns whether {@code seen} is now the current one. */
+  boolean observe(long seen) {
+    if (seen > durability.term()) {
+      stepDown();
+      durability.vote(seen, NOBODY);
+    }
+    return seen == durability.term();
+  }
+
+  /** Takes the steps that need no further input. */
+  void settle() {
+    if (leadership != null || stop.isStopped()) {
+      return;
+    }
+    recovery.advance();
+    if (election.leader() == NOBODY) {
+      election.standIfAlone();
+    }
+    if (election.isWon()) {
+      lead();
+    }
+  }
+
+  private void lead() {
+    int electionTicks = election.leaderlessTicks();
+    election.heardFrom(self.node());
+    firstTermLed = Math.min(firstTermLed, durability.term());
+    witnesses.beginTerm();
+    leadership = new LeaderState(self.node(), log, durability, host, electionTicks);
+  }
+
+  /** The vote is synced while the handover travels, and is given when the successor asks. */
+  private void handOver(Progress successor) {
+    stepDown();
+    durability.vote(durability.term() + 1, successor.node());
+    election.heardFrom(successor.node());
+    durability.sendNow(
+        successor.node(), new Handover(durability.term(), successor.incarnation(), log.last()));
+  }
+
+  private void stepDown() {
+    leadership = null;
+    durability.dropUnstored();
+    election.reset();
+  }
+}
