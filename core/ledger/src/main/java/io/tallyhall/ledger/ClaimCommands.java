@@ -10,7 +10,7 @@ import io.tallyhall.ledger.claims.ClaimJudge;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.claims.NumberedQueue;
 import io.tallyhall.ledger.claims.Verdict;
-import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.limits.Cost;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +32,10 @@ record ClaimCommands(
     }
     for (int limit : hold.limits()) {
       Allotment allotment = account.periods(limit).find(hold.decidedAtMs());
-      long kept = charged == null ? 0 : account.plan().amountOn(limit, charged);
+      long kept = charged == null ? 0 : account.limitSet().amountOn(limit, charged);
       if (allotment != null
           && allotment.isGathered()
-          && kept < account.plan().amountOn(limit, hold.cost())) {
+          && kept < account.limitSet().amountOn(limit, hold.cost())) {
         return true;
       }
     }
@@ -106,7 +106,7 @@ record ClaimCommands(
     if (verdict.kind() == Verdict.Kind.GRANTED) {
       claim.count(account, verdict, timeMs);
     }
-    switch (pending.stateAfter(verdict, account.plan())) {
+    switch (pending.stateAfter(verdict, account.limitSet())) {
       case null -> {}
       case Hold hold -> holds.put(hold);
       case KeyRecord record when claim.kind() == Claim.Kind.SETTLEMENT -> {

@@ -12,9 +12,9 @@ import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.claims.Verdict;
-import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.LimitSet;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
 import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -173,11 +173,11 @@ public sealed interface Command {
   /** Stores one of a limit's periods. Home's leader works it out, and the holders copy home's. */
   record Open(Position home, String workspace, int limit, Period period) implements OnAccount {}
 
-  /** A holder takes on home's plan. */
-  record Adopt(Position home, String workspace, LimitSet plan) implements OnAccount {}
+  /** A holder takes on home's limit set. */
+  record Adopt(Position home, String workspace, LimitSet limitSet) implements OnAccount {}
 
   /** Home notes that every holder obeys that version, and has returned what its cuts wanted. */
-  record Settle(Position home, String workspace, long planVersion) implements OnAccount {}
+  record Settle(Position home, String workspace, long limitSetVersion) implements OnAccount {}
 
   /**
    * Home begins a budget's next round. Any other holder takes home's round and its total {@code

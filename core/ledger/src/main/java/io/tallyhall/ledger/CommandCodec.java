@@ -13,9 +13,9 @@ import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.claims.Verdict;
-import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.LimitSet;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
 import org.jspecify.annotations.Nullable;
 
 /** Commands as they stand in the log. */
@@ -105,8 +105,8 @@ public final class CommandCodec {
       case Command.Change change -> writeChange(change, out);
       case Command.Open open ->
           open.period().write(start(Tag.OPEN, open, out).varint(open.limit()));
-      case Command.Adopt adopt -> adopt.plan().write(start(Tag.ADOPT, adopt, out));
-      case Command.Settle settle -> start(Tag.SETTLE, settle, out).varint(settle.planVersion());
+      case Command.Adopt adopt -> adopt.limitSet().write(start(Tag.ADOPT, adopt, out));
+      case Command.Settle settle -> start(Tag.SETTLE, settle, out).varint(settle.limitSetVersion());
       case Command.Give give -> {
         give.peer().write(start(Tag.GIVE, give, out));
         give.units().write(out);

@@ -3,7 +3,7 @@ package io.tallyhall.ledger;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
-import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.limits.Limit;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -45,11 +45,11 @@ final class Debts {
   }
 
   private static boolean hasStoredOverage(Account home) {
-    return home.plan().limits().stream().anyMatch(limit -> !unowed(home, limit).isEmpty());
+    return home.limitSet().limits().stream().anyMatch(limit -> !unowed(home, limit).isEmpty());
   }
 
   private static void oweStoredOverage(Accounts accounts, Account home) {
-    for (Limit limit : home.plan().limits()) {
+    for (Limit limit : home.limitSet().limits()) {
       for (Allotment pool : unowed(home, limit)) {
         raiseTo(home, limit.id(), pool.period().startMs(), pool.counters().overage());
       }

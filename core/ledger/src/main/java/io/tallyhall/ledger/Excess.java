@@ -3,8 +3,8 @@ package io.tallyhall.ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Proof;
-import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Limit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +63,7 @@ final class Excess {
   Fit fit() {
     Fit fit = Fit.of(reported);
     for (int i = 0; i < limits.length; i++) {
-      Limit limit = account.plan().limit(limits[i]);
+      Limit limit = account.limitSet().limit(limits[i]);
       fit = fit.within(limit, reported.on(limit.meter()) - (on(limits[i]) - taken[i]));
     }
     return fit;

@@ -1,7 +1,7 @@
 package io.tallyhall.ledger;
 
-import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Limit;
 
 /**
  * How much of some reported work fitted every limit.

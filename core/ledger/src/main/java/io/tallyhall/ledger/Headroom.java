@@ -2,7 +2,7 @@ package io.tallyhall.ledger;
 
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Proof;
-import io.tallyhall.ledger.plan.Cost;
+import io.tallyhall.ledger.limits.Cost;
 
 /** Works out how much of a cost fits, for apply and for a leader that predicts its result. */
 final class Headroom {
@@ -36,12 +36,12 @@ final class Headroom {
   }
 
   static long amountOn(Account account, int limit, Cost cost) {
-    return account.plan().amountOn(limit, cost);
+    return account.limitSet().amountOn(limit, cost);
   }
 
   private static long room(Account account, int limit, long timeMs, Proof proof) {
     return account.isShared() || proof.equals(Proof.WITHHELD)
-        ? proof.room(account.plan(), account.budgetAt(limit, timeMs))
+        ? proof.room(account.limitSet(), account.budgetAt(limit, timeMs))
         : account.peek(limit, timeMs).free();
   }
 }

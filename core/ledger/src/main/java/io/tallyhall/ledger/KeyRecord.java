@@ -5,8 +5,8 @@ import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.PastChange;
-import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.LimitSet;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
 
 /**
  * A key's finished outcome, which never changes. A one-meter charge encodes to about four bytes.
@@ -66,7 +66,8 @@ public sealed interface KeyRecord extends KeyState {
   }
 
   /** A PUT or DELETE, at {@link PastChange#positionOf} and so never under a decision's key. */
-  record LimitChange(long decidedAtMs, PastChange change, long planVersion) implements KeyRecord {}
+  record LimitChange(long decidedAtMs, PastChange change, long limitSetVersion)
+      implements KeyRecord {}
 
   /** The first byte of a stored record. The order is part of the disk format. */
   enum Kind {
@@ -128,7 +129,7 @@ public sealed interface KeyRecord extends KeyState {
       }
       case LimitChange made -> {
         made.change.write(out.u8(Kind.LIMIT_CHANGE.ordinal()));
-        out.varint(made.planVersion);
+        out.varint(made.limitSetVersion);
       }
     }
   }

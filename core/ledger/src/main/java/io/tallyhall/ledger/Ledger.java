@@ -9,8 +9,8 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
-import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Period;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,7 +152,7 @@ public final class Ledger {
 
   /** Whether this holder could decide the command at {@code nowMs} with that proof and no claim. */
   public boolean decidesAlone(Account account, Command.OnNewKey command, Proof proof, long nowMs) {
-    int[] limits = account.plan().limitsOn(command.cost());
+    int[] limits = account.limitSet().limitsOn(command.cost());
     if (!account.hasPeriods(limits, nowMs)) {
       return false;
     }
@@ -174,7 +174,7 @@ public final class Ledger {
 
   /** Whether this holder alone has enough for the cost at {@code nowMs}. */
   public static boolean hasFree(Account account, Cost cost, long nowMs) {
-    int[] limits = account.plan().limitsOn(cost);
+    int[] limits = account.limitSet().limitsOn(cost);
     return account.hasPeriods(limits, nowMs) && Headroom.isFree(account, limits, cost, nowMs);
   }
 
@@ -267,7 +267,7 @@ public final class Ledger {
   private Outcome admit(Command.Admit admit) {
     Account account = accounts.edit(accounts.get(admit.position(), admit.rank()));
     Cost cost = admit.cost();
-    int[] limits = account.plan().limitsOn(cost);
+    int[] limits = account.limitSet().limitsOn(cost);
     boolean reservation = admit.ttlMs() != 0;
     if (limits.length == 0) {
       return Outcome.Plain.NO_LIMIT;
@@ -330,7 +330,7 @@ public final class Ledger {
 
   private Outcome recordWork(Command.RecordWork work) {
     Account account = accounts.edit(accounts.get(work.position(), work.rank()));
-    int[] limits = account.plan().limitsOn(work.cost());
+    int[] limits = account.limitSet().limitsOn(work.cost());
     if (limits.length == 0) {
       return Outcome.Plain.NO_LIMIT;
     } else if (!account.hasPeriods(limits, timeMs)) {
@@ -413,8 +413,8 @@ public final class Ledger {
         return new LimitChanges(accounts, account, records, change, timeMs).apply();
       }
       case Command.Open open -> accounts.edit(account).open(open.limit(), open.period(), timeMs);
-      case Command.Adopt adopt -> accounts.edit(account).adopt(adopt.plan());
-      case Command.Settle settle -> accounts.edit(account).settle(settle.planVersion());
+      case Command.Adopt adopt -> accounts.edit(account).adopt(adopt.limitSet());
+      case Command.Settle settle -> accounts.edit(account).settle(settle.limitSetVersion());
       case Command.Give(_, _, Position peer, Units units) -> {
         return transfer(
             account, units.budget(), own -> own.give(peer, own.isGathered() ? 0 : units.amount()));

@@ -9,9 +9,9 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Pool;
-import io.tallyhall.ledger.plan.Limit;
-import io.tallyhall.ledger.plan.LimitSet;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -37,8 +37,8 @@ final class LimitChanges {
   }
 
   /**
-   * Its record lasts for the retention. If it changed the plan, the account remembers it too, by
-   * count.
+   * Its record lasts for the retention. If it changed the limit set, the account remembers it too,
+   * by count.
    */
   Outcome apply() {
     Request.OnWorkspace request = change.request();
@@ -47,7 +47,7 @@ final class LimitChanges {
     if (earlier != null) {
       return outcomeOf(earlier);
     }
-    long planVersion = account.plan().version();
+    long limitSetVersion = account.limitSet().version();
     Answer answer = make(request);
     if (answer == null) {
       return Outcome.Plain.NO_PERIOD;
@@ -57,11 +57,12 @@ final class LimitChanges {
     boolean isGrant = request instanceof Request.Grant;
     if (recordAt != null && (!isGrant || isNewGrant(answer))) {
       PastChange past = new PastChange(changeId, changed.answer());
-      if (!isGrant && (change.version1() || account.plan().version() != planVersion)) {
+      if (!isGrant && (change.version1() || account.limitSet().version() != limitSetVersion)) {
         account = accounts.edit(account);
         account.remember(past);
       }
-      records.put(recordAt, nowMs, new KeyRecord.LimitChange(nowMs, past, changed.planVersion()));
+      records.put(
+          recordAt, nowMs, new KeyRecord.LimitChange(nowMs, past, changed.limitSetVersion()));
     }
     return changed;
   }
@@ -78,16 +79,16 @@ final class LimitChanges {
 
   private Outcome.Changed outcomeOf(Answer answer) {
     boolean refused = answer instanceof Answer.Refused || answer instanceof Answer.Conflict;
-    return new Outcome.Changed(answer, refused ? 0 : account.plan().version());
+    return new Outcome.Changed(answer, refused ? 0 : account.limitSet().version());
   }
 
   private @Nullable Answer put(Request.PutLimit put) {
-    LimitSet plan = account.plan();
-    Limit same = plan.find(put.name(), put.spec());
+    LimitSet limitSet = account.limitSet();
+    Limit same = limitSet.find(put.name(), put.spec());
     if (same == null && change.period() == null) {
       return invalid("time_zone must be an IANA zone that the nodes know, such as Europe/Paris");
     }
-    Limit live = plan.live(put.name());
+    Limit live = limitSet.live(put.name());
     Limit replaced = live == null || live.spec().equals(put.spec()) ? null : live;
     Answer conflict = versionConflict(put.ifVersion(), live);
     if (conflict != null) {
@@ -98,7 +99,7 @@ final class LimitChanges {
           null);
     } else if (live != null && replaced == null && live.size() == put.size()) {
       return live.view();
-    } else if (live == null && plan.live().size() == LimitSet.MAX_LIVE_LIMITS) {
+    } else if (live == null && limitSet.live().size() == LimitSet.MAX_LIVE_LIMITS) {
       return invalid("name: a workspace may have " + LimitSet.MAX_LIVE_LIMITS + " limits");
     }
     Limit limit = successor(put);
@@ -116,7 +117,7 @@ final class LimitChanges {
       return null;
     }
     if (replaced != null) {
-      // Holders adopt only whole plans, so none of them is ever without both limits.
+      // Holders adopt only whole limit sets, so none of them is ever without both limits.
       define(replaced.changed(replaced.size(), false));
     }
     define(limit);
@@ -126,9 +127,9 @@ final class LimitChanges {
         continue;
       }
       if (change.version1()) {
-        allotment.resizeAsVersion1(limit.size(), account.plan().version());
+        allotment.resizeAsVersion1(limit.size(), account.limitSet().version());
       } else {
-        allotment.resize(limit.size(), account.plan().version());
+        allotment.resize(limit.size(), account.limitSet().version());
       }
     }
     settleIfAlone();
@@ -137,15 +138,15 @@ final class LimitChanges {
 
   /** The same limit put again resumes its ledger, and a name's version never repeats. */
   private Limit successor(Request.PutLimit put) {
-    LimitSet plan = account.plan();
-    Limit same = plan.find(put.name(), put.spec());
-    int id = same == null ? plan.limits().size() : same.id();
+    LimitSet limitSet = account.limitSet();
+    Limit same = limitSet.find(put.name(), put.spec());
+    int id = same == null ? limitSet.limits().size() : same.id();
     long createdAtMs = same == null ? nowMs : same.createdAtMs();
     long version = namesakes(put.name()).stream().mapToLong(Limit::version).max().orElse(0);
     return new Limit(
         id,
         put.name(),
-        plan.indexOf(put.spec().meter()),
+        limitSet.indexOf(put.spec().meter()),
         put.spec(),
         createdAtMs,
         put.size(),
@@ -154,7 +155,7 @@ final class LimitChanges {
   }
 
   private Answer delete(Request.DeleteLimit delete) {
-    Limit live = account.plan().live(delete.name());
+    Limit live = account.limitSet().live(delete.name());
     if (live == null) {
       return noSuchLimit(delete.name());
     }
@@ -177,7 +178,7 @@ final class LimitChanges {
         }
       }
     }
-    Limit live = account.plan().live(grant.name());
+    Limit live = account.limitSet().live(grant.name());
     if (live == null) {
       return noSuchLimit(grant.name());
     } else if (!account.hasPeriod(live.id(), nowMs)) {
@@ -201,17 +202,17 @@ final class LimitChanges {
   }
 
   private List<Limit> namesakes(String name) {
-    return account.plan().limits().stream().filter(limit -> limit.name().equals(name)).toList();
+    return account.limitSet().limits().stream().filter(limit -> limit.name().equals(name)).toList();
   }
 
   private void define(Limit limit) {
     account = accounts.edit(account);
-    account.adopt(account.plan().with(limit));
+    account.adopt(account.limitSet().with(limit));
   }
 
   private void settleIfAlone() {
     if (!account.isShared()) {
-      account.settle(account.plan().version());
+      account.settle(account.limitSet().version());
     }
   }
 

@@ -29,6 +29,6 @@ public sealed interface Outcome
   /** Home has judged a claim of its own, and applied the verdict. */
   record Judged(PendingClaim claim, Verdict verdict) implements Outcome {}
 
-  /** {@code answer} may be given once every holder obeys {@code planVersion}. */
-  record Changed(Answer answer, long planVersion) implements Outcome {}
+  /** {@code answer} may be given once every holder obeys {@code limitSetVersion}. */
+  record Changed(Answer answer, long limitSetVersion) implements Outcome {}
 }

@@ -7,9 +7,9 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.Verdict;
-import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.LimitSet;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +22,11 @@ import org.jspecify.annotations.Nullable;
 public record PendingClaim(Position position, Claim claim, KeyState wanted) implements Outcome {
   static PendingClaim of(Account account, Command.OnNewKey command, long timeMs) {
     Cost cost = command.cost();
-    int[] limits = account.plan().limitsOn(cost);
+    int[] limits = account.limitSet().limitsOn(cost);
     List<Claim.Line> lines = new ArrayList<>(limits.length);
     for (int limit : limits) {
       Period period = account.peek(limit, timeMs).period();
-      lines.add(new Claim.Line(limit, period, 0, account.plan().amountOn(limit, cost)));
+      lines.add(new Claim.Line(limit, period, 0, account.limitSet().amountOn(limit, cost)));
     }
     Position position = command.position();
     if (!(command instanceof Command.Admit admit)) {
@@ -66,8 +66,8 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
           new Claim.Line(
               limit,
               account.peek(limit, hold.decidedAtMs()).period(),
-              account.plan().amountOn(limit, hold.cost()),
-              asked == null ? 0 : account.plan().amountOn(limit, asked)));
+              account.limitSet().amountOn(limit, hold.cost()),
+              asked == null ? 0 : account.limitSet().amountOn(limit, asked)));
     }
     return new PendingClaim(
         hold.position(),
@@ -83,7 +83,7 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
   }
 
   /** The key's state once that verdict is copied, or null if it stays as it was. */
-  public @Nullable KeyState stateAfter(Verdict verdict, LimitSet plan) {
+  public @Nullable KeyState stateAfter(Verdict verdict, LimitSet limitSet) {
     return switch (verdict.kind()) {
       case AGAIN -> null;
       case DENIED -> {
@@ -92,16 +92,16 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
         yield new KeyRecord.Denied(
             claim.timeMs(), claim.isReservation(), cost, line.limit(), line.period().endMs());
       }
-      case GRANTED -> verdict.overages().isEmpty() ? wanted : withShortfall(verdict, plan);
+      case GRANTED -> verdict.overages().isEmpty() ? wanted : withShortfall(verdict, limitSet);
     };
   }
 
-  private KeyState withShortfall(Verdict verdict, LimitSet plan) {
+  private KeyState withShortfall(Verdict verdict, LimitSet limitSet) {
     KeyRecord.Reported reported = (KeyRecord.Reported) wanted;
     Fit fit = reported.fit();
     for (int i = 0; i < claim.lines().size(); i++) {
       Claim.Line line = claim.lines().get(i);
-      fit = fit.within(plan.limit(line.limit()), line.asked() - verdict.overage(i));
+      fit = fit.within(limitSet.limit(line.limit()), line.asked() - verdict.overage(i));
     }
     return reported.with(fit);
   }

@@ -8,9 +8,9 @@ import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Pool;
-import io.tallyhall.ledger.plan.Limit;
-import io.tallyhall.ledger.plan.LimitSet;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
 import java.util.List;
 
 /** One piece of state that a restore loads. Loading it again changes nothing. */
@@ -25,21 +25,22 @@ public sealed interface RestoreItem {
   }
 
   /** A workspace's limits, for each range that has some of its positions. */
-  record OfAccount(Position position, String workspace, LimitSet plan, List<PastChange> changes)
+  record OfAccount(Position position, String workspace, LimitSet limitSet, List<PastChange> changes)
       implements RestoreItem {
     public OfAccount {
       Rules.checkWorkspace(workspace);
-      require(position.workspace() == Position.home(workspace).workspace() && plan.version() > 0);
-      for (int id = 0; id < plan.limits().size(); id++) {
-        Limit limit = plan.limit(id);
-        require(limit.id() == id && limit.meter() == plan.indexOf(limit.spec().meter()));
+      require(
+          position.workspace() == Position.home(workspace).workspace() && limitSet.version() > 0);
+      for (int id = 0; id < limitSet.limits().size(); id++) {
+        Limit limit = limitSet.limit(id);
+        require(limit.id() == id && limit.meter() == limitSet.indexOf(limit.spec().meter()));
         require(isAmount(limit.size()));
       }
     }
 
     /** For a range that begins inside the workspace. */
     public OfAccount forHolder(Position holder) {
-      return new OfAccount(holder, workspace, plan, List.of());
+      return new OfAccount(holder, workspace, limitSet, List.of());
     }
   }
 
@@ -94,7 +95,7 @@ public sealed interface RestoreItem {
     switch (this) {
       case OfAccount item -> {
         item.position.write(out.u8(Kind.ACCOUNT.ordinal()));
-        item.plan.write(out.string(item.workspace));
+        item.limitSet.write(out.string(item.workspace));
         out.list(item.changes, PastChange::write);
       }
       case OfPeriod item -> {

@@ -3,8 +3,8 @@ package io.tallyhall.ledger;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.LimitSet;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
 import java.util.Arrays;
 import java.util.List;
 
@@ -90,8 +90,8 @@ final class RestoreSteps {
     Position home = item.position().firstOfWorkspace();
     if (accounts.find(home, item.workspace()) == null) {
       Account account = accounts.edit(accounts.blank(home, item.workspace(), ledger.bounds()));
-      account.adopt(item.plan());
-      account.settle(item.plan().version());
+      account.adopt(item.limitSet());
+      account.settle(item.limitSet().version());
       item.changes().forEach(account::remember);
       accounts.measure(account);
     }
@@ -99,7 +99,7 @@ final class RestoreSteps {
 
   private void load(RestoreItem.OfPeriod item) {
     Account found = ledger.accounts().find(item.position(), item.workspace());
-    if (found != null && item.limit() < found.plan().limits().size()) {
+    if (found != null && item.limit() < found.limitSet().limits().size()) {
       Account account = ledger.accounts().edit(found);
       account.restore(item.limit(), item.period(), item.pool(), item.counters(), ledger.timeMs());
       ledger.accounts().measure(account);
@@ -110,9 +110,9 @@ final class RestoreSteps {
     Hold hold = item.hold();
     Account account = ledger.accounts().find(hold.position(), item.workspace());
     if (account != null
-        && hasMeters(account.plan(), hold.cost())
+        && hasMeters(account.limitSet(), hold.cost())
         && hold.periods().stream().allMatch(period -> period.contains(hold.decidedAtMs()))
-        && Arrays.stream(hold.limits()).allMatch(id -> id < account.plan().limits().size())) {
+        && Arrays.stream(hold.limits()).allMatch(id -> id < account.limitSet().limits().size())) {
       ledger
           .holds()
           .put(
@@ -135,25 +135,26 @@ final class RestoreSteps {
       lastAccounts = ledger.accounts().sharingHash(item.position());
     }
     return isReadable(item.record(), LimitSet.EMPTY)
-        || lastAccounts.stream().anyMatch(account -> isReadable(item.record(), account.plan()));
+        || lastAccounts.stream().anyMatch(account -> isReadable(item.record(), account.limitSet()));
   }
 
-  private static boolean isReadable(KeyRecord record, LimitSet plan) {
+  private static boolean isReadable(KeyRecord record, LimitSet limitSet) {
     return switch (record) {
-      case KeyRecord.Charged charged -> hasMeters(plan, charged.cost());
+      case KeyRecord.Charged charged -> hasMeters(limitSet, charged.cost());
       case KeyRecord.Denied denied ->
-          hasMeters(plan, denied.cost()) && denied.limit() < plan.limits().size();
+          hasMeters(limitSet, denied.cost()) && denied.limit() < limitSet.limits().size();
       case KeyRecord.Voided _ -> true;
-      case KeyRecord.Unused unused -> hasMeters(plan, unused.cost());
+      case KeyRecord.Unused unused -> hasMeters(limitSet, unused.cost());
       case KeyRecord.Reported reported ->
-          hasMeters(plan, reported.asked()) && reported.fit().passedLimit() < plan.limits().size();
-      case KeyRecord.LimitChange change -> change.planVersion() <= plan.version();
+          hasMeters(limitSet, reported.asked())
+              && reported.fit().passedLimit() < limitSet.limits().size();
+      case KeyRecord.LimitChange change -> change.limitSetVersion() <= limitSet.version();
     };
   }
 
-  private static boolean hasMeters(LimitSet plan, Cost cost) {
+  private static boolean hasMeters(LimitSet limitSet, Cost cost) {
     for (int i = 0; i < cost.size(); i++) {
-      if (cost.meter(i) >= plan.meterCount()) {
+      if (cost.meter(i) >= limitSet.meterCount()) {
         return false;
       }
     }

@@ -16,8 +16,8 @@ import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
-import io.tallyhall.ledger.plan.Limit;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +71,7 @@ public final class Version1 {
       if (!first.equals(first.firstOfWorkspace())) {
         for (Account account : ledger.accounts().sharingHash(first)) {
           account
-              .plan()
+              .limitSet()
               .live()
               .forEach(limit -> open(ledger, account, limit.id(), ledger.timeMs()));
         }
@@ -83,7 +83,7 @@ public final class Version1 {
   Account readAccount(Supplier<ByteReader> pieces, Ledger.RecordSink records, long nowMs) {
     used.run();
     Account account = Account.readVersion1(pieces, nowMs);
-    for (Limit limit : account.plan().limits()) {
+    for (Limit limit : account.limitSet().limits()) {
       for (Allotment allotment : account.periods(limit.id()).unpacked()) {
         for (Map.Entry<String, Long> made : allotment.pool().grants().entrySet()) {
           var grant =
@@ -93,7 +93,7 @@ public final class Version1 {
               requireNonNull(PastChange.positionOf(grant)),
               nowMs,
               new KeyRecord.LimitChange(
-                  nowMs, new PastChange(0, answer), account.plan().version()));
+                  nowMs, new PastChange(0, answer), account.limitSet().version()));
         }
       }
     }
@@ -117,7 +117,7 @@ public final class Version1 {
 
   private Command prepare(Ledger ledger, Command.Admit admit) {
     Account account = ledger.accounts().get(admit.position(), admit.rank());
-    for (int limit : account.plan().limitsOn(admit.cost())) {
+    for (int limit : account.limitSet().limitsOn(admit.cost())) {
       open(ledger, account, limit, ledger.timeMs());
     }
     return admit.with(local(account, admit.proof()));
@@ -152,7 +152,7 @@ public final class Version1 {
       Period period = periodAt(put.spec(), Periods.changedBy(put, account), ledger.timeMs());
       return new Command.Change(change.home(), put, period, true);
     } else if (account != null && change.request() instanceof Request.Grant grant) {
-      Limit live = account.plan().live(grant.name());
+      Limit live = account.limitSet().live(grant.name());
       if (live != null) {
         open(ledger, account, live.id(), ledger.timeMs());
       }
@@ -176,9 +176,9 @@ public final class Version1 {
 
   private Proof local(Account account, Proof logged) {
     return new Proof(
-        logged.planVersion(),
+        logged.limitSetVersion(),
         logged.rooms().stream()
-            .filter(room -> room.budget().limit() < account.plan().limits().size())
+            .filter(room -> room.budget().limit() < account.limitSet().limits().size())
             .map(room -> new Units(local(account, room.budget()), room.amount()))
             .toList());
   }
@@ -190,12 +190,12 @@ public final class Version1 {
   }
 
   private Period periodAt(Account account, int limit, long timeMs) {
-    if (limit >= account.plan().limits().size()) {
+    if (limit >= account.limitSet().limits().size()) {
       throw new MalformedException("the workspace has no limit with the id " + limit);
     }
-    Period lifetime = account.plan().limit(limit).lifetime();
+    Period lifetime = account.limitSet().limit(limit).lifetime();
     return lifetime == null
-        ? periodAt(account.plan().limit(limit).spec(), account.periods(limit), timeMs)
+        ? periodAt(account.limitSet().limit(limit).spec(), account.periods(limit), timeMs)
         : lifetime;
   }
 

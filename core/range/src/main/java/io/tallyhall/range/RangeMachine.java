@@ -11,7 +11,7 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.Footprint;
 import io.tallyhall.ledger.budget.TransferTotals;
-import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.leader.EntryBatch;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateMachine;
@@ -150,7 +150,7 @@ public final class RangeMachine implements StateMachine {
         .scan(
             Position.MIN,
             account -> {
-              for (Limit limit : account.plan().limits()) {
+              for (Limit limit : account.limitSet().limits()) {
                 account
                     .periods(limit.id())
                     .all()

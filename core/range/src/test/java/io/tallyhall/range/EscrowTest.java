@@ -233,7 +233,7 @@ class EscrowTest {
   }
 
   @Test
-  void aHolderWithAnOlderPlanIgnoresANoticeMeantForItsSuccessor() {
+  void aHolderWithAnOlderLimitSetIgnoresANoticeMeantForItsSuccessor() {
     Rig ahead = Rig.withLimit(1_000, 2);
     ahead.put("requests", 10);
     List<Rig.SentMessage> sent = new ArrayList<>();

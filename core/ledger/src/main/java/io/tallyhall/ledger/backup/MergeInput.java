@@ -3,7 +3,7 @@ package io.tallyhall.ledger.backup;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.budget.Periods;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Period;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

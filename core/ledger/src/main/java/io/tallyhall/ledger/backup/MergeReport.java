@@ -1,6 +1,6 @@
 package io.tallyhall.ledger.backup;
 
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.BudgetCounters;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Period;
 
 /** One limit's totals for one period, over all holders. */
 final class MergedBudget {

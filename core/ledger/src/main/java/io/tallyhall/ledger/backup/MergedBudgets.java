@@ -11,9 +11,9 @@ import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.budget.Pool;
-import io.tallyhall.ledger.plan.Limit;
-import io.tallyhall.ledger.plan.LimitSet;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,7 +31,7 @@ final class MergedBudgets {
   private final String workspace;
   private final MergeInput.Calendar calendar;
   private final Map<Integer, NavigableMap<Long, MergedBudget>> periodsByLimit = new TreeMap<>();
-  private LimitSet plan = LimitSet.EMPTY;
+  private LimitSet limitSet = LimitSet.EMPTY;
   private @Nullable Account home;
   private long homeTimeMs = Long.MIN_VALUE;
 
@@ -40,14 +40,14 @@ final class MergedBudgets {
     this.calendar = calendar;
   }
 
-  LimitSet plan() {
-    return plan;
+  LimitSet limitSet() {
+    return limitSet;
   }
 
   /** Home must come first, since its periods decide where holders' differ. */
   void add(Account account, boolean withCounters, long imageTimeMs) {
-    if (account.plan().version() > plan.version()) {
-      plan = account.plan();
+    if (account.limitSet().version() > limitSet.version()) {
+      limitSet = account.limitSet();
     }
     if (!withCounters) {
       return;
@@ -56,7 +56,7 @@ final class MergedBudgets {
       home = account;
       homeTimeMs = imageTimeMs;
     }
-    for (Limit limit : account.plan().limits()) {
+    for (Limit limit : account.limitSet().limits()) {
       for (Allotment allotment : account.periods(limit.id()).all()) {
         at(limit.id(), allotment.period(), allotment.period().middleMs()).add(allotment.counters());
       }
@@ -65,18 +65,18 @@ final class MergedBudgets {
 
   /** Throws {@link InvalidRequestException} if the workspace can have no more limits. */
   void putIfAbsent(NewLimit wanted, long createdAtMs) {
-    if (plan.live(wanted.name()) != null) {
+    if (limitSet.live(wanted.name()) != null) {
       return;
     }
-    Limit deleted = plan.find(wanted.name(), wanted.spec());
-    int id = plan.limits().size();
-    if (plan.live().size() == LimitSet.MAX_LIVE_LIMITS
+    Limit deleted = limitSet.find(wanted.name(), wanted.spec());
+    int id = limitSet.limits().size();
+    if (limitSet.live().size() == LimitSet.MAX_LIVE_LIMITS
         || (deleted == null && id == LimitSet.MAX_LIMITS_EVER)) {
       throw new InvalidRequestException("the workspace can have no more limits");
     }
-    int meter = plan.indexOf(wanted.spec().meter());
-    plan =
-        plan.with(
+    int meter = limitSet.indexOf(wanted.spec().meter());
+    limitSet =
+        limitSet.with(
             deleted == null
                 ? new Limit(
                     id, wanted.name(), meter, wanted.spec(), createdAtMs, wanted.size(), 1, true)
@@ -89,7 +89,7 @@ final class MergedBudgets {
     if (stored != null) {
       return stored;
     }
-    Limit limit = plan.limit(id);
+    Limit limit = limitSet.limit(id);
     Account keeper = homeOf(id);
     Period period = limit.lifetime();
     if (period == null) {
@@ -136,14 +136,14 @@ final class MergedBudgets {
   long cap(MergedBudget budget) {
     Pool pool = homesPool(budget);
     return isResized(budget.limit) && budget.period.endMs() > homeTimeMs
-        ? pool.capFor(plan.limit(budget.limit).size())
+        ? pool.capFor(limitSet.limit(budget.limit).size())
         : pool.capOncePaid();
   }
 
   /** Adds the account, and then its periods. */
   void addItemsTo(List<RestoreItem> items) {
     List<PastChange> changes = home == null ? List.of() : home.changes();
-    items.add(new RestoreItem.OfAccount(Position.home(workspace), workspace, plan, changes));
+    items.add(new RestoreItem.OfAccount(Position.home(workspace), workspace, limitSet, changes));
     periodsByLimit.values().forEach(each -> each.values().forEach(budget -> add(budget, items)));
   }
 
@@ -155,7 +155,7 @@ final class MergedBudgets {
     boolean isLast = periodsOf(budget.limit).higherKey(budget.period.startMs()) == null;
     long size =
         isResized(budget.limit) && (isLast || budget.period.endMs() > homeTimeMs)
-            ? plan.limit(budget.limit).size()
+            ? limitSet.limit(budget.limit).size()
             : pool.size();
     List<String> keys = List.copyOf(pool.grants().keySet());
     for (int from = 0; from == 0 || from < keys.size(); from += GRANTS_PER_ITEM) {
@@ -170,19 +170,19 @@ final class MergedBudgets {
 
   private boolean isResized(int limit) {
     Account keeper = homeOf(limit);
-    return keeper != null && keeper.plan().limit(limit).size() != plan.limit(limit).size();
+    return keeper != null && keeper.limitSet().limit(limit).size() != limitSet.limit(limit).size();
   }
 
   private Pool homesPool(MergedBudget budget) {
     Account keeper = homeOf(budget.limit);
     return keeper == null
-        ? Pool.of(plan.limit(budget.limit).size())
+        ? Pool.of(limitSet.limit(budget.limit).size())
         : keeper.preview(budget.limit, budget.period.middleMs()).pool();
   }
 
   /** Null if home is lost, or its image is from before the limit. */
   private @Nullable Account homeOf(int limit) {
-    return home != null && limit < home.plan().limits().size() ? home : null;
+    return home != null && limit < home.limitSet().limits().size() ? home : null;
   }
 
   private @Nullable MergedBudget find(int limit, long timeMs) {

@@ -7,9 +7,9 @@ import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.MergeReport.Fate;
-import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.Limit;
-import io.tallyhall.ledger.plan.LimitSet;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Bills one workspace's lines of work, each unless the backup has done so or may have. */
@@ -21,7 +21,7 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
   Fate fateOf(WorkLine line, @Nullable Hold hold) {
     KeyRecord billed = billedAs(line, hold);
     if (billed != null) {
-      return costOf(billed).equals(budgets.plan().costOf(line.amounts()))
+      return costOf(billed).equals(budgets.limitSet().costOf(line.amounts()))
           ? Fate.IN_BACKUP
           : Fate.IN_BACKUP_OTHERWISE;
     }
@@ -43,16 +43,18 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
    * {@link InvalidRequestException} if no limit would count it.
    */
   RestoreItem.OfRecord bill(WorkLine line, @Nullable Hold hold, boolean inDoubt) {
-    LimitSet plan = budgets.plan();
-    Cost asked = plan.costOf(line.amounts());
+    LimitSet limitSet = budgets.limitSet();
+    Cost asked = limitSet.costOf(line.amounts());
     int[] limits =
         asked == null
             ? new int[0]
-            : hold != null && asked.hasMetersOf(hold.cost()) ? hold.limits() : plan.limitsOn(asked);
+            : hold != null && asked.hasMetersOf(hold.cost())
+                ? hold.limits()
+                : limitSet.limitsOn(asked);
     if (asked == null || limits.length == 0) {
       throw new InvalidRequestException(
           "the backup has no limit on the meter %s of the workspace %s; give it in --limits, or take it out of the work"
-              .formatted(plan.uncappedMeter(line.amounts()), line.workspace()));
+              .formatted(limitSet.uncappedMeter(line.amounts()), line.workspace()));
     }
     Fit fit = Fit.of(asked);
     for (int limit : limits) {
@@ -60,8 +62,8 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
       if (inDoubt) {
         budget.unsure = true;
       } else {
-        long fits = budget.bill(plan.amountOn(limit, asked), budgets.cap(budget));
-        fit = fit.within(plan.limit(limit), fits);
+        long fits = budget.bill(limitSet.amountOn(limit, asked), budgets.cap(budget));
+        fit = fit.within(limitSet.limit(limit), fits);
       }
     }
     return hold == null ? recordOf(line, asked, fit) : commitOf(line, hold, asked, fit);
@@ -71,7 +73,7 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
   void noteLogged(WorkLine line, @Nullable Hold hold) {
     KeyRecord billed = billedAs(line, hold);
     long timeMs = billed == null ? line.timeMs() : billed.decidedAtMs();
-    for (Limit limit : budgets.plan().live()) {
+    for (Limit limit : budgets.limitSet().live()) {
       long amount =
           billed == null
               ? line.amounts().get(limit.spec().meter())

@@ -8,7 +8,7 @@ import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.MergeReport.Fate;
 import io.tallyhall.ledger.budget.Account;
-import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.limits.Limit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -93,7 +93,7 @@ final class WorkspaceMerger {
       nameUnsurePeriods(unsureSinceMs);
     }
     List<RestoreItem> items = new ArrayList<>();
-    if (budgets.plan().version() > 0) {
+    if (budgets.limitSet().version() > 0) {
       budgets.addItemsTo(items);
       items.addAll(keyItems);
     }
@@ -113,14 +113,14 @@ final class WorkspaceMerger {
   private void nameUnsurePeriods(long sinceMs) {
     if (sinceMs < Long.MAX_VALUE) {
       // The lost part may have been the only one to use the last period.
-      for (Limit limit : budgets.plan().live()) {
+      for (Limit limit : budgets.limitSet().live()) {
         attempt(name, () -> budgets.at(limit.id(), input.timeMs()));
       }
     }
     for (MergedBudget budget : budgets.readable()) {
       budget.unsure |= budget.period.endMs() > sinceMs;
       if (budget.unsure) {
-        String limit = budgets.plan().limit(budget.limit).name();
+        String limit = budgets.limitSet().limit(budget.limit).name();
         report.unsure.add(new MergeReport.Unsure(name, limit, budget.period));
       }
     }
@@ -148,12 +148,12 @@ final class WorkspaceMerger {
     MergedBudget[] held = new MergedBudget[limits.length];
     for (int i = 0; i < limits.length; i++) {
       held[i] = budgets.at(limits[i], hold.periods().get(i), hold.decidedAtMs());
-      if (!budgets.hasRoomForHold(held[i], budgets.plan().amountOn(limits[i], hold.cost()))) {
+      if (!budgets.hasRoomForHold(held[i], budgets.limitSet().amountOn(limits[i], hold.cost()))) {
         return false;
       }
     }
     for (MergedBudget budget : held) {
-      budget.hold(budgets.plan().amountOn(budget.limit, hold.cost()));
+      budget.hold(budgets.limitSet().amountOn(budget.limit, hold.cost()));
     }
     return true;
   }

@@ -8,9 +8,9 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
-import io.tallyhall.ledger.plan.Limit;
-import io.tallyhall.ledger.plan.LimitSet;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A workspace as one range holds it. Only the apply of a command may call what changes it; the
- * leader reads it through {@link #plan} and {@link #peek}.
+ * leader reads it through {@link #limitSet} and {@link #peek}.
  */
 public final class Account {
 
@@ -38,7 +38,7 @@ public final class Account {
 
   private final List<PastChange> changes = new ArrayList<>(1);
   private Periods[] periodsByLimit = {};
-  private LimitSet plan = LimitSet.EMPTY;
+  private LimitSet limitSet = LimitSet.EMPTY;
   private long settledVersion;
   private Footprint footprint = Footprint.NONE;
   private boolean shared;
@@ -87,18 +87,18 @@ public final class Account {
 
   /** False if all that the workspace has seen is refused changes. */
   public boolean hasHadLimits() {
-    return plan.version() > 0;
+    return limitSet.version() > 0;
   }
 
   public boolean isShared() {
     return shared;
   }
 
-  public LimitSet plan() {
-    return plan;
+  public LimitSet limitSet() {
+    return limitSet;
   }
 
-  /** At home: the newest plan version that every holder is known to obey. */
+  /** At home: the newest limit set version that every holder is known to obey. */
   public long settledVersion() {
     return settledVersion;
   }
@@ -110,7 +110,7 @@ public final class Account {
 
   public Footprint measure() {
     footprint = Footprint.ofAccount(name, changes.size());
-    for (Limit limit : plan.limits()) {
+    for (Limit limit : limitSet.limits()) {
       footprint = footprint.plus(periods(limit.id()).footprint(historyBytes(limit, shared)));
     }
     return footprint;
@@ -119,7 +119,7 @@ public final class Account {
   /** What each range of the workspace takes for these limits, once it is split. */
   public long copyBytes() {
     long bytes = Footprint.ofAccount(name, 0).bytes();
-    for (Limit limit : plan.limits()) {
+    for (Limit limit : limitSet.limits()) {
       bytes += Footprint.LIMIT_BYTES + historyBytes(limit, true);
     }
     return bytes;
@@ -176,7 +176,7 @@ public final class Account {
 
   /** Loads what a decision reads into the cache. The result means nothing. */
   public long prefetch() {
-    return periodsByLimit.length == 0 ? 0 : plan.version() + periods(0).prefetch();
+    return periodsByLimit.length == 0 ? 0 : limitSet.version() + periods(0).prefetch();
   }
 
   /** The allotment of the stored period that holds {@code timeMs}, ready to be changed. */
@@ -190,7 +190,7 @@ public final class Account {
     if (periods.find(timeMs) == null) {
       Period opened =
           requireNonNullElse(
-              plan.limit(limit).lifetime(), period.within(periods.gapAround(timeMs)));
+              limitSet.limit(limit).lifetime(), period.within(periods.gapAround(timeMs)));
       periods.tidy(!shared, nowMs);
       periods.keep(unspent(limit, opened, timeMs));
     }
@@ -216,30 +216,31 @@ public final class Account {
   }
 
   private Allotment unspent(int limit, Period period, long timeMs) {
-    Pool pool = isHome() ? Pool.of(periods(limit).sizeAt(plan.limit(limit), timeMs)) : Pool.NONE;
+    Pool pool =
+        isHome() ? Pool.of(periods(limit).sizeAt(limitSet.limit(limit), timeMs)) : Pool.NONE;
     return Allotment.unspent(period, pool, pool.cap());
   }
 
   public void adopt(LimitSet newer) {
-    if (newer.version() > plan.version()) {
-      plan = newer;
+    if (newer.version() > limitSet.version()) {
+      limitSet = newer;
       Periods[] known = periodsByLimit;
-      periodsByLimit = new Periods[plan.limits().size()];
+      periodsByLimit = new Periods[limitSet.limits().size()];
       Arrays.setAll(periodsByLimit, limit -> limit < known.length ? known[limit] : new Periods());
     }
   }
 
-  public void settle(long planVersion) {
-    settledVersion = Math.max(settledVersion, planVersion);
+  public void settle(long limitSetVersion) {
+    settledVersion = Math.max(settledVersion, limitSetVersion);
     for (Periods periods : periodsByLimit) {
-      periods.unpacked().forEach(each -> each.endCut(planVersion));
+      periods.unpacked().forEach(each -> each.endCut(limitSetVersion));
     }
   }
 
   /** At home: the budgets that a cut still wants something back from. */
   public List<Budget> budgetsBeingCut() {
     List<Budget> budgets = new ArrayList<>();
-    for (Limit limit : plan.limits()) {
+    for (Limit limit : limitSet.limits()) {
       for (Allotment allotment : periods(limit.id()).unpacked()) {
         if (allotment.pool().owed() > 0) {
           budgets.add(new Budget(limit.id(), allotment.period().startMs()));
@@ -273,8 +274,8 @@ public final class Account {
   public Account divide(Position first, double fraction, long nowMs) {
     shared = true;
     Account child = new Account(name, slot, first, true);
-    child.adopt(plan);
-    for (Limit limit : plan.limits()) {
+    child.adopt(limitSet);
+    for (Limit limit : limitSet.limits()) {
       for (Allotment stored : periods(limit.id()).all()) {
         Allotment allotment =
             stored.isInDebt() ? touch(limit.id(), stored.period().startMs()) : stored;
@@ -296,7 +297,7 @@ public final class Account {
     }
     Account copy = new Account(name, slot, holder, shared);
     copy.owner = token;
-    copy.plan = plan;
+    copy.limitSet = limitSet;
     copy.footprint = footprint;
     copy.settledVersion = settledVersion;
     copy.changes.addAll(changes);
@@ -312,7 +313,7 @@ public final class Account {
     slot.write(out);
     holder.write(out);
     out.bool(shared).varint(settledVersion);
-    plan.write(out);
+    limitSet.write(out);
     out.varint(periodsByLimit.length);
     for (Periods periods : periodsByLimit) {
       periods.write(pieces);
@@ -333,10 +334,10 @@ public final class Account {
     ByteReader in = pieces.get();
     Account account = new Account(in.string(), Position.read(in), Position.read(in), in.bool());
     account.settledVersion = in.varint();
-    account.plan = LimitSet.read(in);
+    account.limitSet = LimitSet.read(in);
     account.periodsByLimit = new Periods[in.upTo(LimitSet.MAX_LIMITS_EVER)];
     Arrays.setAll(account.periodsByLimit, _ -> Periods.read(pieces, readAllotment, nowMs));
-    if (account.periodsByLimit.length != account.plan.limits().size()) {
+    if (account.periodsByLimit.length != account.limitSet.limits().size()) {
       throw new MalformedException("an account's periods do not match its limits");
     }
     account.changes.addAll(pieces.get().list(PastChange::read));

@@ -4,7 +4,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Period;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.Map;
@@ -199,27 +199,27 @@ public final class Allotment {
    * At home. A cut takes what the pool has now, and the rest as holders return it. Any other change
    * takes nothing, even if an earlier cut stopped above the new size.
    */
-  public void resize(long size, long planVersion) {
+  public void resize(long size, long limitSetVersion) {
     long floor = size < pool.size() ? 0 : pool.capOncePaid();
-    aimAt(Math.max(floor, pool.capFor(size)), size, planVersion);
+    aimAt(Math.max(floor, pool.capFor(size)), size, limitSetVersion);
   }
 
   /** As {@link #resize}, except that a raise too may lower the cap. */
-  public void resizeAsVersion1(long size, long planVersion) {
-    aimAt(pool.capFor(size), size, planVersion);
+  public void resizeAsVersion1(long size, long limitSetVersion) {
+    aimAt(pool.capFor(size), size, limitSetVersion);
   }
 
-  private void aimAt(long target, long size, long planVersion) {
+  private void aimAt(long target, long size, long limitSetVersion) {
     long cap = Math.max(target, pool.cap());
     free += cap - pool.cap();
-    pool = new Pool(size, cap, cap - target, planVersion, pool.grants());
+    pool = new Pool(size, cap, cap - target, limitSetVersion, pool.grants());
     repay();
     payCut();
   }
 
   /** At home, once every holder has returned what it had at that version: the cut stops here. */
-  public void endCut(long planVersion) {
-    if (pool.owed() > 0 && pool.cutVersion() <= planVersion) {
+  public void endCut(long limitSetVersion) {
+    if (pool.owed() > 0 && pool.cutVersion() <= limitSetVersion) {
       payCut();
       pool = new Pool(pool.size(), pool.cap(), 0, 0, pool.grants());
     }

@@ -2,7 +2,7 @@ package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.ledger.plan.LimitSet;
+import io.tallyhall.ledger.limits.LimitSet;
 
 /** Names one limit's budget for one period. */
 public record Budget(int limit, long periodStartMs) {

@@ -2,7 +2,7 @@ package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

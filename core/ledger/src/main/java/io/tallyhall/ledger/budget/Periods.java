@@ -6,8 +6,8 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.ledger.plan.Limit;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -46,7 +46,7 @@ public final class Periods {
 
   /** The stored periods of the limit that the PUT would change; none if it makes a new one. */
   public static Periods changedBy(Request.PutLimit put, @Nullable Account account) {
-    Limit same = account == null ? null : account.plan().find(put.name(), put.spec());
+    Limit same = account == null ? null : account.limitSet().find(put.name(), put.spec());
     return account == null || same == null ? new Periods() : account.periods(same.id());
   }
 

@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * @param size the limit's size as last set during this period
  * @param cap this period's limit: all the budget there is, wherever it lies
  * @param owed what a cut still wants back from the holders
- * @param cutVersion the plan version that made that cut
+ * @param cutVersion the limit set version that made that cut
  * @param grants amounts by key; never changed in place
  */
 public record Pool(long size, long cap, long owed, long cutVersion, Map<String, Long> grants) {

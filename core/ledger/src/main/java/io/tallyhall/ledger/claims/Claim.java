@@ -5,8 +5,8 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
-import io.tallyhall.ledger.plan.LimitSet;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
 import java.util.List;
 
 /**

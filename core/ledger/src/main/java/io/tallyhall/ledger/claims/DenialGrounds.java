@@ -28,7 +28,7 @@ public record DenialGrounds(Proof usage, long exactUntilMs, List<Gathering> exac
     Allotment pool = account.peek(budget);
     return nowMs <= exactUntilMs && exact.contains(new Gathering(budget, pool.round()))
         ? pool.free()
-        : Math.max(pool.free(), usage.room(account.plan(), budget));
+        : Math.max(pool.free(), usage.room(account.limitSet(), budget));
   }
 
   public void write(ByteWriter out) {

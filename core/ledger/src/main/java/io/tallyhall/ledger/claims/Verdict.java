@@ -2,7 +2,7 @@ package io.tallyhall.ledger.claims;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
-import io.tallyhall.ledger.plan.LimitSet;
+import io.tallyhall.ledger.limits.LimitSet;
 import java.util.List;
 
 /**

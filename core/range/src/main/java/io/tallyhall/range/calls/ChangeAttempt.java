@@ -10,8 +10,8 @@ import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.PastChange;
-import io.tallyhall.ledger.plan.Limit;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.escrow.Escrow;
@@ -72,7 +72,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
           version1Lookups > 0 ? record.change().answer() : record.change().answerTo(request);
       applied(
           new Outcome.Changed(
-              answer, answer.status() == Status.MISMATCH ? 0 : record.planVersion()));
+              answer, answer.status() == Status.MISMATCH ? 0 : record.limitSetVersion()));
     }
   }
 
@@ -104,7 +104,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
       pipeline.refuseAsBusy(call, unknownZone);
     } else if (!(outcome instanceof Outcome.Changed changed)) {
       pipeline.node().redispatch(call);
-    } else if (account == null || account.settledVersion() >= changed.planVersion()) {
+    } else if (account == null || account.settledVersion() >= changed.limitSetVersion()) {
       call.reply(changed.answer());
     } else {
       escrow.home(account).await(new Acknowledgement(pipeline, call, changed));
@@ -143,7 +143,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
       period = pipeline.periods().find(account, put);
       unknownZone = period == null ? PeriodOpener.unknownZone(put.spec()) : null;
     } else if (request instanceof Request.Grant grant && account != null) {
-      Limit live = account.plan().live(grant.name());
+      Limit live = account.limitSet().live(grant.name());
       unknownZone =
           live == null
               ? null
@@ -156,7 +156,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
   private @Nullable Answer admit(@Nullable Account account) {
     MemoryGuard memory = pipeline.node().memory();
     if (request instanceof Request.PutLimit put) {
-      Limit live = account == null ? null : account.plan().live(put.name());
+      Limit live = account == null ? null : account.limitSet().live(put.name());
       if (account == null || live == null || !live.spec().equals(put.spec())) {
         return memory.admitLimit(pipeline, account, put);
       }
@@ -207,7 +207,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
 
     @Override
     protected @Nullable Answer answer(Account account, Census census, long timeMs) {
-      return account.settledVersion() >= changed.planVersion() ? changed.answer() : null;
+      return account.settledVersion() >= changed.limitSetVersion() ? changed.answer() : null;
     }
 
     @Override

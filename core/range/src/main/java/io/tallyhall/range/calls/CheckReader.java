@@ -8,8 +8,8 @@ import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.claims.DenialGrounds;
-import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.leader.ProposalPipeline;
@@ -30,31 +30,31 @@ final class CheckReader extends CensusWaiter {
 
   /** What is free at home certainly fits, so most checks of a split workspace need no census. */
   boolean fitsInPool(Account account) {
-    Cost cost = account.plan().costOf(amounts);
+    Cost cost = account.limitSet().costOf(amounts);
     return cost != null && Ledger.hasFree(account, cost, pipeline.ledger().timeMs());
   }
 
   /** An exact pool or the usage proof denies without a census. Null if neither does. */
   @Nullable Answer denialOn(DenialGrounds grounds, Account account) {
     long timeMs = pipeline.ledger().timeMs();
-    return account.plan().uncappedMeter(amounts) == null
+    return account.limitSet().uncappedMeter(amounts) == null
         ? denial(account, timeMs, budget -> grounds.room(account, budget, timeMs))
         : null;
   }
 
   @Override
   protected List<PeriodRef> periodRefs(Account account, long timeMs) {
-    Cost cost = account.plan().costOf(amounts);
+    Cost cost = account.limitSet().costOf(amounts);
     return cost == null
         ? List.of()
-        : Arrays.stream(account.plan().limitsOn(cost))
+        : Arrays.stream(account.limitSet().limitsOn(cost))
             .mapToObj(limit -> new PeriodRef(limit, timeMs))
             .toList();
   }
 
   @Override
   protected Answer answer(Account account, Census census, long timeMs) {
-    String uncapped = account.plan().uncappedMeter(amounts);
+    String uncapped = account.limitSet().uncappedMeter(amounts);
     if (uncapped != null) {
       return Replies.noLimit(uncapped);
     }
@@ -65,7 +65,7 @@ final class CheckReader extends CensusWaiter {
 
   private @Nullable Answer denial(Account account, long timeMs, ToLongFunction<Budget> room) {
     for (Budget budget : budgets(account, timeMs)) {
-      Limit limit = account.plan().limit(budget.limit());
+      Limit limit = account.limitSet().limit(budget.limit());
       if (room.applyAsLong(budget) < amounts.get(limit.spec().meter())) {
         return new Answer.Denied(
             timeMs, limit.name(), account.peek(budget).period().endMs(), false);

@@ -7,7 +7,7 @@ import io.tallyhall.api.Status;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.claims.DenialGrounds;
-import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.ProposalPipeline;
@@ -44,7 +44,7 @@ public final class HomeCalls {
           if (account == null) {
             return Replies.noLimit(request.amounts().meter(0));
           } else if (reader.fitsInPool(account)
-              && account.plan().uncappedMeter(request.amounts()) == null) {
+              && account.limitSet().uncappedMeter(request.amounts()) == null) {
             return new Answer.Allowed(pipeline.ledger().timeMs(), null, false);
           }
           Answer denial = reader.denialOn(grounds, account);
@@ -78,7 +78,7 @@ public final class HomeCalls {
           Account account = account(call, request);
           return account == null
               ? noSuchWorkspace()
-              : new Answer.Limits(account.plan().live().stream().map(Limit::view).toList());
+              : new Answer.Limits(account.limitSet().live().stream().map(Limit::view).toList());
         });
   }
 
@@ -101,7 +101,7 @@ public final class HomeCalls {
 
   private static Answer grantsUnder(String key, Account account) {
     List<Answer.Grant> grants = new ArrayList<>();
-    for (Limit limit : account.plan().limits()) {
+    for (Limit limit : account.limitSet().limits()) {
       for (Allotment allotment : account.periods(limit.id()).unpacked()) {
         Long amount = allotment.pool().grants().get(key);
         if (amount != null) {

@@ -18,9 +18,9 @@ import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.RestoreState;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Proof;
-import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.LimitSet;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.escrow.Claimant;
 import io.tallyhall.range.leader.CallStep;
 import io.tallyhall.range.leader.PeriodOpener;
@@ -72,12 +72,12 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
       Period period =
           pipeline.periods().find(requireNonNull(account()), denied.limit(), denied.decidedAtMs());
       if (period == null) {
-        refuse(PeriodOpener.unknownZone(plan().limit(denied.limit()).spec()));
+        refuse(PeriodOpener.unknownZone(limitSet().limit(denied.limit()).spec()));
         return;
       }
       record = denied.resettingAt(period.endMs());
     }
-    reply(Replies.to(request, record, plan(), false));
+    reply(Replies.to(request, record, limitSet(), false));
   }
 
   @Override
@@ -114,7 +114,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
       reply(
           command instanceof Command.Admit && !(state instanceof KeyRecord.Denied)
               ? Replies.allowed(state, false)
-              : Replies.to(request, state, plan(), !(command instanceof Command.Review)));
+              : Replies.to(request, state, limitSet(), !(command instanceof Command.Review)));
       return;
     }
     switch ((Outcome.Plain) outcome) {
@@ -173,7 +173,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
     Cost asked =
         request.op() != Op.COMMIT
             ? null
-            : request.amounts().isEmpty() ? hold.cost() : plan().costOf(request.amounts());
+            : request.amounts().isEmpty() ? hold.cost() : limitSet().costOf(request.amounts());
     if (asked != null && asked.hasMetersOf(hold.cost())) {
       return new Command.Commit(position, asked, false, pipeline.initialProof(position));
     }
@@ -186,7 +186,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
 
   private void admit() {
     Account account = account();
-    Cost cost = account == null ? null : account.plan().costOf(request.amounts());
+    Cost cost = account == null ? null : account.limitSet().costOf(request.amounts());
     if (account == null || cost == null) {
       propose(null);
       return;
@@ -237,11 +237,11 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
                   : "first_sent_at is older than keys are remembered, so this key may have been used"));
     } else if (!call.takesBudget()) {
       reply(
-          plan().limits().isEmpty()
+          limitSet().limits().isEmpty()
               ? HomeCalls.noSuchWorkspace()
               : new Answer.Refused(Status.NOT_FOUND, "nothing is recorded under this key"));
     } else {
-      String meter = plan().uncappedMeter(request.amounts());
+      String meter = limitSet().uncappedMeter(request.amounts());
       if (meter == null) {
         startOver();
       } else {
@@ -252,7 +252,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
 
   private @Nullable Answer admitHold(Account account, Cost cost) {
     int textLength = request.key().length() + request.owner().length();
-    int bytes = Holds.heapBytesFor(textLength, account.plan().limitsOn(cost).length);
+    int bytes = Holds.heapBytesFor(textLength, account.limitSet().limitsOn(cost).length);
     return pipeline.node().memory().admitHold(pipeline, account, bytes);
   }
 
@@ -343,8 +343,8 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
     return pipeline.ledger().accounts().find(call.position(), request.workspace());
   }
 
-  private LimitSet plan() {
+  private LimitSet limitSet() {
     Account account = account();
-    return account == null ? LimitSet.EMPTY : account.plan();
+    return account == null ? LimitSet.EMPTY : account.limitSet();
   }
 }

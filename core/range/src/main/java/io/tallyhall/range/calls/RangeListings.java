@@ -7,7 +7,7 @@ import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.BudgetCounters;
-import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.limits.Limit;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -70,7 +70,7 @@ public final class RangeListings {
                 hold ->
                     new Answer.OpenHold(
                         new String(hold.key(), StandardCharsets.UTF_8),
-                        account.plan().amountsOf(hold.cost()),
+                        account.limitSet().amountsOf(hold.cost()),
                         hold.decidedAtMs(),
                         hold.expiresAtMs()))
             .toList(),
@@ -83,7 +83,7 @@ public final class RangeListings {
       return HomeCalls.noSuchWorkspace();
     }
     List<Answer.Share> shares = new ArrayList<>();
-    for (Limit limit : account.plan().live()) {
+    for (Limit limit : account.limitSet().live()) {
       BudgetCounters counters = account.preview(limit.id(), ledger.timeMs()).counters();
       shares.add(new Answer.Share(limit.name(), counters.free(), counters.used()));
     }

@@ -9,8 +9,8 @@ import io.tallyhall.api.Status;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
-import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.LimitSet;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +22,11 @@ final class Replies {
   private Replies() {}
 
   /** {@code fresh} says that this very attempt brought the key to that state. */
-  static Answer to(Request.Decide request, KeyState state, LimitSet plan, boolean fresh) {
+  static Answer to(Request.Decide request, KeyState state, LimitSet limitSet, boolean fresh) {
     return switch (request.op()) {
-      case CHARGE, RESERVE, RECORD -> decision(request, state, plan, !fresh);
-      case COMMIT, RELEASE, EXTEND -> settlement(request, state, plan, !fresh);
-      case LOOKUP -> found(state, plan);
+      case CHARGE, RESERVE, RECORD -> decision(request, state, limitSet, !fresh);
+      case COMMIT, RELEASE, EXTEND -> settlement(request, state, limitSet, !fresh);
+      case LOOKUP -> found(state, limitSet);
       case CHECK -> throw new AssertionError("a check has no key");
     };
   }
@@ -40,31 +40,34 @@ final class Replies {
   }
 
   private static Answer decision(
-      Request.Decide request, KeyState state, LimitSet plan, boolean replayed) {
+      Request.Decide request, KeyState state, LimitSet limitSet, boolean replayed) {
     Cost cost = costOf(state);
     if (cost == null) {
       return new Answer.Closed(Status.VOIDED, replayed);
     } else if (replayed && callOf(state) != request.op()) {
       return mismatch(usedFor(callOf(state)));
-    } else if (replayed && !cost.equals(plan.costOf(request.amounts()))) {
-      return mismatch("this key was used with the amounts " + plan.amountsOf(cost));
+    } else if (replayed && !cost.equals(limitSet.costOf(request.amounts()))) {
+      return mismatch("this key was used with the amounts " + limitSet.amountsOf(cost));
     } else if (state instanceof Hold hold && !hold.owner().equals(request.owner())) {
       return new Answer.Conflict("the hold is open under another owner", HoldState.OPEN);
     } else if (state instanceof KeyRecord.Recorded record) {
       return new Answer.Committed(
-          plan.amountsOf(record.charged()),
-          shortfall(record, plan),
+          limitSet.amountsOf(record.charged()),
+          shortfall(record, limitSet),
           replayed,
           record.decidedAtMs());
     }
     return state instanceof KeyRecord.Denied denied
         ? new Answer.Denied(
-            denied.decidedAtMs(), plan.limit(denied.limit()).name(), denied.resetsAtMs(), replayed)
+            denied.decidedAtMs(),
+            limitSet.limit(denied.limit()).name(),
+            denied.resetsAtMs(),
+            replayed)
         : allowed(state, replayed);
   }
 
   private static Answer settlement(
-      Request.Decide request, KeyState state, LimitSet plan, boolean replayed) {
+      Request.Decide request, KeyState state, LimitSet limitSet, boolean replayed) {
     if (callOf(state) != Op.RESERVE) {
       return mismatch(usedFor(callOf(state)) + ", which has no hold");
     }
@@ -75,10 +78,10 @@ final class Replies {
               ? new Answer.Extended(hold.expiresAtMs())
               : mismatch(
                   "amounts must name the reserved meters, "
-                      + plan.amountsOf(hold.cost()).toMap().keySet());
+                      + limitSet.amountsOf(hold.cost()).toMap().keySet());
       case KeyRecord.Committed committed ->
           request.op() == Op.COMMIT
-              ? committed(request, committed, plan, replayed)
+              ? committed(request, committed, limitSet, replayed)
               : new Answer.Conflict("the hold was committed", HoldState.COMMITTED);
       case KeyRecord.Unused unused when unused.state() == HoldState.EXPIRED ->
           // Always marked: the hold ran out before this attempt, even if this one recorded that.
@@ -96,29 +99,31 @@ final class Replies {
   }
 
   private static Answer committed(
-      Request.Decide request, KeyRecord.Committed record, LimitSet plan, boolean replayed) {
+      Request.Decide request, KeyRecord.Committed record, LimitSet limitSet, boolean replayed) {
     if (replayed
         && !record
             .asked()
-            .equals(request.amounts().isEmpty() ? record.cost() : plan.costOf(request.amounts()))) {
-      return mismatch("this hold was committed with the amounts " + plan.amountsOf(record.asked()));
+            .equals(
+                request.amounts().isEmpty() ? record.cost() : limitSet.costOf(request.amounts()))) {
+      return mismatch(
+          "this hold was committed with the amounts " + limitSet.amountsOf(record.asked()));
     }
     return new Answer.Committed(
-        plan.amountsOf(record.charged()), shortfall(record, plan), replayed);
+        limitSet.amountsOf(record.charged()), shortfall(record, limitSet), replayed);
   }
 
-  private static Amounts shortfall(KeyRecord.Reported record, LimitSet plan) {
+  private static Amounts shortfall(KeyRecord.Reported record, LimitSet limitSet) {
     if (record.asked().equals(record.charged())) {
       return Amounts.NONE;
     }
-    Amounts charged = plan.amountsOf(record.charged());
-    Map<String, Long> shortfall = plan.amountsOf(record.asked()).toMap();
+    Amounts charged = limitSet.amountsOf(record.charged());
+    Map<String, Long> shortfall = limitSet.amountsOf(record.asked()).toMap();
     shortfall.replaceAll((meter, asked) -> asked - charged.get(meter));
     shortfall.values().removeIf(missing -> missing == 0);
     return Amounts.of(shortfall);
   }
 
-  private static Answer found(KeyState state, LimitSet plan) {
+  private static Answer found(KeyState state, LimitSet limitSet) {
     Cost cost = costOf(state);
     Status decision =
         cost == null
@@ -126,23 +131,23 @@ final class Replies {
             : state instanceof KeyRecord.Denied ? Status.DENIED : Status.ALLOWED;
     Amounts committed =
         state instanceof KeyRecord.Reported record
-            ? plan.amountsOf(record.charged())
+            ? limitSet.amountsOf(record.charged())
             : Amounts.NONE;
     return new Answer.Found(
         decision,
-        cost == null ? Amounts.NONE : plan.amountsOf(cost),
+        cost == null ? Amounts.NONE : limitSet.amountsOf(cost),
         state.decidedAtMs(),
         holdOf(state),
         committed,
-        state instanceof KeyRecord.Reported record ? shortfall(record, plan) : Amounts.NONE,
-        deniedOrPassedLimit(state, plan));
+        state instanceof KeyRecord.Reported record ? shortfall(record, limitSet) : Amounts.NONE,
+        deniedOrPassedLimit(state, limitSet));
   }
 
-  private static @Nullable String deniedOrPassedLimit(KeyState state, LimitSet plan) {
+  private static @Nullable String deniedOrPassedLimit(KeyState state, LimitSet limitSet) {
     return switch (state) {
-      case KeyRecord.Denied denied -> plan.limit(denied.limit()).name();
+      case KeyRecord.Denied denied -> limitSet.limit(denied.limit()).name();
       case KeyRecord.Reported reported when reported.fit().namesLimit() ->
-          plan.limit(reported.fit().passedLimit()).name();
+          limitSet.limit(reported.fit().passedLimit()).name();
       default -> null;
     };
   }

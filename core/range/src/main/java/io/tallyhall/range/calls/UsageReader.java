@@ -11,8 +11,8 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Periods;
-import io.tallyhall.ledger.plan.Limit;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.leader.PeriodOpener;
@@ -69,7 +69,7 @@ final class UsageReader extends CensusWaiter {
         return null;
       }
       Census.Total total = requireNonNull(census.total(budget));
-      Limit limit = account.plan().limit(budget.limit());
+      Limit limit = account.limitSet().limit(budget.limit());
       if (!limit.isLiveIn(pool.period()) && total.work() == 0 && total.sum().openHolds() == 0) {
         continue;
       }
@@ -123,8 +123,8 @@ final class UsageReader extends CensusWaiter {
 
   private List<Limit> limits(Account account) {
     return includeDeleted
-        ? account.plan().limits().stream().sorted(Comparator.comparing(Limit::name)).toList()
-        : account.plan().live();
+        ? account.limitSet().limits().stream().sorted(Comparator.comparing(Limit::name)).toList()
+        : account.limitSet().live();
   }
 
   private static long nextLimit(Account account, Limit limit, Allotment pool, long cap) {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A census under way. It is complete only when its answers tile the workspace exactly. */
 final class CensusRound {
   final long id;
-  final long planVersion;
+  final long limitSetVersion;
   final long startedAtNanos;
   final List<Budget> budgets;
 
@@ -34,7 +34,7 @@ final class CensusRound {
 
   CensusRound(long id, Account account, long nowNanos, List<Budget> budgets, boolean countsDebts) {
     this.id = id;
-    this.planVersion = account.plan().version();
+    this.limitSetVersion = account.limitSet().version();
     this.startedAtNanos = nowNanos;
     this.budgets = budgets;
     this.countsDebts = countsDebts;
@@ -99,9 +99,11 @@ final class CensusRound {
     return tiling.stream().mapToLong(EscrowMessage.Report::noExpiryBeforeMs).min().orElseThrow();
   }
 
-  /** Whether it shows that every holder obeys a new plan, and has returned what its cuts want. */
+  /**
+   * Whether it shows that every holder obeys a new limit set, and has returned what its cuts want.
+   */
   boolean settles(Account account) {
-    return planVersion > account.settledVersion()
+    return limitSetVersion > account.settledVersion()
         && gathered(account).stream()
             .map(DenialGrounds.Gathering::budget)
             .toList()

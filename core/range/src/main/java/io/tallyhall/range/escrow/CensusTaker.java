@@ -5,7 +5,7 @@ import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Units;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -93,7 +93,7 @@ final class CensusTaker {
         && ((!waiting.isEmpty() && readsPaidUntilNanos - pipeline.node().nanos() < READ_BURST_NANOS)
             || gathering.wantsCensus()
             || (debtsInDoubt && pipeline.ledger().isUpgraded())
-            || account.settledVersion() < account.plan().version());
+            || account.settledVersion() < account.limitSet().version());
   }
 
   /** Asks a holder that has just become known, without waiting for the tiling to reach it. */
@@ -163,7 +163,7 @@ final class CensusTaker {
   }
 
   static Set<Budget> liveBudgets(Account account, long timeMs) {
-    return account.plan().live().stream()
+    return account.limitSet().live().stream()
         .filter(limit -> account.hasPeriod(limit.id(), timeMs))
         .map(limit -> account.budgetAt(limit.id(), timeMs))
         .collect(Collectors.toCollection(LinkedHashSet::new));

@@ -76,7 +76,9 @@ public abstract class CensusWaiter {
     return answer(account, Census.local(account, budgets(account, timeMs), timeMs), timeMs);
   }
 
-  /** False if the period or the plan has changed under the census, or a debt is being repaid. */
+  /**
+   * False if the period or the limit set has changed under the census, or a debt is being repaid.
+   */
   boolean tryAnswer(Account account, Census census, long timeMs) {
     boolean counted =
         hasPeriods(account, timeMs)

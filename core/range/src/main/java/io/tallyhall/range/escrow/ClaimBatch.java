@@ -14,7 +14,7 @@ import java.util.List;
 record ClaimBatch(
     String workspace,
     Position holder,
-    long planVersion,
+    long limitSetVersion,
     long copied,
     long first,
     List<Claim> claims)
@@ -23,7 +23,7 @@ record ClaimBatch(
   public byte[] encode() {
     ByteWriter out = EscrowMessage.start(Type.CLAIMS, workspace);
     holder.write(out);
-    return out.varint(planVersion)
+    return out.varint(limitSetVersion)
         .varint(copied)
         .varint(first)
         .list(claims, Claim::write)

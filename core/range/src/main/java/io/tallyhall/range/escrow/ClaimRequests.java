@@ -157,7 +157,7 @@ final class ClaimRequests {
     boolean lacksPeriod(Account account) {
       return !account.isHome()
           && command instanceof Command.OnNewKey onNewKey
-          && !account.hasPeriods(account.plan().limitsOn(onNewKey.cost()), pipeline.nowMs());
+          && !account.hasPeriods(account.limitSet().limitsOn(onNewKey.cost()), pipeline.nowMs());
     }
 
     boolean hasWaited(long nanos) {
@@ -174,7 +174,7 @@ final class ClaimRequests {
     void judged(PendingClaim claim, Verdict verdict) {
       Account account = requireNonNull(holder.account());
       holder.judged(account, claim.claim(), verdict);
-      KeyState state = claim.stateAfter(verdict, account.plan());
+      KeyState state = claim.stateAfter(verdict, account.limitSet());
       if (state == null) {
         gotAgain = true;
         advance(this);

@@ -152,7 +152,7 @@ final class ClaimSender {
           new ClaimBatch(
               account.name(),
               account.holder(),
-              account.plan().version(),
+              account.limitSet().version(),
               pending.first(),
               answered,
               claims);

@@ -3,8 +3,8 @@ package io.tallyhall.range.escrow;
 import io.tallyhall.api.Rules;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
-import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.LimitSet;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -44,9 +44,9 @@ final class DemandEstimate {
   }
 
   /** For what the holder had free. */
-  void note(LimitSet plan, Cost cost) {
-    for (int limit : plan.limitsOn(cost)) {
-      of(limit).add(plan.amountOn(limit, cost), false);
+  void note(LimitSet limitSet, Cost cost) {
+    for (int limit : limitSet.limitsOn(cost)) {
+      of(limit).add(limitSet.amountOn(limit, cost), false);
     }
   }
 
@@ -95,6 +95,6 @@ final class DemandEstimate {
 
   private long want(Account account, int limit) {
     long want = wantAfter(account.isHome() ? recent[limit].atHome : recent[limit].elsewhere);
-    return want > 0 && account.plan().limit(limit).live() ? want : 0;
+    return want > 0 && account.limitSet().limit(limit).live() ? want : 0;
   }
 }

@@ -9,8 +9,8 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.TransferTotals;
-import io.tallyhall.ledger.plan.LimitSet;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
 import java.math.BigInteger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,15 +63,15 @@ sealed interface EscrowMessage
   /**
    * From home to a holder.
    *
-   * @param plan left out once the holder is known to have it
+   * @param limitSet left out once the holder is known to have it
    * @param census the census that this notice asks an answer for
    * @param usage what usage alone leaves of each budget
    * @param claimAgain whether the budgets that gave {@code AGAIN} have become exact
    */
   record Notice(
       String workspace,
-      long planVersion,
-      @Nullable LimitSet plan,
+      long limitSetVersion,
+      @Nullable LimitSet limitSet,
       long timeMs,
       long census,
       List<Funding> fundings,
@@ -80,9 +80,9 @@ sealed interface EscrowMessage
       implements EscrowMessage {
     @Override
     public byte[] encode() {
-      ByteWriter out = start(Type.NOTICE, workspace).varint(planVersion).bool(plan != null);
-      if (plan != null) {
-        plan.write(out);
+      ByteWriter out = start(Type.NOTICE, workspace).varint(limitSetVersion).bool(limitSet != null);
+      if (limitSet != null) {
+        limitSet.write(out);
       }
       out.varint(timeMs)
           .fixed64(census)
@@ -136,7 +136,7 @@ sealed interface EscrowMessage
   record Report(
       String workspace,
       Bounds bounds,
-      long planVersion,
+      long limitSetVersion,
       long timeMs,
       long census,
       List<BudgetStatus> statuses,
@@ -150,7 +150,7 @@ sealed interface EscrowMessage
     public byte[] encode() {
       ByteWriter out = start(Type.REPORT, workspace);
       bounds.write(out);
-      out.varint(planVersion)
+      out.varint(limitSetVersion)
           .varint(timeMs)
           .fixed64(census)
           .list(

@@ -59,11 +59,11 @@ final class Exactness {
   }
 
   /**
-   * Usage with its overage never falls, and a cap rises only with the plan's version, so any census
-   * bounds the room.
+   * Usage with its overage never falls, and a cap rises only with the limit set's version, so any
+   * census bounds the room.
    */
   Proof usageProof(Account account) {
-    if (usage.planVersion() != account.plan().version()) {
+    if (usage.limitSetVersion() != account.limitSet().version()) {
       List<Units> rooms = new ArrayList<>();
       used.forEach(
           (budget, amount) -> {
@@ -71,7 +71,7 @@ final class Exactness {
               rooms.add(new Units(budget, Math.max(0, account.peek(budget).pool().cap() - amount)));
             }
           });
-      usage = new Proof(account.plan().version(), rooms);
+      usage = new Proof(account.limitSet().version(), rooms);
     }
     return usage;
   }

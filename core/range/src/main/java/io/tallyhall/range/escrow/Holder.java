@@ -61,7 +61,7 @@ public final class Holder {
   /** The command to propose at once, or null if it should be given to {@link #claim} instead. */
   public Command.@Nullable Spending prepare(Account account, Command.OnNewKey command) {
     if (Ledger.hasFree(account, command.cost(), pipeline.nowMs())) {
-      demand.note(account.plan(), command.cost());
+      demand.note(account.limitSet(), command.cost());
       noteReservation(account, command);
       if (!expectingNotice && isLow(account)) {
         askUnlessExpecting();
@@ -130,15 +130,15 @@ public final class Holder {
     requests.receive(batch);
   }
 
-  /** Takes in the plan, the periods, the budget and the rounds, and then answers. */
+  /** Takes in the limit set, the periods, the budget and the rounds, and then answers. */
   void receive(EscrowMessage.Notice notice) {
     pipeline.catchUpTo(notice.timeMs());
     Account account = account();
-    if (account == null || account.plan().version() < notice.planVersion()) {
-      // Without the plan, the notice was meant for a later leader of this range.
-      if (notice.plan() != null) {
+    if (account == null || account.limitSet().version() < notice.limitSetVersion()) {
+      // Without the limit set, the notice was meant for a later leader of this range.
+      if (notice.limitSet() != null) {
         pipeline.submit(
-            new Command.Adopt(home, workspace, notice.plan()),
+            new Command.Adopt(home, workspace, notice.limitSet()),
             _ -> {
               if (account() != null) {
                 receive(notice);
@@ -204,7 +204,7 @@ public final class Holder {
   }
 
   private void learn(Proof usage) {
-    if (usage.planVersion() >= usageProof.planVersion()) {
+    if (usage.limitSetVersion() >= usageProof.limitSetVersion()) {
       usageProof = usage;
     }
   }
@@ -301,7 +301,7 @@ public final class Holder {
         new EscrowMessage.Report(
             workspace,
             bounds,
-            account.plan().version(),
+            account.limitSet().version(),
             ledger.timeMs(),
             census,
             statuses,

@@ -9,7 +9,7 @@ import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.claims.NumberedQueue;
 import io.tallyhall.ledger.claims.Verdict;
-import io.tallyhall.ledger.plan.Limit;
+import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -87,7 +87,7 @@ public final class Home {
 
   void receive(ClaimBatch batch) {
     Account account = account();
-    if (account == null || batch.planVersion() > account.plan().version()) {
+    if (account == null || batch.limitSetVersion() > account.limitSet().version()) {
       return;
     }
     pipeline.node().noteClaim();
@@ -117,8 +117,8 @@ public final class Home {
 
   void receive(EscrowMessage.Report report) {
     Account account = account();
-    // A holder with a newer plan has heard from a successor of this leader.
-    if (account == null || report.planVersion() > account.plan().version()) {
+    // A holder with a newer limit set has heard from a successor of this leader.
+    if (account == null || report.limitSetVersion() > account.limitSet().version()) {
       return;
     }
     census.include(account, report.holder());
@@ -202,7 +202,7 @@ public final class Home {
     if (account == null) {
       return;
     }
-    for (Limit limit : account.plan().live()) {
+    for (Limit limit : account.limitSet().live()) {
       pipeline.periods().openCurrent(account, limit.id(), DemandEstimate.HORIZON_MS);
     }
     List<EscrowMessage.Report> reports = List.copyOf(unserved.values());
@@ -218,12 +218,12 @@ public final class Home {
     }
     boolean settling = complete != null && complete.settles(account);
     if (complete != null && settling) {
-      commands.add(new Command.Settle(home, workspace, complete.planVersion));
+      commands.add(new Command.Settle(home, workspace, complete.limitSetVersion));
     }
     boolean turns = turnRounds(account, pools, commands);
     commands.addAll(BudgetAllocator.topUps(account, reports, pools, holders));
     commands.forEach(pipeline::submit);
-    // Only the end of a plan change makes a census wait for the log.
+    // Only the end of a limit set change makes a census wait for the log.
     if (!settling) {
       census.finish(account, complete);
     }

@@ -20,7 +20,7 @@ final class KnownHolders {
   private static final long DEMAND_KEPT_NANOS = 1_000_000_000;
 
   private static final class HolderState {
-    long planVersion;
+    long limitSetVersion;
     long heardAtNanos;
     long grantedAtNanos;
     List<Claim.Line> lastGranted = List.of();
@@ -51,7 +51,7 @@ final class KnownHolders {
 
   void heardFrom(EscrowMessage.Report report) {
     HolderState state = stateOf(report.holder());
-    state.planVersion = Math.max(state.planVersion, report.planVersion());
+    state.limitSetVersion = Math.max(state.limitSetVersion, report.limitSetVersion());
     state.heardAtNanos = pipeline.node().nanos();
     state.statuses = report.statuses();
   }
@@ -99,7 +99,7 @@ final class KnownHolders {
       Collection<Budget> budgets,
       Proof usage,
       boolean claimAgain) {
-    boolean hasPlan = stateOf(holder).planVersion == account.plan().version();
+    boolean hasLimitSet = stateOf(holder).limitSetVersion == account.limitSet().version();
     List<EscrowMessage.Funding> fundings = new ArrayList<>();
     for (Budget budget : budgets) {
       if (account.has(budget)) {
@@ -112,8 +112,8 @@ final class KnownHolders {
     var notice =
         new EscrowMessage.Notice(
             account.name(),
-            account.plan().version(),
-            hasPlan ? null : account.plan(),
+            account.limitSet().version(),
+            hasLimitSet ? null : account.limitSet(),
             pipeline.nowMs(),
             census,
             fundings,

@@ -5,8 +5,8 @@ import io.tallyhall.api.Request;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Periods;
-import io.tallyhall.ledger.plan.Cost;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Period;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ public final class PeriodOpener {
 
   /** The current periods of all the limits on that cost. */
   public @Nullable String openCurrent(Account account, Cost cost) {
-    for (int limit : account.plan().limitsOn(cost)) {
+    for (int limit : account.limitSet().limitsOn(cost)) {
       String refusal = openCurrent(account, limit, AHEAD_MS);
       if (refusal != null) {
         return refusal;
@@ -55,7 +55,7 @@ public final class PeriodOpener {
     }
     Period period = find(account, limit, timeMs);
     if (period == null) {
-      return unknownZone(account.plan().limit(limit).spec());
+      return unknownZone(account.limitSet().limit(limit).spec());
     }
     log(account, limit, period);
     return null;
@@ -78,7 +78,7 @@ public final class PeriodOpener {
     return pipeline
         .node()
         .calendar()
-        .periodAt(account.plan().limit(limit).spec(), account.periods(limit), timeMs);
+        .periodAt(account.limitSet().limit(limit).spec(), account.periods(limit), timeMs);
   }
 
   /** The current period of the limit that the PUT changes or makes, as {@link #find} gives it. */

@@ -1,7 +1,7 @@
 package io.tallyhall.range.periods;
 
 import io.tallyhall.api.LimitSpec;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Period;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;

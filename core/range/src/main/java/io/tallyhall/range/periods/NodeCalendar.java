@@ -4,7 +4,7 @@ import io.tallyhall.api.LimitSpec;
 import io.tallyhall.ledger.Version1;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Periods;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.platform.Zones;
 import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;

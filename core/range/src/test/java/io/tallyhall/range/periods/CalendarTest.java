@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
-import io.tallyhall.ledger.plan.Period;
+import io.tallyhall.ledger.limits.Period;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Random;

@@ -1,4 +1,4 @@
-package io.tallyhall.ledger.plan;
+package io.tallyhall.ledger.limits;
 
 import java.util.Arrays;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.tallyhall.ledger.plan;
+package io.tallyhall.ledger.limits;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A limit's definition. A deleted one stays, so that its usage and its keys' records keep meaning.
  *
  * @param id its index in the {@link LimitSet}, which never changes
- * @param meter its meter's index in the plan
+ * @param meter its meter's index in the limit set
  */
 public record Limit(
     int id,

@@ -1,4 +1,4 @@
-package io.tallyhall.ledger.plan;
+package io.tallyhall.ledger.limits;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.LimitSpec;
@@ -64,7 +64,9 @@ public final class LimitSet {
         .orElse(null);
   }
 
-  /** The next version of the plan, in which {@code limit} is added or replaces its predecessor. */
+  /**
+   * The next version of the limit set, in which {@code limit} is added or replaces its predecessor.
+   */
   public LimitSet with(Limit limit) {
     List<Limit> changed = new ArrayList<>(limits);
     if (limit.id() == limits.size()) {
@@ -94,7 +96,7 @@ public final class LimitSet {
     return cost.on(index.meterByLimit[limit]);
   }
 
-  /** Null if the plan has never had one of the meters. */
+  /** Null if the limit set has never had one of the meters. */
   public @Nullable Cost costOf(Amounts amounts) {
     Cost cost = null;
     for (int i = 0; i < amounts.size(); i++) {

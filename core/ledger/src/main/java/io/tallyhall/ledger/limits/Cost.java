@@ -1,4 +1,4 @@
-package io.tallyhall.ledger.plan;
+package io.tallyhall.ledger.limits;
 
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.bytes.ByteReader;

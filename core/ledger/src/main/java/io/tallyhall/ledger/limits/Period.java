@@ -1,4 +1,4 @@
-package io.tallyhall.ledger.plan;
+package io.tallyhall.ledger.limits;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.bytes.ByteReader;
