@@ -134,7 +134,7 @@ public final class Resender {
       call.turnedAway(gate.refusal);
       gate.held.add(call);
     } else {
-      new Try(call, null).start(remainingMs);
+      new CallAttempt(call, null).start(remainingMs);
     }
   }
 
@@ -216,12 +216,12 @@ public final class Resender {
   }
 
   /** One attempt of a call. An overdue one is replaced, but its decision still counts. */
-  private final class Try implements AttemptListener {
+  private final class CallAttempt implements AttemptListener {
     private final Call call;
     private final @Nullable Gate from;
     private boolean replaced;
 
-    Try(Call call, @Nullable Gate from) {
+    CallAttempt(Call call, @Nullable Gate from) {
       this.call = call;
       this.from = from;
     }
@@ -347,7 +347,7 @@ public final class Resender {
           owner.held.add(call);
         } else {
           owed--;
-          new Try(call, this).start(remainingMs);
+          new CallAttempt(call, this).start(remainingMs);
         }
       }
       releasing = false;

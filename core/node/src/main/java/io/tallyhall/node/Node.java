@@ -17,7 +17,7 @@ import io.tallyhall.node.backup.BackupService;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.range.RangeService;
-import io.tallyhall.range.leader.RangeCall;
+import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.replication.ReplicaListener;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
@@ -127,7 +127,7 @@ public final class Node {
    * Serves the request if this node leads its position, and otherwise answers {@code moving} with
    * no delay and the best route known. Any node answers {@link Request.FindRoutes}.
    */
-  public void attempt(RangeCall call) {
+  public void attempt(RangeAttempt call) {
     resources.working();
     if (call.request() instanceof Request.FindRoutes) {
       cluster.finder().findRoutes(call.position(), call::reply);
@@ -138,12 +138,12 @@ public final class Node {
 
   public void attempt(
       Request request, Position position, long deadlineNanos, Consumer<Answer> answer) {
-    attempt(RangeCall.of(request, position, deadlineNanos, answer));
+    attempt(RangeAttempt.of(request, position, deadlineNanos, answer));
   }
 
   /** From any thread: does the part of these calls' look-ups that needs no decision thread. */
-  public void prepare(RangeCall[] calls) {
-    RangeCall.probeFiles(calls, records);
+  public void prepare(RangeAttempt[] calls) {
+    RangeAttempt.probeFiles(calls, records);
   }
 
   /** Takes one sample from a {@link RefusalSampler}. */

@@ -8,12 +8,12 @@ import io.tallyhall.ledger.Accounts;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.range.calls.HoldSweeper;
 import io.tallyhall.range.calls.HomeCalls;
-import io.tallyhall.range.calls.KeyCalls;
+import io.tallyhall.range.calls.KeysInFlight;
 import io.tallyhall.range.calls.RangeListings;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.Intake;
 import io.tallyhall.range.leader.ProposalPipeline;
-import io.tallyhall.range.leader.RangeCall;
+import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.leader.RangeLoadMeter;
 import io.tallyhall.range.leader.Rate;
 import io.tallyhall.range.leader.TimeGate;
@@ -29,7 +29,7 @@ final class RangeLeader implements LedRange {
   private final TimeGate timeGate;
   private final Intake intake;
   private final Escrow escrow;
-  private final KeyCalls keyCalls;
+  private final KeysInFlight keysInFlight;
   private final HoldSweeper sweeper;
   private final HomeCalls homeCalls;
   private final Rate started;
@@ -41,8 +41,8 @@ final class RangeLeader implements LedRange {
     this.pipeline = pipeline;
     intake = new Intake(pipeline, this::start);
     escrow = new Escrow(pipeline);
-    keyCalls = new KeyCalls(pipeline, escrow);
-    sweeper = new HoldSweeper(pipeline, escrow, keyCalls::isCommitting);
+    keysInFlight = new KeysInFlight(pipeline, escrow);
+    sweeper = new HoldSweeper(pipeline, escrow, keysInFlight::isCommitting);
     homeCalls = new HomeCalls(pipeline, escrow);
     started = new Rate(pipeline.node().nanos());
     load = new RangeLoadMeter(pipeline.node().nanos());
@@ -52,49 +52,50 @@ final class RangeLeader implements LedRange {
     return pipeline;
   }
 
-  void accept(RangeCall call) {
+  void accept(RangeAttempt attempt) {
     if (isLoading()) {
-      pipeline.refuseAsBusy(call, "busy: a restore is under way");
+      pipeline.refuseAsBusy(attempt, "busy: a restore is under way");
       return;
     }
     if (pipeline.node().nanos() < stalledUntilNanos) {
-      pipeline.refuse(call, Status.MOVING, stalledUntilNanos, "moving");
+      pipeline.refuse(attempt, Status.MOVING, stalledUntilNanos, "moving");
       return;
     }
-    load.count(call);
+    load.count(attempt);
     if (pipeline.isCongested()) {
-      pipeline.refuseAsBusy(call, "busy: the range's log is behind");
+      pipeline.refuseAsBusy(attempt, "busy: the range's log is behind");
     } else if (timeGate.isClosed()) {
-      timeGate.hold(call, intake::offer);
+      timeGate.hold(attempt, intake::offer);
     } else {
-      intake.offer(call);
+      intake.offer(attempt);
     }
   }
 
-  private void start(RangeCall call) {
+  private void start(RangeAttempt attempt) {
     if (!pipeline.knowsTime()) {
-      pipeline.refuseAsBusy(call, ProposalPipeline.NO_TIME);
+      pipeline.refuseAsBusy(attempt, ProposalPipeline.NO_TIME);
       return;
     }
     started.count();
     sweeper.sweep();
     Ledger ledger = pipeline.ledger();
-    switch (call.request()) {
-      case Request.Decide check when check.op() == Op.CHECK -> homeCalls.check(call, check);
-      case Request.Decide decide -> keyCalls.accept(call, decide);
-      case Request.ReadUsage usage -> homeCalls.usage(call, usage);
+    switch (attempt.request()) {
+      case Request.Decide check when check.op() == Op.CHECK -> homeCalls.check(attempt, check);
+      case Request.Decide decide -> keysInFlight.accept(attempt, decide);
+      case Request.ReadUsage usage -> homeCalls.usage(attempt, usage);
       case Request.PutLimit _, Request.DeleteLimit _, Request.Grant _ ->
-          homeCalls.change(call, (Request.OnWorkspace) call.request());
-      case Request.ListLimits list -> homeCalls.listLimits(call, list);
-      case Request.FindGrants find -> homeCalls.findGrants(call, find);
+          homeCalls.change(attempt, (Request.OnWorkspace) attempt.request());
+      case Request.ListLimits list -> homeCalls.listLimits(attempt, list);
+      case Request.FindGrants find -> homeCalls.findGrants(attempt, find);
       case Request.ListHolds _ when escrow.hasInheritedClaims() ->
           pipeline.refuseAsBusy(
-              call, "busy: a new leader is learning the outcome of earlier requests");
-      case Request.ListHolds list -> pipeline.read(call, () -> RangeListings.holds(ledger, list));
+              attempt, "busy: a new leader is learning the outcome of earlier requests");
+      case Request.ListHolds list ->
+          pipeline.read(attempt, () -> RangeListings.holds(ledger, list));
       case Request.ListWorkspaces list ->
-          pipeline.read(call, () -> RangeListings.workspaces(ledger, list));
+          pipeline.read(attempt, () -> RangeListings.workspaces(ledger, list));
       case Request.ReadAllotments read ->
-          pipeline.read(call, () -> RangeListings.allotments(ledger, pipeline.range(), read));
+          pipeline.read(attempt, () -> RangeListings.allotments(ledger, pipeline.range(), read));
       case Request.FindRoutes routes -> throw new AssertionError(routes + " is for the node");
     }
   }
@@ -124,8 +125,8 @@ final class RangeLeader implements LedRange {
       sweeper.sweep();
     }
     boolean escrowActive = escrow.tick();
-    boolean callsWait = intake.tick();
-    return pipeline.tick() || callsWait || escrowActive || sweeper.isBusy();
+    boolean attemptsWait = intake.tick();
+    return pipeline.tick() || attemptsWait || escrowActive || sweeper.isBusy();
   }
 
   private boolean isLoading() {

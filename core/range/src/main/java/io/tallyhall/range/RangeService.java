@@ -17,7 +17,7 @@ import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.range.leader.MemoryGuard;
 import io.tallyhall.range.leader.ProposalPipeline;
-import io.tallyhall.range.leader.RangeCall;
+import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.RangeMessenger;
 import io.tallyhall.replication.Replica;
@@ -118,9 +118,9 @@ public final class RangeService {
   }
 
   /** The call gets exactly one answer, perhaps before this returns. */
-  public void attempt(RangeCall call) {
+  public void attempt(RangeAttempt attempt) {
     tickQuickly();
-    dispatch(call);
+    dispatch(attempt);
   }
 
   /** Counts refusals at the edge as demand, on one of the workspace's ranges that are led here. */
@@ -212,12 +212,12 @@ public final class RangeService {
     leader.resign();
   }
 
-  private void dispatch(RangeCall call) {
-    RangeLeader leader = leaderOf(call.position());
+  private void dispatch(RangeAttempt attempt) {
+    RangeLeader leader = leaderOf(attempt.position());
     if (leader == null) {
-      call.reply(new Answer.Retry(Status.MOVING, MOVING, 0, routes.apply(call.position())));
+      attempt.reply(new Answer.Retry(Status.MOVING, MOVING, 0, routes.apply(attempt.position())));
     } else {
-      leader.accept(call);
+      leader.accept(attempt);
     }
   }
 
@@ -309,8 +309,8 @@ public final class RangeService {
     }
 
     @Override
-    public void redispatch(RangeCall call) {
-      soon(() -> dispatch(call));
+    public void redispatch(RangeAttempt attempt) {
+      soon(() -> dispatch(attempt));
     }
   }
 }

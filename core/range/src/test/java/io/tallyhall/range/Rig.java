@@ -16,7 +16,7 @@ import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Zones;
-import io.tallyhall.range.leader.RangeCall;
+import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.Spread;
 import io.tallyhall.replication.StateBudget;
@@ -192,7 +192,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   /** Starts an attempt; the list gets its answer. */
   List<Answer> send(Request request) {
     List<Answer> answers = new ArrayList<>();
-    service.attempt(RangeCall.of(request, request.position(), Long.MAX_VALUE, answers::add));
+    service.attempt(RangeAttempt.of(request, request.position(), Long.MAX_VALUE, answers::add));
     service.flush();
     return answers;
   }

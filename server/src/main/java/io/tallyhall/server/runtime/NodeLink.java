@@ -10,7 +10,7 @@ import io.tallyhall.node.admission.ConcurrencyLimiter;
 import io.tallyhall.node.admission.FlowController;
 import io.tallyhall.node.admission.RefusalSampler;
 import io.tallyhall.platform.Clock;
-import io.tallyhall.range.leader.RangeCall;
+import io.tallyhall.range.leader.RangeAttempt;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,9 +44,9 @@ public final class NodeLink implements LocalNode {
 
   // The I/O thread's.
   private final ConcurrencyLimiter limiter;
-  private final List<Attempt> admitted = new ArrayList<>();
+  private final List<LinkAttempt> admitted = new ArrayList<>();
   private final RefusalSampler refusals = new RefusalSampler();
-  private List<Attempt> refused = new ArrayList<>();
+  private List<LinkAttempt> refused = new ArrayList<>();
   private long askedNanos;
   private boolean inRound;
 
@@ -73,7 +73,7 @@ public final class NodeLink implements LocalNode {
   @Override
   public void attempt(Request request, Position position, long timeoutMs, Consumer<Answer> answer) {
     beginRound();
-    Attempt attempt = new Attempt(request, position, askedNanos, timeoutMs, answer);
+    LinkAttempt attempt = new LinkAttempt(request, position, askedNanos, timeoutMs, answer);
     if (limiter.admits(attempt.workspace, timeoutMs, request.settles())) {
       limiter.enter(attempt.workspace, attempt.weight);
       admitted.add(attempt);
@@ -124,10 +124,10 @@ public final class NodeLink implements LocalNode {
     inRound = false;
     sendAdmitted();
     if (!refused.isEmpty()) {
-      List<Attempt> batch = refused;
+      List<LinkAttempt> batch = refused;
       refused = new ArrayList<>();
       long now = clock.nanos();
-      for (Attempt attempt : batch) {
+      for (LinkAttempt attempt : batch) {
         attempt.deliver(limiter.refusal(now), now);
       }
     }
@@ -135,16 +135,16 @@ public final class NodeLink implements LocalNode {
 
   private void sendAdmitted() {
     if (!admitted.isEmpty()) {
-      Attempt[] batch = admitted.toArray(new Attempt[0]);
+      LinkAttempt[] batch = admitted.toArray(new LinkAttempt[0]);
       admitted.clear();
       node.logic().prepare(batch);
       node.thread().submit(new DecisionThread.Batch(batch.length, () -> start(batch)));
     }
   }
 
-  private void start(Attempt[] batch) {
-    RangeCall.prefetch(batch);
-    for (Attempt attempt : batch) {
+  private void start(LinkAttempt[] batch) {
+    RangeAttempt.prefetch(batch);
+    for (LinkAttempt attempt : batch) {
       node.thread().linger().requestStarted();
       node.logic().attempt(attempt);
     }
@@ -169,16 +169,16 @@ public final class NodeLink implements LocalNode {
 
   /** Apart from the attempts, so that their cache lines stay with the I/O thread. */
   private static final class Answers {
-    Attempt[] attempts;
+    LinkAttempt[] attempts;
     Answer[] answers;
     int size;
 
     Answers(int capacity) {
-      attempts = new Attempt[capacity];
+      attempts = new LinkAttempt[capacity];
       answers = new Answer[capacity];
     }
 
-    void add(Attempt attempt, Answer answer) {
+    void add(LinkAttempt attempt, Answer answer) {
       if (size == attempts.length) {
         attempts = Arrays.copyOf(attempts, 2 * size);
         answers = Arrays.copyOf(answers, 2 * size);
@@ -188,14 +188,14 @@ public final class NodeLink implements LocalNode {
     }
   }
 
-  private final class Attempt extends RangeCall {
+  private final class LinkAttempt extends RangeAttempt {
     final int workspace;
     final int weight;
     final long arrivedNanos;
     final Consumer<Answer> caller;
     boolean delivered;
 
-    Attempt(
+    LinkAttempt(
         Request request,
         Position position,
         long arrivedNanos,

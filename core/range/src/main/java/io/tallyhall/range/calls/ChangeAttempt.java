@@ -15,18 +15,18 @@ import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.escrow.Escrow;
-import io.tallyhall.range.leader.CallStep;
+import io.tallyhall.range.leader.AttemptStep;
 import io.tallyhall.range.leader.MemoryGuard;
 import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.ProposalPipeline;
-import io.tallyhall.range.leader.RangeCall;
+import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.storage.KeyRecords;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt at a PUT, DELETE or grant: repeat its recorded answer, or log it. */
-final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
+final class ChangeAttempt extends AttemptStep implements KeyRecords.Lookup {
 
   private final Escrow escrow;
   private final Set<Position> inFlight;
@@ -42,9 +42,9 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
       ProposalPipeline pipeline,
       Escrow escrow,
       Set<Position> inFlight,
-      RangeCall call,
+      RangeAttempt attempt,
       Request.OnWorkspace request) {
-    super(pipeline, call, true);
+    super(pipeline, attempt, true);
     this.escrow = escrow;
     this.inFlight = inFlight;
     this.request = request;
@@ -57,7 +57,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     } else if (inFlight.add(recordAt)) {
       pipeline.node().records().find(recordAt, this);
     } else {
-      pipeline.refuseAsBusy(call, "busy: a copy of this change is under way");
+      pipeline.refuseAsBusy(attempt, "busy: a copy of this change is under way");
     }
   }
 
@@ -84,7 +84,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     List<Position> older = PastChange.version1Positions(request);
     if (version1Lookups < older.size()) {
       pipeline.node().records().find(older.get(version1Lookups++), this);
-    } else if (pipeline.node().records().hasRoomFor(call.position())) {
+    } else if (pipeline.node().records().hasRoomFor(attempt.position())) {
       propose();
     } else {
       refuse("busy: no room for more key records");
@@ -101,13 +101,13 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     release();
     Account account = account();
     if (outcome == Outcome.Plain.NO_PERIOD && unknownZone != null) {
-      pipeline.refuseAsBusy(call, unknownZone);
+      pipeline.refuseAsBusy(attempt, unknownZone);
     } else if (!(outcome instanceof Outcome.Changed changed)) {
-      pipeline.node().redispatch(call);
+      pipeline.node().redispatch(attempt);
     } else if (account == null || account.settledVersion() >= changed.limitSetVersion()) {
-      call.reply(changed.answer());
+      attempt.reply(changed.answer());
     } else {
-      escrow.home(account).await(new Acknowledgement(pipeline, call, changed));
+      escrow.home(account).await(new Acknowledgement(pipeline, attempt, changed));
     }
   }
 
@@ -128,14 +128,14 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
     // A cut would stop above what expired holds still take.
     if (request instanceof Request.PutLimit
         && account != null
-        && pipeline.mayMeetOverdueHolds(call.position())) {
+        && pipeline.mayMeetOverdueHolds(attempt.position())) {
       refuse(ProposalPipeline.EXPIRING);
       return;
     }
     Answer noMemory = admit(account);
     if (noMemory != null) {
       release();
-      call.reply(noMemory);
+      attempt.reply(noMemory);
       return;
     }
     Period period = null;
@@ -149,7 +149,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
               ? null
               : pipeline.periods().openCurrent(account, live.id(), PeriodOpener.AHEAD_MS);
     }
-    pipeline.submit(new Command.Change(call.position(), request, period, false), this);
+    pipeline.submit(new Command.Change(attempt.position(), request, period, false), this);
   }
 
   /** Null if there is memory for what the change may add, and otherwise the refusal. */
@@ -168,12 +168,12 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
   }
 
   private @Nullable Account account() {
-    return pipeline.ledger().accounts().find(call.position(), request.workspace());
+    return pipeline.ledger().accounts().find(attempt.position(), request.workspace());
   }
 
   /** A look-up is valid only while this leader still owns the position. */
   private boolean stillOwned() {
-    boolean owned = pipeline.owns(call.position());
+    boolean owned = pipeline.owns(attempt.position());
     if (!owned) {
       abandoned(false);
     }
@@ -182,7 +182,7 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
 
   private void refuse(String reason) {
     release();
-    pipeline.refuseAsBusy(call, reason);
+    pipeline.refuseAsBusy(attempt, reason);
   }
 
   private void release() {
@@ -195,8 +195,8 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
   private static final class Acknowledgement extends CensusWaiter {
     private final Outcome.Changed changed;
 
-    Acknowledgement(ProposalPipeline pipeline, RangeCall call, Outcome.Changed changed) {
-      super(pipeline, call);
+    Acknowledgement(ProposalPipeline pipeline, RangeAttempt attempt, Outcome.Changed changed) {
+      super(pipeline, attempt);
       this.changed = changed;
     }
 
@@ -212,7 +212,8 @@ final class ChangeAttempt extends CallStep implements KeyRecords.Lookup {
 
     @Override
     protected void giveUp() {
-      call.reply(CallStep.inDoubt("the change has not reached every range of the workspace yet"));
+      attempt.reply(
+          AttemptStep.inDoubt("the change has not reached every range of the workspace yet"));
     }
 
     @Override

@@ -13,7 +13,7 @@ import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.leader.ProposalPipeline;
-import io.tallyhall.range.leader.RangeCall;
+import io.tallyhall.range.leader.RangeAttempt;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class CheckReader extends CensusWaiter {
   private final Amounts amounts;
 
-  CheckReader(ProposalPipeline pipeline, RangeCall call, Amounts amounts) {
-    super(pipeline, call);
+  CheckReader(ProposalPipeline pipeline, RangeAttempt attempt, Amounts amounts) {
+    super(pipeline, attempt);
     this.amounts = amounts;
   }
 

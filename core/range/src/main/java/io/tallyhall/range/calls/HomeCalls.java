@@ -11,7 +11,7 @@ import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.ProposalPipeline;
-import io.tallyhall.range.leader.RangeCall;
+import io.tallyhall.range.leader.RangeAttempt;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -29,18 +29,18 @@ public final class HomeCalls {
     this.escrow = escrow;
   }
 
-  public void check(RangeCall call, Request.Decide request) {
-    CheckReader reader = new CheckReader(pipeline, call, request.amounts());
-    Account known = account(call, request);
+  public void check(RangeAttempt attempt, Request.Decide request) {
+    CheckReader reader = new CheckReader(pipeline, attempt, request.amounts());
+    Account known = account(attempt, request);
     if (known != null && !reader.openPeriods(known)) {
       return;
     }
     DenialGrounds grounds =
         known != null && known.isShared() ? escrow.home(known).grounds() : DenialGrounds.NONE;
     pipeline.read(
-        call,
+        attempt,
         () -> {
-          Account account = account(call, request);
+          Account account = account(attempt, request);
           if (account == null) {
             return Replies.noLimit(request.amounts().meter(0));
           } else if (reader.fitsInPool(account)
@@ -52,9 +52,9 @@ public final class HomeCalls {
         });
   }
 
-  public void usage(RangeCall call, Request.ReadUsage request) {
-    UsageReader reader = new UsageReader(pipeline, call, request);
-    Account known = account(call, request);
+  public void usage(RangeAttempt attempt, Request.ReadUsage request) {
+    UsageReader reader = new UsageReader(pipeline, attempt, request);
+    Account known = account(attempt, request);
     if (known != null && !reader.openPeriods(known)) {
       return;
     }
@@ -64,35 +64,35 @@ public final class HomeCalls {
       return;
     }
     pipeline.read(
-        call,
+        attempt,
         () -> {
-          Account account = account(call, request);
+          Account account = account(attempt, request);
           return account == null ? noSuchWorkspace() : answerFromCensus(account, reader);
         });
   }
 
-  public void listLimits(RangeCall call, Request.ListLimits request) {
+  public void listLimits(RangeAttempt attempt, Request.ListLimits request) {
     pipeline.read(
-        call,
+        attempt,
         () -> {
-          Account account = account(call, request);
+          Account account = account(attempt, request);
           return account == null
               ? noSuchWorkspace()
               : new Answer.Limits(account.limitSet().live().stream().map(Limit::view).toList());
         });
   }
 
-  public void findGrants(RangeCall call, Request.FindGrants request) {
+  public void findGrants(RangeAttempt attempt, Request.FindGrants request) {
     pipeline.read(
-        call,
+        attempt,
         () -> {
-          Account account = account(call, request);
+          Account account = account(attempt, request);
           return account == null ? noSuchWorkspace() : grantsUnder(request.key(), account);
         });
   }
 
-  public void change(RangeCall call, Request.OnWorkspace request) {
-    new ChangeAttempt(pipeline, escrow, changesInFlight, call, request).start();
+  public void change(RangeAttempt attempt, Request.OnWorkspace request) {
+    new ChangeAttempt(pipeline, escrow, changesInFlight, attempt, request).start();
   }
 
   static Answer noSuchWorkspace() {
@@ -120,8 +120,8 @@ public final class HomeCalls {
     return null;
   }
 
-  private @Nullable Account account(RangeCall call, Request.OnWorkspace request) {
-    Account account = pipeline.ledger().accounts().find(call.position(), request.workspace());
+  private @Nullable Account account(RangeAttempt attempt, Request.OnWorkspace request) {
+    Account account = pipeline.ledger().accounts().find(attempt.position(), request.workspace());
     return account != null && account.hasHadLimits() ? account : null;
   }
 }

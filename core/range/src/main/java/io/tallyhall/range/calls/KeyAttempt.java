@@ -22,39 +22,39 @@ import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.escrow.Claimant;
-import io.tallyhall.range.leader.CallStep;
+import io.tallyhall.range.leader.AttemptStep;
 import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.ProposalPipeline;
-import io.tallyhall.range.leader.RangeCall;
+import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.storage.KeyRecords;
 import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt on one key: look it up, then replay its record or log a command. */
-final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
+final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claimant {
   private static final byte[] NO_KEY = new byte[0];
 
-  private final KeyCalls keys;
+  private final KeysInFlight keys;
   private final Request.Decide request;
 
   private @Nullable Command command;
 
   private boolean tooOld;
 
-  KeyAttempt(KeyCalls keys, RangeCall call, Request.Decide request) {
-    super(keys.pipeline, call, true);
+  KeyAttempt(KeysInFlight keys, RangeAttempt attempt, Request.Decide request) {
+    super(keys.pipeline, attempt, true);
     this.keys = keys;
     this.request = request;
   }
 
   void lookUp() {
-    if (pipeline.ledger().claims().isPending(call.position())) {
-      keys.escrow.holder(requireNonNull(account())).awaitCopy(call.position(), this);
+    if (pipeline.ledger().claims().isPending(attempt.position())) {
+      keys.escrow.holder(requireNonNull(account())).awaitCopy(attempt.position(), this);
       return;
     }
-    Hold hold = pipeline.ledger().holds().get(call.position());
+    Hold hold = pipeline.ledger().holds().get(attempt.position());
     if (hold == null) {
-      pipeline.node().records().find(call.position(), call.filesRuledOut(), this);
+      pipeline.node().records().find(attempt.position(), attempt.filesRuledOut(), this);
     } else {
       proposeOn(hold);
     }
@@ -91,8 +91,8 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
       tooOld = true;
       propose(null);
     } else if (request.finishOnly() || request.op() == Op.RELEASE) {
-      proposeNew(new Command.Close(call.position()));
-    } else if (call.takesBudget()) {
+      proposeNew(new Command.Close(attempt.position()));
+    } else if (attempt.takesBudget()) {
       admit();
     } else {
       propose(null);
@@ -139,7 +139,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
   @Override
   public void refuse(String reason) {
     release();
-    pipeline.refuseAsBusy(call, reason);
+    pipeline.refuseAsBusy(attempt, reason);
   }
 
   @Override
@@ -169,7 +169,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
   }
 
   private Command.OnKey commandFor(Hold hold) {
-    Position position = call.position();
+    Position position = attempt.position();
     Cost asked =
         request.op() != Op.COMMIT
             ? null
@@ -212,7 +212,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
   }
 
   private Command.OnNewKey commandFor(Account account, Cost cost) {
-    Position position = call.position();
+    Position position = attempt.position();
     int rank = account.rank();
     Proof proof = pipeline.initialProof(position);
     if (request.op() == Op.RECORD) {
@@ -235,7 +235,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
               request.firstSentAtMs() == 0
                   ? "a restore lost keys here, so this one may have been used; give its first_sent_at"
                   : "first_sent_at is older than keys are remembered, so this key may have been used"));
-    } else if (!call.takesBudget()) {
+    } else if (!attempt.takesBudget()) {
       reply(
           limitSet().limits().isEmpty()
               ? HomeCalls.noSuchWorkspace()
@@ -261,7 +261,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
     Account account = requireNonNull(account());
     if (account.isShared()) {
       claim(account, onKey, pipeline.ledger().timeMs());
-    } else if (pipeline.mayMeetOverdueHolds(call.position())) {
+    } else if (pipeline.mayMeetOverdueHolds(attempt.position())) {
       refuse(ProposalPipeline.EXPIRING);
     } else {
       startOver();
@@ -272,10 +272,10 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
   private void claim(Account account, Command.OnKey onKey, long cameAtMs) {
     Command.OnKey next = onKey;
     if (onKey instanceof Command.Commit commit) {
-      Hold hold = requireNonNull(pipeline.ledger().holds().get(call.position()));
+      Hold hold = requireNonNull(pipeline.ledger().holds().get(attempt.position()));
       next =
           new Command.Commit(
-              call.position(), commit.asked(), cameAtMs < hold.expiresAtMs(), Proof.NONE);
+              attempt.position(), commit.asked(), cameAtMs < hold.expiresAtMs(), Proof.NONE);
     }
     command = next;
     keys.escrow.holder(account).claim(next, this);
@@ -289,7 +289,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
 
   /** Refuses the call if not. Settlements skip this check: they free budget and memory. */
   private boolean hasRoomForRecord() {
-    boolean hasRoom = pipeline.node().records().hasRoomFor(call.position());
+    boolean hasRoom = pipeline.node().records().hasRoomFor(attempt.position());
     if (!hasRoom) {
       refuse("busy: no room for more key records");
     }
@@ -308,8 +308,8 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
     }
     // Without its age, a new key cannot be told from one that the backup lost.
     return !restore.lostKeys().isEmpty()
-        && (call.takesBudget() || request.finishOnly() || request.op() == Op.RELEASE)
-        && LostKeys.throughMsAt(restore.lostKeys(), call.position()) >= remembersSinceMs();
+        && (attempt.takesBudget() || request.finishOnly() || request.op() == Op.RELEASE)
+        && LostKeys.throughMsAt(restore.lostKeys(), attempt.position()) >= remembersSinceMs();
   }
 
   private long remembersSinceMs() {
@@ -318,7 +318,7 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
 
   /** A look-up is valid only while this leader still owns the position. */
   private boolean stillOwned() {
-    boolean owned = pipeline.owns(call.position());
+    boolean owned = pipeline.owns(attempt.position());
     if (!owned) {
       startOver();
     }
@@ -326,21 +326,21 @@ final class KeyAttempt extends CallStep implements KeyRecords.Lookup, Claimant {
   }
 
   private void startOver() {
-    pipeline.node().redispatch(call);
+    pipeline.node().redispatch(attempt);
     release();
   }
 
   private void reply(Answer answer) {
     release();
-    call.reply(answer);
+    attempt.reply(answer);
   }
 
   private void release() {
-    keys.release(call.position());
+    keys.release(attempt.position());
   }
 
   private @Nullable Account account() {
-    return pipeline.ledger().accounts().find(call.position(), request.workspace());
+    return pipeline.ledger().accounts().find(attempt.position(), request.workspace());
   }
 
   private LimitSet limitSet() {

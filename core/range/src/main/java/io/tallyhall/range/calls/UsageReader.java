@@ -17,7 +17,7 @@ import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.ProposalPipeline;
-import io.tallyhall.range.leader.RangeCall;
+import io.tallyhall.range.leader.RangeAttempt;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -30,8 +30,8 @@ final class UsageReader extends CensusWaiter {
   private final boolean includeDeleted;
   private final @Nullable UsageWindow window;
 
-  UsageReader(ProposalPipeline pipeline, RangeCall call, Request.ReadUsage request) {
-    super(pipeline, call);
+  UsageReader(ProposalPipeline pipeline, RangeAttempt attempt, Request.ReadUsage request) {
+    super(pipeline, attempt);
     this.atMs = request.atMs();
     this.includeDeleted = request.includeDeleted();
     this.window = request.ended();

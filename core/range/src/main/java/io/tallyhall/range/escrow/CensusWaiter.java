@@ -4,7 +4,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.range.leader.ProposalPipeline;
-import io.tallyhall.range.leader.RangeCall;
+import io.tallyhall.range.leader.RangeAttempt;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,12 +14,12 @@ public abstract class CensusWaiter {
   public record PeriodRef(int limit, long timeMs) {}
 
   protected final ProposalPipeline pipeline;
-  protected final RangeCall call;
+  protected final RangeAttempt attempt;
   final long sinceNanos;
 
-  protected CensusWaiter(ProposalPipeline pipeline, RangeCall call) {
+  protected CensusWaiter(ProposalPipeline pipeline, RangeAttempt attempt) {
     this.pipeline = pipeline;
-    this.call = call;
+    this.attempt = attempt;
     this.sinceNanos = pipeline.node().nanos();
   }
 
@@ -39,7 +39,7 @@ public abstract class CensusWaiter {
     for (PeriodRef periodRef : periodRefs(account, pipeline.nowMs())) {
       String unknownZone = pipeline.periods().open(account, periodRef.limit(), periodRef.timeMs());
       if (unknownZone != null) {
-        pipeline.refuseAsBusy(call, unknownZone);
+        pipeline.refuseAsBusy(attempt, unknownZone);
         return false;
       }
     }
@@ -51,12 +51,12 @@ public abstract class CensusWaiter {
 
   /** No census was complete in time. */
   protected void giveUp() {
-    pipeline.refuseAsBusy(call, "busy: one of the workspace's ranges does not answer");
+    pipeline.refuseAsBusy(attempt, "busy: one of the workspace's ranges does not answer");
   }
 
   /** Home is elsewhere now. */
   protected void evict() {
-    pipeline.node().redispatch(call);
+    pipeline.node().redispatch(attempt);
   }
 
   /**
@@ -64,13 +64,13 @@ public abstract class CensusWaiter {
    * the call has been refused instead.
    */
   public @Nullable Answer answerLocally(Account account) {
-    if (pipeline.hasOverdueHolds(call.position())) {
-      pipeline.refuseAsBusy(call, ProposalPipeline.EXPIRING);
+    if (pipeline.hasOverdueHolds(attempt.position())) {
+      pipeline.refuseAsBusy(attempt, ProposalPipeline.EXPIRING);
       return null;
     }
     long timeMs = pipeline.ledger().timeMs();
     if (!hasPeriods(account, timeMs)) {
-      pipeline.node().redispatch(call);
+      pipeline.node().redispatch(attempt);
       return null;
     }
     return answer(account, Census.local(account, budgets(account, timeMs), timeMs), timeMs);
@@ -87,7 +87,7 @@ public abstract class CensusWaiter {
                 .allMatch(total -> total != null && !total.awaitsRepayment());
     Answer answer = counted ? answer(account, census, timeMs) : null;
     if (answer != null) {
-      call.reply(answer);
+      attempt.reply(answer);
     }
     return answer != null;
   }

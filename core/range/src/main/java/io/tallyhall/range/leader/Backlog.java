@@ -9,30 +9,31 @@ final class Backlog {
   /** What a refusal needs to reach an impatient caller in time, or its hint is lost. */
   private static final long ANSWER_NANOS = 8_000_000;
 
-  private final FairQueue<RangeCall> calls;
+  private final FairQueue<RangeAttempt> attempts;
 
-  Backlog(Consumer<RangeCall> refuse) {
-    calls = new FairQueue<>(refuse);
+  Backlog(Consumer<RangeAttempt> refuse) {
+    attempts = new FairQueue<>(refuse);
   }
 
   boolean isEmpty() {
-    return calls.isEmpty();
+    return attempts.isEmpty();
   }
 
   /** A call waits for at most five sixths of its caller's patience, leaving time to decide it. */
-  void add(RangeCall call, long nowNanos) {
+  void add(RangeAttempt attempt, long nowNanos) {
     long patience =
-        Math.min(call.deadlineNanos(), nowNanos + ProposalPipeline.MAX_WAIT_NANOS) - nowNanos;
+        Math.min(attempt.deadlineNanos(), nowNanos + ProposalPipeline.MAX_WAIT_NANOS) - nowNanos;
     long expiresAt = nowNanos + patience * 5 / 6 - ANSWER_NANOS;
-    calls.add(call, call.position().workspace(), call.request().settles(), nowNanos, expiresAt);
+    attempts.add(
+        attempt, attempt.position().workspace(), attempt.request().settles(), nowNanos, expiresAt);
   }
 
   /** The next call to start, refusing on the way those that have waited too long. */
-  @Nullable RangeCall poll(long nowNanos) {
-    return calls.poll(nowNanos, _ -> true);
+  @Nullable RangeAttempt poll(long nowNanos) {
+    return attempts.poll(nowNanos, _ -> true);
   }
 
   void refuseOverdue(long nowNanos) {
-    calls.expire(nowNanos);
+    attempts.expire(nowNanos);
   }
 }

@@ -13,9 +13,9 @@ public final class Intake {
   private static final int GROUP = 64;
 
   private final ProposalPipeline pipeline;
-  private final Consumer<RangeCall> start;
+  private final Consumer<RangeAttempt> start;
   private final Backlog backlog;
-  private final RangeCall[] group = new RangeCall[GROUP];
+  private final RangeAttempt[] group = new RangeAttempt[GROUP];
   private final Position[] positions = new Position[GROUP];
   private final Runnable startGroup = this::startGroup;
   private int grouped;
@@ -24,23 +24,24 @@ public final class Intake {
   private int startedInTurn;
   private boolean drainDue;
 
-  public Intake(ProposalPipeline pipeline, Consumer<RangeCall> start) {
+  public Intake(ProposalPipeline pipeline, Consumer<RangeAttempt> start) {
     this.pipeline = pipeline;
     this.start = start;
     backlog =
         new Backlog(
-            call -> {
+            attempt -> {
               pipeline.node().noteOverload();
-              pipeline.refuseAsBusy(call, "busy: the range has more requests than it can decide");
+              pipeline.refuseAsBusy(
+                  attempt, "busy: the range has more requests than it can decide");
             });
     pipeline.whenRoomReturns(this::drainSoon);
   }
 
-  public void offer(RangeCall call) {
+  public void offer(RangeAttempt attempt) {
     if (backlog.isEmpty() && takeSlot()) {
-      gather(call);
+      gather(attempt);
     } else {
-      backlog.add(call, pipeline.node().nanos());
+      backlog.add(attempt, pipeline.node().nanos());
       drainSoon();
     }
   }
@@ -54,8 +55,8 @@ public final class Intake {
 
   /** After a split, or the end of the term: every waiting call finds its owner afresh. */
   public void redispatchAll() {
-    for (RangeCall call; (call = backlog.poll(pipeline.node().nanos())) != null; ) {
-      pipeline.node().redispatch(call);
+    for (RangeAttempt attempt; (attempt = backlog.poll(pipeline.node().nanos())) != null; ) {
+      pipeline.node().redispatch(attempt);
     }
   }
 
@@ -68,20 +69,20 @@ public final class Intake {
 
   private void drain() {
     drainDue = false;
-    for (RangeCall call;
+    for (RangeAttempt attempt;
         !backlog.isEmpty()
             && takeSlot()
-            && (call = backlog.poll(pipeline.node().nanos())) != null; ) {
-      gather(call);
+            && (attempt = backlog.poll(pipeline.node().nanos())) != null; ) {
+      gather(attempt);
     }
     drainSoon();
   }
 
-  private void gather(RangeCall call) {
+  private void gather(RangeAttempt attempt) {
     if (grouped == 0) {
       pipeline.node().soon(startGroup);
     }
-    group[grouped++] = call;
+    group[grouped++] = attempt;
     if (grouped == GROUP) {
       startGroup();
     }

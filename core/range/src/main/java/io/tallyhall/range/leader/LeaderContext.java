@@ -56,7 +56,7 @@ public interface LeaderContext {
   long turn();
 
   /** Starts the call again with whoever owns its position by then, here or elsewhere. */
-  void redispatch(RangeCall call);
+  void redispatch(RangeAttempt attempt);
 
   /** Asks for a flush of that range before the node sleeps. */
   void wake(ProposalPipeline pipeline);

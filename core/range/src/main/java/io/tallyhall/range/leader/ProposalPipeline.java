@@ -139,19 +139,19 @@ public final class ProposalPipeline {
   }
 
   /** Gives a linearizable answer. If {@code read} returns null it has taken the call over. */
-  public void read(RangeCall call, Supplier<@Nullable Answer> read) {
+  public void read(RangeAttempt attempt, Supplier<@Nullable Answer> read) {
     submit(
         null,
-        new CallStep(this, call, false) {
+        new AttemptStep(this, attempt, false) {
           @Override
           public void applied(Outcome outcome) {
-            if (!owns(call.position())) {
-              node.redispatch(call);
+            if (!owns(attempt.position())) {
+              node.redispatch(attempt);
               return;
             }
             Answer answer = read.get();
             if (answer != null) {
-              call.reply(answer);
+              attempt.reply(answer);
             }
           }
         });
@@ -191,12 +191,12 @@ public final class ProposalPipeline {
   }
 
   /** Refuses a call that changed nothing, with its own time to come back. */
-  public void refuse(RangeCall call, Status status, long notBeforeNanos, String reason) {
-    call.reply(retrySchedule.refusal(status, reason, node.nanos(), notBeforeNanos));
+  public void refuse(RangeAttempt attempt, Status status, long notBeforeNanos, String reason) {
+    attempt.reply(retrySchedule.refusal(status, reason, node.nanos(), notBeforeNanos));
   }
 
-  public void refuseAsBusy(RangeCall call, String reason) {
-    refuse(call, Status.BUSY, node.nanos(), reason);
+  public void refuseAsBusy(RangeAttempt attempt, String reason) {
+    refuse(attempt, Status.BUSY, node.nanos(), reason);
   }
 
   public RetrySchedule retrySchedule() {

@@ -26,10 +26,11 @@ public final class RangeLoadMeter {
     rate = new Rate(nowNanos);
   }
 
-  public void count(RangeCall call) {
+  public void count(RangeAttempt attempt) {
     rate.count();
-    if (requests++ % SAMPLE_EVERY == 0 && call.request() instanceof Request.OnWorkspace request) {
-      add(new Sample(request.workspace(), call.position().firstOfWorkspace()));
+    if (requests++ % SAMPLE_EVERY == 0
+        && attempt.request() instanceof Request.OnWorkspace request) {
+      add(new Sample(request.workspace(), attempt.position().firstOfWorkspace()));
     }
   }
 

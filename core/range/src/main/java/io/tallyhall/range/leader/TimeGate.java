@@ -18,7 +18,7 @@ public final class TimeGate {
 
   private final ProposalPipeline pipeline;
   private final Replica replica;
-  private int calls;
+  private int attempts;
   private int messageBytes;
 
   public TimeGate(ProposalPipeline pipeline, Replica replica) {
@@ -31,57 +31,57 @@ public final class TimeGate {
   }
 
   /** A resend that finds its record needs no time, and may have been waiting long enough. */
-  public void hold(RangeCall call, Consumer<RangeCall> start) {
-    if (!(call.request() instanceof Request.Decide decide)
+  public void hold(RangeAttempt attempt, Consumer<RangeAttempt> start) {
+    if (!(attempt.request() instanceof Request.Decide decide)
         || decide.op() == Op.CHECK
-        || pipeline.ledger().holds().get(call.position()) != null) {
-      await(call, start);
+        || pipeline.ledger().holds().get(attempt.position()) != null) {
+      await(attempt, start);
       return;
     }
     var lookup =
         new KeyRecords.Lookup() {
           @Override
           public void found(KeyRecords.Stored record) {
-            resume(call, start);
+            resume(attempt, start);
           }
 
           @Override
           public void absent() {
-            await(call, start);
+            await(attempt, start);
           }
 
           @Override
           public void unavailable() {
-            await(call, start);
+            await(attempt, start);
           }
         };
-    pipeline.node().records().find(call.position(), call.filesRuledOut(), lookup);
+    pipeline.node().records().find(attempt.position(), attempt.filesRuledOut(), lookup);
   }
 
-  private void await(RangeCall call, Consumer<RangeCall> start) {
-    if (!pipeline.owns(call.position()) || !isClosed()) {
-      resume(call, start);
+  private void await(RangeAttempt attempt, Consumer<RangeAttempt> start) {
+    if (!pipeline.owns(attempt.position()) || !isClosed()) {
+      resume(attempt, start);
       return;
     }
-    if (!pipeline.knowsTime() || calls == MAX_CALLS) {
-      pipeline.refuseAsBusy(call, ProposalPipeline.NO_TIME);
+    if (!pipeline.knowsTime() || attempts == MAX_CALLS) {
+      pipeline.refuseAsBusy(attempt, ProposalPipeline.NO_TIME);
       return;
     }
-    calls++;
+    attempts++;
     long heldAt = pipeline.node().nanos();
     replica.afterTimeIsConfirmed(
         () -> {
-          calls--;
+          attempts--;
           // Over a link slower than the caller's patience, every attempt would be shed as late.
-          resume(postponed(call, pipeline.node().nanos() - heldAt), start);
+          resume(postponed(attempt, pipeline.node().nanos() - heldAt), start);
         });
   }
 
-  private void resume(RangeCall call, Consumer<RangeCall> start) {
-    if (pipeline.owns(call.position())) {
-      start.accept(call);
+  private void resume(RangeAttempt attempt, Consumer<RangeAttempt> start) {
+    if (pipeline.owns(attempt.position())) {
+      start.accept(attempt);
     } else {
-      pipeline.node().redispatch(call);
+      pipeline.node().redispatch(attempt);
     }
   }
 
@@ -99,8 +99,8 @@ public final class TimeGate {
     }
   }
 
-  private static RangeCall postponed(RangeCall call, long nanos) {
-    long deadline = Math.min(call.deadlineNanos(), Long.MAX_VALUE - nanos) + nanos;
-    return RangeCall.of(call.request(), call.position(), deadline, call::reply);
+  private static RangeAttempt postponed(RangeAttempt attempt, long nanos) {
+    long deadline = Math.min(attempt.deadlineNanos(), Long.MAX_VALUE - nanos) + nanos;
+    return RangeAttempt.of(attempt.request(), attempt.position(), deadline, attempt::reply);
   }
 }

@@ -17,7 +17,7 @@ import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.platform.Workers;
-import io.tallyhall.range.leader.RangeCall;
+import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -109,8 +109,8 @@ public final class SimulatedProcess implements Workers, Clock {
       return;
     }
     limiter.enter(workspace, weight);
-    RangeCall call =
-        RangeCall.of(
+    RangeAttempt call =
+        RangeAttempt.of(
             request,
             request.position(),
             nanos() + timeoutMs * MILLI,
@@ -126,8 +126,8 @@ public final class SimulatedProcess implements Workers, Clock {
    * An I/O thread's probe may be of any age by the time of the look-up. So half of the keys use the
    * probe of their first attempt here, whatever has been filed, merged, imported or lost since.
    */
-  private void probeFiles(RangeCall call) {
-    node().prepare(new RangeCall[] {call});
+  private void probeFiles(RangeAttempt call) {
+    node().prepare(new RangeAttempt[] {call});
     if ((call.position().keyLow() & 1) == 0) {
       call.setFilesRuledOut(
           firstProbes.computeIfAbsent(call.position(), _ -> call.filesRuledOut()));

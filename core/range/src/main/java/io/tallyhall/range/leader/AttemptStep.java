@@ -6,14 +6,14 @@ import io.tallyhall.api.Status;
 /**
  * A step that a caller waits for. If it fails, the answer says whether it may have been applied.
  */
-public abstract class CallStep implements LogStep {
+public abstract class AttemptStep implements LogStep {
   protected final ProposalPipeline pipeline;
-  protected final RangeCall call;
+  protected final RangeAttempt attempt;
   private final boolean changesState;
 
-  protected CallStep(ProposalPipeline pipeline, RangeCall call, boolean changesState) {
+  protected AttemptStep(ProposalPipeline pipeline, RangeAttempt attempt, boolean changesState) {
     this.pipeline = pipeline;
-    this.call = call;
+    this.attempt = attempt;
     this.changesState = changesState;
   }
 
@@ -25,20 +25,20 @@ public abstract class CallStep implements LogStep {
   @Override
   public void abandoned(boolean proposed) {
     if (proposed && changesState) {
-      call.reply(inDoubt("the leader changed while this attempt was under way"));
+      attempt.reply(inDoubt("the leader changed while this attempt was under way"));
     } else {
-      pipeline.node().redispatch(call);
+      pipeline.node().redispatch(attempt);
     }
   }
 
   @Override
   public void shed() {
-    pipeline.refuseAsBusy(call, "busy: the range's log is behind");
+    pipeline.refuseAsBusy(attempt, "busy: the range's log is behind");
   }
 
   @Override
   public long deadlineNanos() {
     // The one value that means "never shed" is kept for the range's own work.
-    return Math.min(call.deadlineNanos(), Long.MAX_VALUE - 1);
+    return Math.min(attempt.deadlineNanos(), Long.MAX_VALUE - 1);
   }
 }

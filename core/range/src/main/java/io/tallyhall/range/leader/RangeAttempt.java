@@ -12,21 +12,21 @@ import java.util.function.Consumer;
  * One attempt at a request. It is answered exactly once. The thread that decodes the request makes
  * it, and the decision thread only reads it.
  */
-public abstract class RangeCall {
+public abstract class RangeAttempt {
   private final Request request;
   private final Position position;
   private final long deadlineNanos;
   private long filesRuledOut = KeyRecords.NOTHING_RULED_OUT;
 
-  protected RangeCall(Request request, Position position, long deadlineNanos) {
+  protected RangeAttempt(Request request, Position position, long deadlineNanos) {
     this.request = request;
     this.position = position;
     this.deadlineNanos = deadlineNanos;
   }
 
-  public static RangeCall of(
+  public static RangeAttempt of(
       Request request, Position position, long deadlineNanos, Consumer<Answer> caller) {
-    return new RangeCall(request, position, deadlineNanos) {
+    return new RangeAttempt(request, position, deadlineNanos) {
       @Override
       public void reply(Answer answer) {
         caller.accept(answer);
@@ -62,33 +62,33 @@ public abstract class RangeCall {
    * Probes the record files' filters for those calls that probably bring a new key. Any thread may,
    * before it hands the calls over to that store's node.
    */
-  public static void probeFiles(RangeCall[] calls, KeyRecords records) {
-    Position[] positions = new Position[calls.length];
+  public static void probeFiles(RangeAttempt[] attempts, KeyRecords records) {
+    Position[] positions = new Position[attempts.length];
     int keys = 0;
-    for (RangeCall call : calls) {
-      if (call.takesBudget()) {
-        positions[keys++] = call.position;
+    for (RangeAttempt attempt : attempts) {
+      if (attempt.takesBudget()) {
+        positions[keys++] = attempt.position;
       }
     }
     long[] results = new long[keys];
     records.probeFiles(positions, keys, results);
     keys = 0;
-    for (RangeCall call : calls) {
-      if (call.takesBudget()) {
-        call.setFilesRuledOut(results[keys++]);
+    for (RangeAttempt attempt : attempts) {
+      if (attempt.takesBudget()) {
+        attempt.setFilesRuledOut(results[keys++]);
       }
     }
   }
 
   /** Loads calls that another thread has made into the cache, with the misses overlapping. */
-  public static void prefetch(RangeCall[] calls) {
+  public static void prefetch(RangeAttempt[] attempts) {
     long touched = 0;
-    for (RangeCall call : calls) {
-      touched += call.deadlineNanos + call.filesRuledOut;
+    for (RangeAttempt attempt : attempts) {
+      touched += attempt.deadlineNanos + attempt.filesRuledOut;
     }
-    for (RangeCall call : calls) {
-      touched += call.position.keyLow();
-      if (call.request instanceof Request.Decide decide) {
+    for (RangeAttempt attempt : attempts) {
+      touched += attempt.position.keyLow();
+      if (attempt.request instanceof Request.Decide decide) {
         touched += decide.workspace().length() + decide.amounts().size();
       }
     }

@@ -6,7 +6,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.ProposalPipeline;
-import io.tallyhall.range.leader.RangeCall;
+import io.tallyhall.range.leader.RangeAttempt;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ import java.util.List;
  * Lets one attempt at a time work on each key. A key is in flight from before its look-up until its
  * answer, so two copies of a request can never both find it unused.
  */
-public final class KeyCalls {
+public final class KeysInFlight {
   private static final int MAX_DUPLICATES = 1_000;
 
   final ProposalPipeline pipeline;
@@ -28,27 +28,28 @@ public final class KeyCalls {
    */
   private final Long2IntOpenHashMap inFlight = new NeverShrinkingMap();
 
-  private final Long2ObjectOpenHashMap<List<RangeCall>> duplicates = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<List<RangeAttempt>> duplicates =
+      new Long2ObjectOpenHashMap<>();
 
   private Answer.Allowed lastCharged = new Answer.Allowed(0, null, false);
 
-  public KeyCalls(ProposalPipeline pipeline, Escrow escrow) {
+  public KeysInFlight(ProposalPipeline pipeline, Escrow escrow) {
     this.pipeline = pipeline;
     this.escrow = escrow;
   }
 
-  public void accept(RangeCall call, Request.Decide request) {
-    long key = call.position().keyLow();
+  public void accept(RangeAttempt attempt, Request.Decide request) {
+    long key = attempt.position().keyLow();
     if (inFlight.containsKey(key)) {
-      keepWaiting(key, call);
+      keepWaiting(key, attempt);
     } else {
       inFlight.put(key, request.op().ordinal());
-      new KeyAttempt(this, call, request).lookUp();
+      new KeyAttempt(this, attempt, request).lookUp();
     }
   }
 
-  private void keepWaiting(long key, RangeCall duplicate) {
-    List<RangeCall> waiting = duplicates.computeIfAbsent(key, _ -> new ArrayList<>(2));
+  private void keepWaiting(long key, RangeAttempt duplicate) {
+    List<RangeAttempt> waiting = duplicates.computeIfAbsent(key, _ -> new ArrayList<>(2));
     if (waiting.size() < MAX_DUPLICATES) {
       waiting.add(duplicate);
     } else {
@@ -59,7 +60,7 @@ public final class KeyCalls {
   /** Lets the copies that waited for an attempt start over, now that its outcome can be found. */
   void release(Position position) {
     inFlight.remove(position.keyLow());
-    List<RangeCall> waiting = duplicates.isEmpty() ? null : duplicates.remove(position.keyLow());
+    List<RangeAttempt> waiting = duplicates.isEmpty() ? null : duplicates.remove(position.keyLow());
     if (waiting != null) {
       waiting.forEach(pipeline.node()::redispatch);
     }
