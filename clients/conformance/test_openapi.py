@@ -135,8 +135,11 @@ def visit_backup(tour: Tour) -> None:
     replica = {"range": follower["range"], "bounds": bounds, "index": 0, "since_ms": 0}
     tour.call("backupOpen", "ok", replica | {"export": 1, "salvage": False})
     assert tour.call("backupRead", "ok", {"export": 1, "page": 0})["image"]
+    times = {"from_ms": 0, "send_from_ms": 0, "through_ms": 2**62}
+    tour.call("backupScan", "ok", {"export": 1, "page": 1} | times)
     tour.call("backupClose", "ok", {"export": 1})
     tour.call("backupRestore", "invalid", {"command": ""})
+    tour.call("backupMark", "invalid", {"restore": 1, "step": ""})
     tour.call("backupToken", "invalid", {"name": "daily", "stored": "1"})
 
 
