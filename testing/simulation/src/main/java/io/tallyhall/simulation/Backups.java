@@ -21,7 +21,7 @@ final class Backups {
   private final World world;
   private final Scenario scenario;
   private final SimulatedCluster cluster;
-  private final Progress progress;
+  private final ProgressWatch progress;
   private final SeededRandom random;
   private final BackupJob job;
   private final boolean taken;
@@ -32,7 +32,11 @@ final class Backups {
    * @param share of the seeds that take backups
    */
   Backups(
-      World world, Scenario scenario, SimulatedCluster cluster, Progress progress, double share) {
+      World world,
+      Scenario scenario,
+      SimulatedCluster cluster,
+      ProgressWatch progress,
+      double share) {
     this.world = world;
     this.scenario = scenario;
     this.cluster = cluster;

@@ -59,7 +59,7 @@ final class Restoration {
   private final SimulatedCluster cluster;
   private final Nemesis nemesis;
   private final Inquiry inquiry;
-  private final Progress progress;
+  private final ProgressWatch progress;
   private final List<RestoredWorkspace> workspaces;
 
   /**
@@ -92,7 +92,7 @@ final class Restoration {
         scenario.faults().stream().filter(f -> f != Fault.EVERY_CLOCK_AHEAD).toList();
     nemesis = new Nemesis(world, cluster, faults, names);
     inquiry = new Inquiry(world, cluster);
-    progress = new Progress(world, cluster, nemesis, inquiry::describe);
+    progress = new ProgressWatch(world, cluster, nemesis, inquiry::describe);
     workspaces =
         origin.workspaces().stream()
             .map(each -> new RestoredWorkspace(world, inquiry, each, origin))

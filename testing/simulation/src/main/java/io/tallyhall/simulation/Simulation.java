@@ -40,7 +40,7 @@ final class Simulation {
   private final SimulatedCluster cluster;
   private final RandomWorkload workload;
   private final Nemesis nemesis;
-  private final Progress progress;
+  private final ProgressWatch progress;
   private final Backups backups;
 
   private Simulation(World world, Set<Fault> allowed, double backupShare) {
@@ -58,7 +58,7 @@ final class Simulation {
                 world.newRandom(), scenario, new ReplicaWatch(world, history.periods())));
     workload = new RandomWorkload(world, cluster, history);
     nemesis = new Nemesis(world, cluster, scenario.faults(), workload.workspaces());
-    progress = new Progress(world, cluster, nemesis, workload::describe);
+    progress = new ProgressWatch(world, cluster, nemesis, workload::describe);
     backups = new Backups(world, scenario, cluster, progress, backupShare);
   }
 

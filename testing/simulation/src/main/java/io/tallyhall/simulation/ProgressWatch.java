@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Runs a world until its cluster has taken a step, and fails if that takes too long. */
-final class Progress {
+final class ProgressWatch {
   /** A healed cluster gets this long for a step before an operator looks, and four times in all. */
   private static final long RECOVERY_STEP = 15 * SECOND;
 
@@ -22,7 +22,8 @@ final class Progress {
   private final Nemesis nemesis;
   private final Supplier<String> waitingCalls;
 
-  Progress(World world, SimulatedCluster cluster, Nemesis nemesis, Supplier<String> waitingCalls) {
+  ProgressWatch(
+      World world, SimulatedCluster cluster, Nemesis nemesis, Supplier<String> waitingCalls) {
     this.world = world;
     this.cluster = cluster;
     this.nemesis = nemesis;
