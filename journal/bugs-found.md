@@ -230,6 +230,19 @@ The test of a slow voter's snapshot had one range.
 | `LastingFault` | Damage after a clean restart on a machine that had ever had rot | Only while a flipped bit is on its disk |
 | `LastingFault` | A slow node beside a dead one, wherever nodes are replaced within 4 s | The delay is drawn below that time |
 
+## Wrong bills after a restore
+
+The [design](restore.md) has the fixes. The tests of restores compared a copy with its backup, and none compared a bill with the work done.
+
+| Bug | Why it was missed |
+|---|---|
+| The runbook's recipe skipped open holds, and billed the wrong month | It was prose, and no test followed it. |
+| After a salvage it billed lost keys again | The test of lost ranges had no split workspace, so keys and usage were always lost together. |
+| A salvage waited for ever on claims | Its tests had three nodes, so home and its holders always lost their majority together. |
+| A half-restored cluster was ready, healthy and `unauthorized` | The test of interruptions asked only the ranges, in memory, where there are no tokens. |
+| A restore dropped a longer retention | Every cluster in those tests had the default. |
+| One bad file of keys cost all limits and usage | A test demanded the refusal, and nothing asked what an operator could do next. |
+
 ## Runs of 100,000 new seeds
 
 Each ran on 72 to 168 cores of virtual machines, in 5 to 10 minutes. None has yet been wholly clean.

@@ -171,7 +171,9 @@ public final class Backup {
       return map.retrying(
           attempt -> {
             boolean settled = attempt > 0 && cluster.millis() - startedMs >= ELECTIONS_MS;
-            return options.salvage() && settled && map.findLeader(first).isEmpty()
+            return options.salvage()
+                    && settled
+                    && (map.findLeader(first).isEmpty() || hasLostItsHome(first))
                 ? salvage(first)
                 : copyWhole(first, attempt);
           });
@@ -184,6 +186,14 @@ public final class Backup {
                   options.salvage() ? "" : "; if a majority is lost for good, add --salvage"),
           e);
     }
+  }
+
+  /** Claims there may wait for ever, and no barrier can say what their callers were told. */
+  private boolean hasLostItsHome(Position first) {
+    return parts.stream()
+        .anyMatch(
+            part ->
+                part.source() != Source.WHOLE && part.bounds().contains(first.firstOfWorkspace()));
   }
 
   private Part copyWhole(Position first, int attempt) throws IOException {

@@ -48,6 +48,7 @@ public final class ImageMerger {
   private final Map<String, StoredVerdicts> verdicts = new HashMap<>();
   private final List<RestoreItem.OfRecord> copied = new ArrayList<>();
   private final List<Behind> behind = new ArrayList<>();
+  private final NavigableMap<Position, Long> imageTimes = new TreeMap<>();
   private final List<LostKeys> lostKeys;
   private long forgottenThroughMs;
 
@@ -73,6 +74,7 @@ public final class ImageMerger {
         (position, endedAtMs, record) ->
             copied.add(new RestoreItem.OfRecord(position, endedAtMs, record));
     Ledger image = LedgerImage.restore(bounds, sink, NO_CALENDAR, pieces.iterator());
+    imageTimes.put(used.first(), image.timeMs());
     if (!bounds.equals(used)) {
       behind.add(new Behind(used, image.timeMs()));
     }
@@ -87,6 +89,7 @@ public final class ImageMerger {
 
   /** The same for positions of which nothing is left. */
   public List<RestoreItem> addLost(Bounds bounds) {
+    imageTimes.put(bounds.first(), 0L);
     behind.add(new Behind(bounds, 0));
     noteKeysCountedEarlier(bounds, 0);
     return finishUpTo(bounds);
@@ -180,7 +183,7 @@ public final class ImageMerger {
         items.addAll(
             workspace.finish(
                 newLimits.getOrDefault(name, List.of()),
-                new KeyGaps(forgottenThroughMs, lostKeys),
+                new KeyGaps(forgottenThroughMs, lostKeys, imageTimes),
                 behind.stream()
                     .filter(part -> part.misleadsAbout(bounds))
                     .mapToLong(Behind::timeMs)

@@ -1,16 +1,28 @@
 package io.tallyhall.ledger.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.LostKeys;
 import java.util.List;
+import java.util.NavigableMap;
 
 /**
  * Where a key that the backup lacks may have been billed all the same.
  *
  * @param forgottenThroughMs keys that ended by then may have expired; 0 if none has
+ * @param imageTimes by the first position of each part; 0 for one that is lost
  */
-record KeyGaps(long forgottenThroughMs, List<LostKeys> lost) {
-  long lostThroughMsAt(Position position) {
-    return LostKeys.throughMsAt(lost, position);
+record KeyGaps(
+    long forgottenThroughMs, List<LostKeys> lost, NavigableMap<Position, Long> imageTimes) {
+  long imageTimeMsAt(Position position) {
+    return requireNonNull(imageTimes.floorEntry(position)).getValue();
+  }
+
+  /** The latest time of a key there that may be counted and missing; the least long if none. */
+  long missingThroughMsAt(Position position) {
+    long forgottenMs = Math.min(forgottenThroughMs, imageTimeMsAt(position));
+    return Math.max(
+        forgottenMs > 0 ? forgottenMs : Long.MIN_VALUE, LostKeys.throughMsAt(lost, position));
   }
 }

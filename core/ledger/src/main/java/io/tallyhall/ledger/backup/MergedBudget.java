@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.Rules;
+import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.limits.Period;
 
@@ -17,6 +18,9 @@ final class MergedBudget {
   private long held;
   private long holds;
 
+  /** What home has repaid of the overage of holders that are still to be added. */
+  private long repaid;
+
   /** All the work that the callers logged for this period, billed before or not. */
   private long logged;
 
@@ -25,9 +29,14 @@ final class MergedBudget {
     this.period = period;
   }
 
-  void add(BudgetCounters holder) {
-    used += holder.used();
-    overage = sum(overage, holder.overage());
+  /** Overage that home has repaid has been read as used, so it must stay so. */
+  void add(Allotment holder) {
+    repaid += holder.repaid();
+    overage = sum(overage, holder.counters().overage());
+    long moved = Math.min(repaid, overage);
+    used += holder.counters().used() + moved;
+    overage -= moved;
+    repaid -= moved;
   }
 
   boolean hasRoomForHold(long amount, long cap) {
@@ -39,7 +48,7 @@ final class MergedBudget {
     holds++;
   }
 
-  /** Owes the amount until {@link #counters} pays it, and returns how much of it fits. */
+  /** Returns how much fits. All is overage until the ledger repays that, as the restore ends. */
   long bill(long amount, long cap) {
     long fits = Math.clamp(cap - used - held - overage, 0, amount);
     overage = sum(overage, amount);
@@ -56,9 +65,7 @@ final class MergedBudget {
    */
   BudgetCounters counters(long cap) {
     long owed = unsure ? Math.max(overage, logged - used) : overage;
-    long free = Math.max(0, cap - used - held);
-    long paid = Math.min(free, owed);
-    return new BudgetCounters(free - paid, used + paid, held, holds, owed - paid);
+    return new BudgetCounters(Math.max(0, cap - used - held), used, held, holds, owed);
   }
 
   private static long sum(long one, long other) {

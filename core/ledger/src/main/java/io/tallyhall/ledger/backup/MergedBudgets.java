@@ -58,7 +58,7 @@ final class MergedBudgets {
     }
     for (Limit limit : account.limitSet().limits()) {
       for (Allotment allotment : account.periods(limit.id()).all()) {
-        at(limit.id(), allotment.period(), allotment.period().middleMs()).add(allotment.counters());
+        at(limit.id(), allotment.period(), allotment.period().middleMs()).add(allotment);
       }
     }
   }

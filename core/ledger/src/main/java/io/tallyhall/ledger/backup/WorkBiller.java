@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Bills one workspace's lines of work, each unless the backup has done so or may have. */
 record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
-  /** A line may be dated this long after its decision: by a wrong clock, or when its work ended. */
-  private static final long LOGGED_LATE_MS = 3_600_000;
+  /** A line's time may be this far from its decision: by a wrong clock, or when its work ended. */
+  private static final long MISDATED_MS = 3_600_000;
 
   /** {@code hold} is the key's open hold, if it has one. */
   Fate fateOf(WorkLine line, @Nullable Hold hold) {
@@ -25,17 +25,21 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
           ? Fate.IN_BACKUP
           : Fate.IN_BACKUP_OTHERWISE;
     }
-    long lostMs = gaps.lostThroughMsAt(work.recordPosition(line));
+    long missingMs = gaps.missingThroughMsAt(work.recordPosition(line));
     if (hold != null) {
       // Its work could have been recorded only once it had expired.
-      return hold.expiresAtMs() <= lostMs ? Fate.IN_DOUBT : Fate.BILLED;
-    } else if (gaps.forgottenThroughMs() > 0
-        && line.timeMs() - LOGGED_LATE_MS <= gaps.forgottenThroughMs()) {
-      return Fate.OLDER_THAN_KEYS;
+      return hold.expiresAtMs() <= missingMs ? Fate.IN_DOUBT : Fate.BILLED;
     } else if (work.recordAt(line.position()) == null) {
-      lostMs = Math.max(lostMs, gaps.lostThroughMsAt(line.position()));
+      missingMs = Math.max(missingMs, gaps.missingThroughMsAt(line.position()));
     }
-    return line.timeMs() - LOGGED_LATE_MS <= lostMs ? Fate.IN_DOUBT : Fate.BILLED;
+    long earliestMs = line.timeMs() - MISDATED_MS;
+    if (earliestMs > missingMs) {
+      return Fate.BILLED;
+    }
+    // A salvaged image may be older than keys that have expired, and so never have seen them.
+    boolean seen = line.timeMs() + MISDATED_MS < gaps.imageTimeMsAt(line.position());
+    boolean expired = gaps.forgottenThroughMs() > 0 && earliestMs <= gaps.forgottenThroughMs();
+    return seen && expired ? Fate.OLDER_THAN_KEYS : Fate.IN_DOUBT;
   }
 
   /**

@@ -1,0 +1,182 @@
+package io.tallyhall.cli.backup;
+
+import static io.tallyhall.cli.backup.CheckedLoad.METER;
+import static io.tallyhall.cli.backup.CheckedLoad.put;
+import static io.tallyhall.cli.backup.CheckedLoad.tokens;
+import static io.tallyhall.cli.backup.RestoreRig.billing;
+import static io.tallyhall.cli.backup.RestoreRig.figures;
+import static io.tallyhall.cli.backup.RestoreRig.line;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request.Decide;
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.platform.Zones;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restores of backups that lack keys or usage. */
+class RestoreLossTest {
+  private static final int KEYS = 200;
+
+  private final RestoreRig rig = new RestoreRig(6);
+  private final MemoryAccess source = rig.source;
+  private final long startMs = rig.nowMs();
+  private final List<WorkLine> work =
+      IntStream.range(0, KEYS).mapToObj(i -> line("w", "k" + i, 1, startMs + 60_000)).toList();
+  private final List<Decide> charges =
+      work.stream().map(line -> Decide.charge("w", line.key(), line.amounts())).toList();
+
+  RestoreLossTest() throws IOException {
+    source.ask(put("w", METER, PeriodKind.MONTH, 1_000));
+    source.pause(60_000);
+  }
+
+  @Test
+  void aDamagedFileOfKeysCostsNoUsageAndNoKeyIsChargedAgain() throws IOException {
+    source.ask(charges);
+    rig.backUp(false);
+    List<String> files = rig.folder.list().stream().filter(it -> it.endsWith(".records")).toList();
+    files.forEach(rig.folder::rot);
+    MemoryAccess copy = rig.newCluster(0);
+    assertThatThrownBy(() -> rig.restore(copy, billing(List.of())))
+        .hasMessageContaining("--skip-damaged-keys");
+    assertThat(rig.restore(copy, skipping(List.of())).skippedFiles()).hasSameElementsAs(files);
+
+    copy.admin(new AdminRequest.Split("w", 3, null, 0));
+    copy.names.forEach(copy::cutPower);
+    copy.names.forEach(copy::start);
+    copy.await("readiness", copy.cluster::isReady);
+    assertThat(copy.ask(charges)).extracting(Answer::status).containsOnly(Status.TOO_OLD);
+    assertThat(copy.ask(Decide.release("w", "k0")).status()).isEqualTo(Status.TOO_OLD);
+    long now = copy.cluster.clock().wallMillis();
+    assertThat(copy.ask(Decide.charge("w", "new", tokens(1)).firstSentAt(now)).status())
+        .isEqualTo(Status.ALLOWED);
+    assertThat(figures(copy, "w", startMs)).containsExactly(KEYS + 1L, 0L, 0L);
+
+    MemoryAccess later = rig.newCluster(Duration.ofHours(25).toMillis());
+    rig.restore(later, skipping(List.of()));
+    assertThat(later.ask(Decide.charge("w", "new", tokens(1))).status()).isEqualTo(Status.ALLOWED);
+  }
+
+  @Test
+  void workWhoseKeysWereInADamagedFileIsNotBilledAgain() throws IOException {
+    source.ask(charges.subList(0, 150));
+    rig.backUp(false);
+    rig.folder.list().stream().filter(it -> it.endsWith(".records")).forEach(rig.folder::rot);
+    MemoryAccess whole = rig.newCluster(0);
+    assertThat(rig.restore(whole, skipping(work)).unsureUsage()).hasSize(1);
+    assertThat(figures(whole, "w", startMs)).containsExactly((long) KEYS, 0L, 0L);
+    MemoryAccess part = rig.newCluster(0);
+    assertThat(rig.restore(part, skipping(work.subList(0, 100))).work().inDoubt()).isEqualTo(100);
+    assertThat(figures(part, "w", startMs)).containsExactly(150L, 0L, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aLostRangeOfASplitWorkspaceIsNamedAndItsWorkBilledOnce(int lost) throws IOException {
+    source.ask(charges.subList(0, 100));
+    splitOnto(source.names.subList(0, 3), source.names.subList(3, 6));
+    source.ask(charges.subList(100, KEYS));
+    source.ranges("w").get(lost).replicas().forEach(source::cutPower);
+    rig.backUp(true);
+
+    MemoryAccess plain = rig.newCluster(0);
+    assertThat(rig.restore(plain, billing(List.of())).unsureUsage())
+        .extracting(UnsureUsage::workspace, UnsureUsage::name)
+        .containsExactly(tuple("w", METER));
+    plain.ask(work.stream().map(line -> Decide.record("w", line.key(), tokens(1))).toList());
+    assertThat(figures(plain, "w", startMs).getFirst()).isLessThan(KEYS);
+
+    MemoryAccess billed = rig.newCluster(0);
+    rig.restore(billed, billing(work));
+    assertThat(figures(billed, "w", startMs)).containsExactly((long) KEYS, 0L, 0L);
+    assertThat(billed.ask(work.stream().map(line -> Decide.lookup("w", line.key())).toList()))
+        .allMatch(Answer.Found.class::isInstance);
+  }
+
+  @Test
+  void aSalvageGoesOnWhileANewLeadersClaimsWaitForALostHome() throws IOException {
+    Decide claim = claimOnAGatheredBudget();
+    List<AdminReply.RangeInfo> ranges = source.ranges("w");
+    ranges.getFirst().replicas().subList(0, 2).forEach(source::cutPower);
+    source
+        .cluster
+        .node(ranges.getLast().leader())
+        .attempt(claim, claim.position(), source.cluster.clock().nanos() + 2_000_000_000, _ -> {});
+    source.pause(300);
+    source.cutPower(ranges.getLast().leader());
+    source.pause(3_000);
+
+    rig.backUp(true);
+    MemoryAccess copy = rig.newCluster(0);
+    rig.restore(copy, billing(List.of()));
+    assertThat(copy.ask(claim).status()).isEqualTo(Status.ALLOWED);
+    assertThat(figures(copy, "w", startMs)).containsExactly(995L, 0L, 0L);
+  }
+
+  @Test
+  void aSalvageKeepsAVerdictThatWasAnsweredAndNotYetCopied() throws IOException {
+    Decide claim = claimOnAGatheredBudget();
+    AdminReply.RangeInfo holder = source.ranges("w").getLast();
+    List<Answer> answers = new ArrayList<>();
+    source.send(claim, answers::add);
+    source.await("a verdict", () -> !answers.isEmpty());
+    holder.replicas().forEach(source::cutPower);
+    source.start(
+        holder.replicas().stream()
+            .filter(it -> !it.equals(holder.leader()))
+            .findFirst()
+            .orElseThrow());
+    assertThat(answers.getFirst().status()).isEqualTo(Status.ALLOWED);
+
+    rig.backUp(true);
+    MemoryAccess copy = rig.newCluster(0);
+    rig.restore(copy, billing(List.of()));
+    assertThat(copy.ask(Decide.lookup("w", claim.key())).status()).isEqualTo(Status.FOUND);
+    assertThat(figures(copy, "w", startMs)).containsExactly(995L, 0L, 0L);
+  }
+
+  /** Returns a charge of 5 in the second range, which only home can decide. */
+  private Decide claimOnAGatheredBudget() {
+    splitOnto(source.names.subList(0, 3), source.names.subList(3, 6));
+    source.ask(Decide.charge("w", "most", tokens(990)));
+    source.ask(Decide.charge("w", "too much", tokens(11)));
+    return IntStream.range(0, 100)
+        .mapToObj(i -> Decide.charge("w", "c" + i, tokens(5)))
+        .filter(charge -> charge.position().keyHigh() < 0)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private void splitOnto(List<String> lower, List<String> upper) {
+    source.admin(new AdminRequest.Split("w", 2, true, 0));
+    source.await("the placement", () -> stepTowards(0, lower) && stepTowards(1, upper));
+  }
+
+  private boolean stepTowards(int index, List<String> nodes) {
+    AdminReply.RangeInfo range = source.ranges("w").get(index);
+    var extra = range.replicas().stream().filter(node -> !nodes.contains(node)).findFirst();
+    var missing = nodes.stream().filter(node -> !range.replicas().contains(node)).findFirst();
+    if (extra.isPresent() && missing.isPresent()) {
+      source.admin(new AdminRequest.Move(range.id(), extra.get(), missing.get(), 0));
+    }
+    return extra.isEmpty() && missing.isEmpty();
+  }
+
+  private static Restore.Options skipping(List<WorkLine> work) {
+    return new Restore.Options(work, List.of(), true, Zones.UTC_ONLY);
+  }
+}

@@ -1,0 +1,70 @@
+package io.tallyhall.cli.backup;
+
+import static io.tallyhall.cli.backup.CheckedLoad.tokens;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Request;
+import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.platform.Zones;
+import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.storage.PieceFile;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** A cluster in memory, its backup, and new clusters to restore that into. */
+final class RestoreRig {
+  final MemoryAccess source;
+  final MemoryDisk folder = new MemoryDisk(new SplittableRandom(1));
+
+  RestoreRig(int nodes) throws IOException {
+    source = new MemoryAccess(nodes, 1, 0);
+  }
+
+  static WorkLine line(String workspace, String key, long amount, long timeMs) {
+    return new WorkLine("the line of " + key, workspace, key, tokens(amount), timeMs, Op.RECORD);
+  }
+
+  static Restore.Options billing(List<WorkLine> work) {
+    return new Restore.Options(work, List.of(), false, Zones.UTC_ONLY);
+  }
+
+  /** The used, held and overage of the workspace's one limit. */
+  static List<Long> figures(MemoryAccess cluster, String workspace, long atMs) {
+    var answer = (Answer.Usage) cluster.ask(new Request.ReadUsage(workspace, atMs));
+    LimitUsage usage = answer.limits().getFirst();
+    return List.of(usage.used(), usage.held(), usage.overage());
+  }
+
+  long nowMs() {
+    return source.cluster.clock().wallMillis();
+  }
+
+  Backup.Result backUp(boolean salvage) throws IOException {
+    return Backup.take(
+        source, folder, new Backup.Options(8_000_000, salvage), source.random, _ -> {});
+  }
+
+  /** A copy of the backup, with one number of its manifest changed. */
+  MemoryDisk folderWith(String field, long value) throws IOException {
+    JsonMapper json = new JsonMapper();
+    var manifest = (ObjectNode) json.readTree(PieceFile.readExisting(folder, "backup").getFirst());
+    assertThat(manifest.has(field)).isTrue();
+    MemoryDisk changed = folder.copy();
+    PieceFile.write(changed, "backup", json.writeValueAsBytes(manifest.put(field, value)));
+    return changed;
+  }
+
+  MemoryAccess newCluster(long laterMs) throws IOException {
+    return new MemoryAccess(3, 2, source.millis() + laterMs);
+  }
+
+  Restore.Result restore(MemoryAccess copy, Restore.Options options) throws IOException {
+    return Restore.run(copy, folder, options, _ -> {});
+  }
+}
