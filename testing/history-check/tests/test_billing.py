@@ -89,6 +89,14 @@ class BillingTest(unittest.TestCase):
                 report = check(script.history())
                 assert promise in report.broken, report
 
+    def test_a_period_before_its_limit_was_made_has_no_row(self) -> None:
+        early = rate(0, 0, final=True, period_start=at(-120), period_end=at(-60))
+        for rows, broken in (([], set()), (early, {"periods"})):
+            script = Billing()
+            ask("first window", ended_from=at(-90))(script)
+            script.amend("first window", **exported(rows))
+            assert set(check(script.history()).broken) == broken
+
     def test_a_denial_is_judged_beside_the_limits_own_overage(self) -> None:
         for size, broken in ((420, False), (421, True)):
             script = Billing()
