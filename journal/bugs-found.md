@@ -243,6 +243,16 @@ The [design](restore.md) has the fixes. The tests of restores compared a copy wi
 | A restore dropped a longer retention | Every cluster in those tests had the default. |
 | One bad file of keys cost all limits and usage | A test demanded the refusal, and nothing asked what an operator could do next. |
 
+## Two figures that misled support
+
+| Bug | Why it was missed |
+|---|---|
+| A limit had a final row for periods that ended before it was made, so a new customer was in last month's invoice | The tests of exports made a limit and read earlier months, since that gave them final rows without waiting. Both checkers demanded a row for every live limit, and the model ignored the size in such rows. They now refuse the row. |
+| The console said "Charged once: 0 tokens" of work that the month had counted | It showed `committed`, which is what fitted the tightest limit. Its tests had one limit on a meter, and no work beyond it. |
+
+The passed limit is stored in the key's record. Working it out at the look-up would fail: a rate limit's period is forgotten
+long before the key, and freed room turns overage into usage. A limit that is deleted and put again still has empty rows for the time between.
+
 ## Runs of 100,000 new seeds
 
 Each ran on 72 to 168 cores of virtual machines, in 5 to 10 minutes. None has yet been wholly clean.
