@@ -28,10 +28,28 @@ keys that `used` does not count, so a backup takes its view of the files as soon
 |---|---|
 | Files that the folder lacks | Merges rewrite them, and each node has its own, so a move or another follower would copy everything again. |
 | The store's marks, as snapshots use | They end with the process, and belong to one node. |
-| Records by their time | Chosen. A range's time never falls and children inherit it, so it holds on any replica. The node still scans merged files that hold some new records. |
+| Records by their time | Release 0.2.0 did only this, since a range's time never falls. Claims nearly broke it, and a restore did: both store records under earlier times. Now it is only the first guess. |
+| That, and a full copy when the range's restore state changes | Mends the one known way for an old record to arrive, and notices no other. |
+| A sum of digests kept for each of the node's files | A replayed log or a snapshot puts one record in two files, so the replicas' sums would differ. |
+| A count and digest for each range and three-hour window, from a merged scan | Chosen. Any replica gives the same answer, and whatever makes the folder differ is found and copied again. |
 
-Only the last was built. Claims nearly broke it: their records are stored later under the claim's earlier time, and would have
-been in no backup. So the ledger itself says where the next backup starts.
+The window is the store's own, so keys expire from a replica about a window at a time. The folder drops keys when the replica has forgotten them, where
+0.2.0 asked one node for the time. Files never change: the manifest names spans of them, which later lets several generations share files.
+
+The price is that a node reads what it does not send. With 10 million keys in one window and 45 ranges, on a busy 32-core machine:
+
+| Command | First run, twice | A run with nothing new, twice |
+|---|---|---|
+| 0.2.0's | 16.4 and 14.2 s | 4.6 and 3.5 s |
+| With the proof | 16.5 and 13.8 s | 7.8 and 6.8 s |
+
+That would grow with the retention, so a node now remembers the tally of a window until its files change. That was added after these runs, and
+does not help the current window. The command still reads the whole folder in every run.
+
+A second copy of the manifest was not built: the next run mends the folder, though a restore before that run fails.
+
+A salvage chose between a survivor and the earlier backup by their times. A deposed leader can have later times and fewer decisions. Comparing counts of
+keys was tried first, and alone failed its test, which found a committed hold still open. The manifest now has each part's term and index.
 
 ## Restoring
 

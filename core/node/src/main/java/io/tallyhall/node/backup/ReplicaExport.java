@@ -34,6 +34,7 @@ final class ReplicaExport {
   private final Bounds bounds;
   private final long timeMs;
   private final boolean lostKeys;
+  private final RecordStore store;
   private final RecordExport stored;
   private @Nullable RecordScan scan;
   private @Nullable Encoded encoded;
@@ -43,6 +44,7 @@ final class ReplicaExport {
 
   ReplicaExport(BackupRequest.Open request, Ledger ledger, RecordStore records) {
     this.request = request;
+    store = records;
     bounds = ledger.bounds();
     timeMs = ledger.timeMs();
     Position last = Collections.min(List.of(bounds.last(), request.bounds().last()));
@@ -153,7 +155,7 @@ final class ReplicaExport {
   private void scanStored(BackupRequest.Scan asked) {
     if (scan == null) {
       scan =
-          new RecordScan(
+          store.scan(
               Math.max(asked.fromMs(), request.sinceMs()),
               asked.sendFromMs(),
               Math.min(asked.throughMs(), timeMs));

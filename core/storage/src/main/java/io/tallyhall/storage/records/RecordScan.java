@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over an export's files, a window at a time and in order of position. It meets each
@@ -22,6 +23,7 @@ public final class RecordScan {
   /** A step passes over this many times as much as it may send. */
   private static final int READ_FACTOR = 8;
 
+  private final KnownTallies known;
   private final long fromMs;
   private final long sendFromMs;
   private final long throughMs;
@@ -40,12 +42,13 @@ public final class RecordScan {
   private long windowMs;
   private long count;
   private long digest;
+  private boolean metDamage;
 
-  /**
-   * Tallies the records that ended from {@code fromMs} through {@code throughMs}, and sends those
-   * from {@code sendFromMs} on.
-   */
-  public RecordScan(long fromMs, long sendFromMs, long throughMs) {
+  /** Of the current window, if all its records are counted and none is sent. */
+  private KnownTallies.@Nullable Key wholeWindow;
+
+  RecordScan(KnownTallies known, long fromMs, long sendFromMs, long throughMs) {
+    this.known = known;
     this.fromMs = fromMs;
     this.sendFromMs = sendFromMs;
     this.throughMs = throughMs;
@@ -66,11 +69,8 @@ public final class RecordScan {
     while (block.size() < chunkBytes && readBytes < (long) READ_FACTOR * chunkBytes) {
       FileCursor row = cursors.poll();
       if (row == null) {
-        if (count > 0) {
-          tallies.add(new RecordTally(windowMs, count, digest));
-        }
-        count = 0;
-        digest = 0;
+        metDamage |= !badBlocks.isEmpty();
+        endWindow(tallies);
         if (block.size() > 0 || windows.isEmpty()) {
           break;
         }
@@ -84,6 +84,7 @@ public final class RecordScan {
         advance(row, bounds.last());
       }
     }
+    metDamage |= !badBlocks.isEmpty();
     if (block.size() > 0) {
       block.endBlock();
     }
@@ -104,9 +105,32 @@ public final class RecordScan {
   private void begin(
       Map.Entry<Long, List<RecordFile>> window, Bounds bounds, List<BadBlock> badBlocks) {
     windowMs = window.getKey();
-    for (RecordFile file : window.getValue()) {
-      advance(new FileCursor(file, bounds, badBlocks), bounds.last());
+    List<RecordFile> files = window.getValue();
+    long newestMs = files.stream().mapToLong(file -> file.summary.newestMs()).max().orElseThrow();
+    if (fromMs <= windowMs && newestMs < sendFromMs && newestMs <= throughMs) {
+      wholeWindow =
+          new KnownTallies.Key(bounds, files.stream().map(file -> file.summary.id()).toList());
+      RecordTally tally = known.get(wholeWindow);
+      if (tally != null) {
+        count = tally.count();
+        digest = tally.digest();
+        return;
+      }
     }
+    files.forEach(file -> advance(new FileCursor(file, bounds, badBlocks), bounds.last()));
+  }
+
+  private void endWindow(List<RecordTally> tallies) {
+    RecordTally tally = new RecordTally(windowMs, count, digest);
+    if (wholeWindow != null && !metDamage) {
+      known.put(wholeWindow, tally);
+    }
+    if (count > 0) {
+      tallies.add(tally);
+    }
+    wholeWindow = null;
+    count = 0;
+    digest = 0;
   }
 
   private void advance(FileCursor cursor, Position last) {

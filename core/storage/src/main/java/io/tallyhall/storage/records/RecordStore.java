@@ -50,6 +50,7 @@ public final class RecordStore implements KeyRecords {
   private final RecordFinder finder;
   private final long[] prefetchHashes = new long[64];
 
+  private final KnownTallies knownTallies = new KnownTallies();
   private final Merger merger;
   private final Retention retention;
   private long freeBytes;
@@ -169,6 +170,14 @@ public final class RecordStore implements KeyRecords {
     export.keepOnly(fromMs, throughMs);
     recent.whenFiled(() -> export.takeView(0));
     return export;
+  }
+
+  /**
+   * A pass over one of this store's exports. It tallies the records that ended from {@code fromMs}
+   * through {@code throughMs}, and sends those from {@code sendFromMs} on.
+   */
+  public RecordScan scan(long fromMs, long sendFromMs, long throughMs) {
+    return new RecordScan(knownTallies, fromMs, sendFromMs, throughMs);
   }
 
   /** Names this instant in the order in which records are put or imported, until a restart. */

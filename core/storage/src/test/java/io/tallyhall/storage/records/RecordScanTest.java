@@ -57,6 +57,18 @@ class RecordScanTest {
   }
 
   @Test
+  void aWindowIsReadAgainOnlyOnceItsFilesChange() {
+    one.flush();
+    List<RecordTally> first = scan(one, Long.MAX_VALUE);
+    assertThat(sent).hasSizeGreaterThan(1);
+    assertThat(scan(one, Long.MAX_VALUE)).isEqualTo(first);
+    assertThat(sent).as("the steps").hasSize(1);
+    RecordTally oldest = first.getFirst();
+    one.put(RANGE.first(), oldest.windowMs());
+    assertThat(scan(one, Long.MAX_VALUE).getFirst().count()).isEqualTo(oldest.count() + 1);
+  }
+
+  @Test
   void anotherKeyTimeOrOutcomeChangesTheDigest() {
     Position key = new Position(1, 2, 3);
     List<byte[]> chunks =
@@ -90,7 +102,7 @@ class RecordScanTest {
 
   private List<RecordTally> scan(TestStore store, long sendFromMs) {
     RecordExport export = store.store.exportEnded(RANGE, 0, now);
-    RecordScan scan = new RecordScan(0, sendFromMs, now);
+    RecordScan scan = store.store.scan(0, sendFromMs, now);
     List<RecordScan.Step> steps = new ArrayList<>();
     while (failures.isEmpty() && (steps.isEmpty() || !steps.getLast().last())) {
       export.next(scan, steps::add, failures::add);
