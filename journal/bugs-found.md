@@ -253,6 +253,20 @@ The [design](restore.md) has the fixes. The tests of restores compared a copy wi
 The passed limit is stored in the key's record. Working it out at the look-up would fail: a rate limit's period is forgotten
 long before the key, and freed room turns overage into usage. A limit that is deleted and put again still has empty rows for the time between.
 
+## Backups that succeeded without their keys
+
+Found at `dd9c820` by checks on real processes. Backup ran only in its own tests, whose nodes share one clock, and never in the simulation.
+
+| Fault | Why it was missed |
+|---|---|
+| One node's clock, two days ahead, made a run delete every key | The node with the newest settings also gave the time. No test gave a node its own clock, or let a key expire from a folder. |
+| A folder begun before a restore never got the restored keys | "No record arrives under an older time" was argued for claims and never checked. Every test restored into a cluster that nobody backed up. |
+| A damaged manifest stopped all later runs | The test of mending damaged only a file of keys. The one that damaged every file only restored. |
+| Anyone could read a backup | No test looked at a mode, and the folder took the umask as a node's own does. |
+| One bad block on a range's last replica failed the whole salvage | Salvage was tested with lost nodes, and damage with live peers, never both. The simulation found it once it ran backups. |
+
+A run now [proves itself](backup.md#what-is-new-since-the-last-backup) against its source.
+
 ## Runs of 100,000 new seeds
 
 Each ran on 72 to 168 cores of virtual machines, in 5 to 10 minutes. None has yet been wholly clean.
