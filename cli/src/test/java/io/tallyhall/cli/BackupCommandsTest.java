@@ -88,10 +88,24 @@ class BackupCommandsTest {
         .contains("is sound");
 
     try (TestCluster fresh = start("fresh", 4)) {
-      assertThat(run(fresh, "fresh", "restore " + backup).ok()).contains("what was decided after");
+      assertAnUnfinishedRestoreShows(fresh, appToken);
+      Path work =
+          Files.writeString(
+              dir.resolve("work.csv"), "workspace,key,tokens,time\nlate,k,7," + Instant.now());
+      Path limits =
+          Files.writeString(
+              dir.resolve("limits.csv"), "workspace,name,limit,period\nlate,tokens,9,lifetime");
+      assertThat(
+              run(
+                      fresh,
+                      "fresh",
+                      "restore %s --work %s --limits %s".formatted(backup, work, limits))
+                  .ok())
+          .contains("what was decided after", "keys billed: 1");
       Http app = caller(fresh, "fresh", appToken);
       TestCluster.await(
           "the old token works", () -> app.get("/v1/workspaces/hot/usage").code() == 200);
+      app.usage("late").with("/usage/0/used", "7");
       Set<Integer> replayed = resendAll(app);
       assertThat(replayed.containsAll(required)).isTrue();
       app.usage("hot")
@@ -138,6 +152,18 @@ class BackupCommandsTest {
     try (Stream<Path> paths = Files.walk(folder)) {
       return paths.toList();
     }
+  }
+
+  /** Takes the first step of a restore, and no more. */
+  private void assertAnUnfinishedRestoreShows(TestCluster fresh, String oldToken) throws Exception {
+    Http admin = caller(fresh, "fresh", adminToken("fresh"));
+    admin.post("/v1/admin/backup/mark", "{'restore':1,'step':'BEGUN'}").expect(200, "ok");
+    TestCluster.await("it is not ready", () -> !admin.isReady());
+    Http app = caller(fresh, "fresh", oldToken);
+    app.once("GET", "/v1/workspaces/hot/usage", new byte[0]).expect(503, "busy");
+    CommandResult status = run(fresh, "fresh", "status");
+    assertThat(status.out()).startsWith("restoring");
+    assertThat(status.code()).isOne();
   }
 
   private void charge(Http http, AtomicBoolean loading) {

@@ -132,14 +132,17 @@ class RestoreLossTest {
     Decide claim = claimOnAGatheredBudget();
     AdminReply.RangeInfo holder = source.ranges("w").getLast();
     List<Answer> answers = new ArrayList<>();
-    source.send(claim, answers::add);
+    List<String> followers =
+        holder.replicas().stream().filter(it -> !it.equals(holder.leader())).toList();
+    source.send(
+        claim,
+        answer -> {
+          answers.add(answer);
+          followers.forEach(source::cutPower);
+        });
     source.await("a verdict", () -> !answers.isEmpty());
-    holder.replicas().forEach(source::cutPower);
-    source.start(
-        holder.replicas().stream()
-            .filter(it -> !it.equals(holder.leader()))
-            .findFirst()
-            .orElseThrow());
+    source.cutPower(holder.leader());
+    source.start(followers.getFirst());
     assertThat(answers.getFirst().status()).isEqualTo(Status.ALLOWED);
 
     rig.backUp(true);

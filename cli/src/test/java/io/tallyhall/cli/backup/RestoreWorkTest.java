@@ -14,13 +14,16 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Rules;
 import io.tallyhall.api.Status;
 import io.tallyhall.cli.billing.LimitRow;
 import io.tallyhall.client.Reservation;
+import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.platform.Zones;
 import java.io.IOException;
 import java.time.Duration;
@@ -121,15 +124,25 @@ class RestoreWorkTest {
   }
 
   @Test
-  void overageThatWasRepaidStaysUsedThoughTheLimitIsCut() throws IOException {
-    source.ask(Decide.reserve("acme", "open", tokens(900), 600_000));
+  void overageThatWasRepaidIsNotGivenToAHoldThatEndedDuringTheBackup() throws IOException {
+    source.ask(Decide.reserve("acme", "first", tokens(900), 600_000));
     source.ask(Decide.record("acme", "work", tokens(400)));
-    source.ask(Decide.release("acme", "open"));
-    source.ask(put("acme", METER, PeriodKind.DAY, 200));
+    source.ask(Decide.release("acme", "first"));
+    String atHome = keyIn(source.ranges("acme").getFirst());
+    String elsewhere = keyIn(source.ranges("acme").getLast());
+    source.ask(Decide.reserve("acme", atHome, tokens(600), 600_000));
+    source.onCall =
+        (_, request) -> {
+          if (request instanceof BackupRequest.Barrier(Position position)
+              && position.compareTo(Position.home("acme")) > 0) {
+            source.ask(Decide.release("acme", atHome));
+            source.ask(Decide.charge("acme", elsewhere, tokens(300)));
+          }
+        };
     rig.backUp(false);
     MemoryAccess copy = rig.newCluster(0);
-    rig.restore(copy, billing(List.of()));
-    assertThat(figures(copy, "acme", rig.nowMs())).containsExactly(400L, 0L, 0L);
+    assertThat(rig.restore(copy, billing(List.of())).endedHolds()).isOne();
+    assertThat(figures(copy, "acme", rig.nowMs())).containsExactly(700L, 0L, 0L);
   }
 
   @Test
@@ -219,5 +232,18 @@ class RestoreWorkTest {
     var work = billing(List.of(line("acme", "a forgotten key", 10, first)));
     assertThat(Restore.run(third, folder, work, _ -> {}).work().olderThanKeys()).isOne();
     assertThat(figures(third, "acme", first)).containsExactly(10L, 0L, 0L);
+  }
+
+  private static String keyIn(AdminReply.RangeInfo range) {
+    return IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> "k" + i)
+        .filter(
+            key -> {
+              String position = Position.of("acme", key).toString();
+              return range.first().compareTo(position) <= 0
+                  && position.compareTo(range.last()) <= 0;
+            })
+        .findFirst()
+        .orElseThrow();
   }
 }
