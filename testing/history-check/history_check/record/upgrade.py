@@ -26,6 +26,8 @@ class Upgrade:
         """Each is named as the fault that the checker should take it for."""
         first, *middle, last = self._nodes
         split, move = ("split", faults.split), ("move", faults.move)
+        # It puts refusals at stake, but is sure to work only among nodes of one release.
+        stall = ("stalled_split", faults.stalled_split)
 
         def restart(node: Node, release: str) -> tuple[str, Callable[[], str]]:
             return "restart", partial(self._switch, {node.name: release}, signal.SIGTERM)
@@ -33,9 +35,10 @@ class Upgrade:
         all_but_last = {node.name: "old" if node is last else "new" for node in self._nodes}
         return [
             split,
-            split,
+            stall,
             ("kill_all", partial(self._switch, all_but_last, signal.SIGKILL)),
-            ("stalled_split", faults.stalled_split),
+            split,
+            ("cut_off", faults.cut_off),
             ("empty_disk", partial(self._empty, last)),
             move,
             ("backup", partial(self._back_up, "old")),
@@ -50,7 +53,7 @@ class Upgrade:
             move,
             restart(last, "new"),
             ("upgraded", self._await_new_format),
-            split,
+            stall,
             ("backup", partial(self._back_up, "new")),
             ("restart", partial(self._try_to_go_back, first)),
         ]
@@ -84,6 +87,7 @@ class Upgrade:
             lambda: all("in use from now on" in node.log.read_text() for node in self._nodes),
             "the new format did not come into use",
         )
+        time.sleep(2)  # Each range then logs the change, and a census finds the stored overage.
         return "every node"
 
     def _back_up(self, release: str) -> str:
