@@ -20,7 +20,6 @@ import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.platform.Zones;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -124,31 +123,6 @@ class RestoreLossTest {
     MemoryAccess copy = rig.newCluster(0);
     rig.restore(copy, billing(List.of()));
     assertThat(copy.ask(claim).status()).isEqualTo(Status.ALLOWED);
-    assertThat(figures(copy, "w", startMs)).containsExactly(995L, 0L, 0L);
-  }
-
-  @Test
-  void aSalvageKeepsAVerdictThatWasAnsweredAndNotYetCopied() throws IOException {
-    Decide claim = claimOnAGatheredBudget();
-    AdminReply.RangeInfo holder = source.ranges("w").getLast();
-    List<Answer> answers = new ArrayList<>();
-    List<String> followers =
-        holder.replicas().stream().filter(it -> !it.equals(holder.leader())).toList();
-    source.send(
-        claim,
-        answer -> {
-          answers.add(answer);
-          followers.forEach(source::cutPower);
-        });
-    source.await("a verdict", () -> !answers.isEmpty());
-    source.cutPower(holder.leader());
-    source.start(followers.getFirst());
-    assertThat(answers.getFirst().status()).isEqualTo(Status.ALLOWED);
-
-    rig.backUp(true);
-    MemoryAccess copy = rig.newCluster(0);
-    rig.restore(copy, billing(List.of()));
-    assertThat(copy.ask(Decide.lookup("w", claim.key())).status()).isEqualTo(Status.FOUND);
     assertThat(figures(copy, "w", startMs)).containsExactly(995L, 0L, 0L);
   }
 

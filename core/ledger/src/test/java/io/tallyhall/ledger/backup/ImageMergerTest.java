@@ -1,0 +1,61 @@
+package io.tallyhall.ledger.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.KeyRecord;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.PendingClaim;
+import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.Period;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ImageMergerTest {
+  private static final long NOW_MS = 1_000;
+  private static final Position HOME = Position.home("w");
+  private static final Position HOLDER = new Position(HOME.workspace(), Long.MIN_VALUE, 0);
+
+  @Test
+  void aVerdictThatItsHolderNeverCopiedIsRestored() {
+    Ledger home = new Ledger(Bounds.ALL, (_, _, _) -> {});
+    home.advanceTo(NOW_MS);
+    var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
+    home.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
+    Ledger holder = home.split(List.of(new Bounds(HOLDER, Position.MAX))).getFirst();
+    Cost cost = home.accounts().find(HOME, "w").limitSet().costOf(Amounts.of("t", 60));
+    var charge = new Command.Admit(HOLDER.next(), 0, cost, 0, new byte[0], "", Proof.NONE);
+    var pending = (PendingClaim) holder.apply(new Command.MayClaim(charge, DenialGrounds.NONE));
+    assertThat(merge(home, holder)).noneMatch(RestoreItem.OfRecord.class::isInstance);
+
+    home.apply(
+        new Command.Judge(HOME, "w", HOLDER, 0, 0, List.of(pending.claim()), DenialGrounds.NONE));
+    assertThat(merge(home, holder))
+        .contains(
+            new RestoreItem.OfRecord(HOLDER.next(), NOW_MS, new KeyRecord.Charged(NOW_MS, cost)))
+        .anyMatch(item -> item instanceof RestoreItem.OfPeriod day && day.counters().used() == 60);
+  }
+
+  private static List<RestoreItem> merge(Ledger... ranges) {
+    WorkLog noWork = new WorkLog(List.of(), key -> key);
+    var merger =
+        new ImageMerger(new MergeInput(noWork, List.of(), List.of(), 0, NOW_MS, (_, _, _) -> null));
+    List<RestoreItem> items = new ArrayList<>();
+    for (Ledger range : ranges) {
+      List<byte[]> pieces = new ArrayList<>();
+      range.freeze().encode(pieces::add);
+      items.addAll(merger.add(range.bounds(), pieces, range.bounds()));
+    }
+    return items;
+  }
+}
