@@ -66,9 +66,9 @@ final class Backups {
       progress.demandCommand(job::run, job::failure, true);
       job.save().ifPresent(this::offer);
     }
-    if (taken && scenario.faults().contains(Fault.CLOCK_JUMP) && random.chance(0.5)) {
+    if (taken && scenario.faults().contains(Fault.CLOCK_JUMP) && random.chance(0.7)) {
       job.runAsAClockGoesWrong();
-      job.save().ifPresent(this::offer);
+      chosen = job.save().orElseThrow();
       progress.demand("getting ready after a wrong clock", cluster::isReady);
     }
   }

@@ -74,7 +74,9 @@ public final class BackupJob {
    */
   public void runAsAClockGoesWrong() {
     if (cluster.machinesInService().stream().allMatch(this::showsTheTime)) {
-      Machine machine = random.pick(cluster.machinesInService());
+      List<Machine> machines = cluster.machinesInService();
+      // The command asks the nodes in this order.
+      Machine machine = random.chance(0.5) ? machines.getFirst() : random.pick(machines);
       world.trace(() -> "FAULT " + machine.name() + " restarts with a wrong clock");
       world.reached("backup began as a node came up with a wrong clock");
       machine.kill();
