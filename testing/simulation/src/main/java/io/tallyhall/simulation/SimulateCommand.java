@@ -54,7 +54,7 @@ public final class SimulateCommand implements Callable<Integer> {
       names = "--backups",
       paramLabel = "SHARE",
       description = "The share of seeds that back up and restore. Default: ${DEFAULT-VALUE}.")
-  private double backupShare = 0;
+  private double backupShare = 0.5;
 
   @Option(names = "--fail-fast", description = "Start no more seeds after a failure.")
   private boolean failFast;

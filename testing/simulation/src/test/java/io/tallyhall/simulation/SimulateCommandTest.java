@@ -24,6 +24,8 @@ class SimulateCommandTest {
         .contains(Stream.of(FaultPoint.values()).map(moment -> "aimed at " + moment + " ").toList())
         .contains("COMMIT with a shortfall", "RECORD with a shortfall", "RESERVE CONFLICT")
         .contains("limit replaced", "PutLimit MISMATCH", "DeleteLimit MISMATCH")
+        .contains("backup (later run) killed", "backup of the restored cluster", "salvage finished")
+        .contains("restore killed", "restore --work finished", "restored usage checked exactly")
         .contains("so it can open no hold", "expired holds are being")
         .contains("CHARGE TOO_OLD", "with a shortfall", "replica dropped", "200 seeds, 0 failed");
   }
@@ -37,13 +39,14 @@ class SimulateCommandTest {
                 System.getProperty("java.class.path"),
                 SimulateCommandTest.class.getName(),
                 "--seeds=6",
+                "--backups=0.7",
                 "--threads=1")
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
-    simulate("--seeds=6", "--threads=2");
+    simulate("--seeds=6", "--backups=0.7", "--threads=2");
     String replay = new String(other.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(other.waitFor()).isZero();
-    assertThat(replay).contains("digest").isEqualTo(output.toString());
+    assertThat(replay).contains("digest", "restored usage checked").isEqualTo(output.toString());
   }
 
   @Test

@@ -137,6 +137,8 @@ final class RestoredUsage {
     if (row != null) {
       long allowed = Math.min(row.limit(), largestEver(limit));
       require(row.used() + held <= allowed, where, "the limit allows", 0, allowed, row);
+      long leastUsed = row.closed() && row.overage() > 0 ? row.limit() : 0;
+      require(row.used() >= leastUsed, where, "beside overage, used is", leastUsed, allowed, row);
     }
   }
 
