@@ -1,5 +1,6 @@
 package io.tallyhall.cli.billing;
 
+import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalTime;
@@ -80,9 +81,14 @@ public record WrittenTime(LocalDate date, @Nullable LocalTime time, @Nullable Zo
 
   private static <T> Stream<T> reading(
       String text, DateTimeFormatter format, TemporalQuery<T> kind) {
+    // Most formats do not match, and an exception for each would slow a long log of work.
+    ParsePosition end = new ParsePosition(0);
+    if (format.parseUnresolved(text, end) == null || end.getIndex() < text.length()) {
+      return Stream.empty();
+    }
     try {
       return Stream.of(format.parse(text, kind));
-    } catch (DateTimeException notThisFormat) {
+    } catch (DateTimeException noSuchDateOrTime) {
       return Stream.empty();
     }
   }
