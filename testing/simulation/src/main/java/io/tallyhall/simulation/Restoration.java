@@ -104,7 +104,7 @@ final class Restoration {
   /** The old cluster is taken to have been lost some seconds after the backup. */
   static void run(World old, Scenario scenario, History history, SavedBackup backup) {
     SeededRandom random = old.newRandom();
-    var log = new CallersLog(backup.copiedAt() + random.scaleBetween(MILLI, 20 * SECOND));
+    var log = new CallersLog(backup.copiedAt() + random.between(0, 10 * SECOND));
     var origin = new Origin(history.workspaces(), history.periods(), backup, log);
     if (random.chance(WORK_CHANCE)) {
       origin.workspaces().forEach(workspace -> log.add(workspace, backup));
