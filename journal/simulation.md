@@ -78,6 +78,37 @@ races are therefore out of reach.
 
 The operator of those runs knew which disks were sound. [vouch.md](vouch.md) says what replaced it.
 
+## Backups, salvage and restores
+
+Release 0.2.0 had backups that lost keys, though 33,000 seeds of its running cluster were clean. Backup had only tests of its own,
+with right clocks and a few chosen faults. So the commands' own code now runs in half of the seeds.
+
+| Choice | Why |
+|---|---|
+| The command blocks, and the world runs inside its calls | A thread for each command would let any two interleave, but a seed would no longer be one thread. A second command runs inside one call of the first, in either order. |
+| The restore has a world of its own, which begins seconds after the backup | The old cluster can go on, so its keys are still followed to their outcome. A restore at the end of the seed would come days later, when the keys of early backups have rightly expired. |
+| Usage is compared with what the restored cluster says of each key | A backup is not one instant, so the history alone gives only bounds. Lookups are first checked against the history, and then make the sum exact: in 9,193 of 15,387 checks. The rest had keys that raced a change of limit, were a day old, or were salvaged. |
+| A salvage ends its seed | Its last calls have no outcome, so the history is audited before them. |
+| Some backups begin just as a node restarts with a wrong clock | That node shows its own time for a few milliseconds only. With this, 9 of 200 seeds with clock faults lost keys on the old code. |
+
+On the old code about one seed in eight failed: a folder begun before a restore, a damaged manifest, and a salvage behind waiting claims were
+all found within 300 seeds. Two faults were new. A salvage failed for good if the only survivor of a range had lost a file of keys.
+And the first `restore --work` [left work unbilled](restore.md) in a part that was salvaged from a backup a day older than the rest.
+
+| Planted bug | Seeds that caught it, with `--backups 1` |
+|---|---|
+| `backup-drops-keys-by-one-clock` | 11 of 100, with only `CLOCK_JUMP` |
+| `backup-rests-on-time-order` | 23 of 100, with only `SPLIT` |
+| `work-is-billed-late` | 11 of 100, the same |
+| `open-hold-is-taken-for-billed` | 2 of 150, the same |
+
+The last was missed at first, since the callers' log mostly ended within milliseconds of the backup. It is still rare, as holds here are short.
+
+On a busy machine, 400 seeds took 326 s of CPU with no backups, 381 s with a share of 0.4 and 385 s with backups in all: under a fifth more.
+
+A new cluster is spared one fault. With every clock a year ahead before its first stamp, it believed them, as a founder does, and the
+restored keys were at once too old. Not covered: tokens, `--limits`, `--skip-damaged-keys`, and nodes of 0.2.0.
+
 ## 100,000 seeds
 
 Seeds 1 to 100,000 at commit `e94b703` took 2.4 minutes on twenty 8-core AMD EPYC virtual machines, at
