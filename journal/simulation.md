@@ -102,7 +102,7 @@ And the first `restore --work` [left work unbilled](restore.md) in a part that w
 | `work-is-billed-late` | 11 of 100, the same |
 | `open-hold-is-taken-for-billed` | 2 of 150, the same |
 
-The last was missed at first, since the callers' log mostly ended within milliseconds of the backup. It is still rare, as holds here are short.
+100 seeds missed the last while the callers' log often ended within milliseconds of the backup. It now runs on for up to 10 s, and the catch is still rare.
 
 On a busy machine, 400 seeds took 326 s of CPU with no backups, 381 s with a share of 0.4 and 385 s with backups in all: under a fifth more.
 
