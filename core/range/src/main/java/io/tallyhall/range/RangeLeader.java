@@ -52,6 +52,12 @@ final class RangeLeader implements LedRange {
     return pipeline;
   }
 
+  /** For a step that no request stands behind. */
+  ProposalPipeline upgradedPipeline() {
+    escrow.upgradeIfDue();
+    return pipeline;
+  }
+
   void accept(RangeAttempt attempt) {
     if (isLoading()) {
       pipeline.refuseAsBusy(attempt, "busy: a restore is under way");
@@ -77,6 +83,7 @@ final class RangeLeader implements LedRange {
       return;
     }
     started.count();
+    escrow.upgradeIfDue();
     sweeper.sweep();
     Ledger ledger = pipeline.ledger();
     switch (attempt.request()) {

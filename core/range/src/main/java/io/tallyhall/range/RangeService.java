@@ -154,7 +154,7 @@ public final class RangeService {
   /** For commands that no caller's request stands behind. Null unless this node leads there. */
   public @Nullable ProposalPipeline pipelineAt(Position position) {
     RangeLeader leader = leaderOf(position);
-    return leader == null ? null : leader.pipeline();
+    return leader == null ? null : leader.upgradedPipeline();
   }
 
   /** Whether the range's state may lack a verdict that an earlier leader told a caller. */

@@ -26,7 +26,7 @@ public final class Escrow {
   public Escrow(ProposalPipeline pipeline) {
     this.pipeline = pipeline;
     Ledger ledger = pipeline.ledger();
-    upgradeIfDue();
+    upgradeIfUsed();
     startHomes();
     for (Account account : ledger.accounts().sharingHash(ledger.bounds().first())) {
       if (ledger.claims().pending(account).size() > 0) {
@@ -100,7 +100,7 @@ public final class Escrow {
 
   /** True while something waits on a timer. */
   public boolean tick() {
-    upgradeIfDue();
+    upgradeIfUsed();
     startHomes();
     boolean active = false;
     for (Holder holder : List.copyOf(holders.values())) {
@@ -118,8 +118,15 @@ public final class Escrow {
     homes.values().forEach(Home::evictUnowned);
   }
 
+  /** An entry would give an unused range a time, and a new cluster's clocks may yet be set. */
+  private void upgradeIfUsed() {
+    if (pipeline.ledger().timeMs() != 0) {
+      upgradeIfDue();
+    }
+  }
+
   /** It precedes the answer to any census of an upgraded home, whose frames raise the format. */
-  private void upgradeIfDue() {
+  public void upgradeIfDue() {
     if (!upgradeSubmitted
         && pipeline.node().clusterFormat() >= 3
         && !pipeline.ledger().isUpgraded()) {
