@@ -34,6 +34,9 @@ It is used only in the periods that the command names. Elsewhere a line dated ac
 The first version took every line older than the cluster's forgotten keys as billed. Seed 347 of the simulation salvaged one part from a backup that was 25 hours
 older than the rest, and a lifetime limit read 1,957 of 2,091 with no period named. The test is now made against the time of the line's own part.
 
+Where a range is lost or behind, the command names one span for each limit, from that range's time or the limit's making up to the end. Listing the periods that the images have
+left out those that only the lost range had used, and listing every period would give a line for each minute.
+
 A resend without `first_sent_at` cannot be told from a new key. Where keys were lost and their usage was not, such a call gets `too_old` until they would have expired.
 That stops callers who never send the field, for up to the retention. The alternative was to charge them twice.
 

@@ -50,6 +50,13 @@ final class ReplicaMap {
         inventories.values(), Comparator.comparingLong(BackupReply.Inventory::settingsVersion));
   }
 
+  /** The median of the nodes' times, which one wrong clock cannot move. */
+  synchronized long timeMs() {
+    long[] times =
+        inventories.values().stream().mapToLong(BackupReply.Inventory::timeMs).sorted().toArray();
+    return times[times.length / 2];
+  }
+
   /** The longest that any node knows of. */
   synchronized long retentionMs() {
     return inventories.values().stream()

@@ -96,9 +96,8 @@ public final class Restore {
   private Result run() throws IOException {
     ReplicaMap map = new ReplicaMap(cluster);
     checkRetention(map.overview());
-    checkWorkIsPast(map.overview());
     RestoreTarget target = new RestoreTarget(cluster, map, plan.id(), plan.input().timeMs());
-    if (target.begin()) {
+    if (begin(target, map)) {
       ImageMerger merger = new ImageMerger(plan.input());
       backup.merge(merger, "loaded", target::load);
       for (LostKeys keys : merger.lostKeys()) {
@@ -121,17 +120,32 @@ public final class Restore {
     }
   }
 
-  private void checkWorkIsPast(BackupReply.Inventory now) {
+  /**
+   * Only the leaders judge whether work is in the future, since they wait for an agreed time. The
+   * nodes' own word serves just to name the lines.
+   */
+  private boolean begin(RestoreTarget target, ReplicaMap map) throws IOException {
+    try {
+      return target.begin();
+    } catch (ClusterAccess.Unavailable e) {
+      throw e;
+    } catch (IOException refusal) {
+      checkWorkIsPast(map.timeMs());
+      throw refusal;
+    }
+  }
+
+  private void checkWorkIsPast(long nowMs) {
     RestorePlan.requireNone(
         options.work().stream()
-            .filter(line -> line.timeMs() > now.timeMs() + BackupService.MAX_CLOCK_LAG_MS)
+            .filter(line -> line.timeMs() > nowMs + BackupService.MAX_CLOCK_LAG_MS)
             .map(
                 line ->
                     "%s: its time, %s, is after the cluster's, %s"
                         .formatted(
                             line.place(),
                             Instant.ofEpochMilli(line.timeMs()),
-                            Instant.ofEpochMilli(now.timeMs())))
+                            Instant.ofEpochMilli(nowMs)))
             .toList());
   }
 

@@ -6,7 +6,8 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A period whose true usage may be above what was restored. Instants are RFC 3339.
+ * One period, or a span of them, whose true usage may be above what was restored. Instants are RFC
+ * 3339.
  *
  * @param periodEnd null for a lifetime limit
  */

@@ -20,6 +20,8 @@ import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.platform.Zones;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -104,6 +106,29 @@ class RestoreLossTest {
     assertThat(figures(billed, "w", startMs)).containsExactly((long) KEYS, 0L, 0L);
     assertThat(billed.ask(work.stream().map(line -> Decide.lookup("w", line.key())).toList()))
         .allMatch(Answer.Found.class::isInstance);
+  }
+
+  @Test
+  void periodsThatOnlyALostRangeKnewAreNamedToo() throws IOException {
+    source.ask(put("w", "rate", PeriodKind.MINUTE, 10));
+    long usedAtMs = rig.nowMs();
+    assertThat(source.ask(Decide.charge("w", "early", tokens(1))).status())
+        .isEqualTo(Status.ALLOWED);
+    source.pause(180_000);
+    splitOnto(source.names.subList(0, 3), source.names.subList(3, 6));
+    long lostAtMs = rig.nowMs();
+    source.ranges("w").getFirst().replicas().forEach(source::cutPower);
+    rig.backUp(true);
+
+    assertThat(rig.restore(rig.newCluster(0), billing(List.of())).unsureUsage())
+        .filteredOn(unsure -> unsure.name().equals("rate"))
+        .singleElement()
+        .satisfies(
+            span -> {
+              assertThat(Instant.parse(span.periodStart()))
+                  .isEqualTo(Instant.ofEpochMilli(usedAtMs).truncatedTo(ChronoUnit.MINUTES));
+              assertThat(Instant.parse(span.periodEnd())).isAfter(Instant.ofEpochMilli(lostAtMs));
+            });
   }
 
   @Test

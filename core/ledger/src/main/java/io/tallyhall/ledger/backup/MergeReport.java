@@ -21,7 +21,7 @@ public final class MergeReport {
     IN_DOUBT
   }
 
-  /** A period whose true usage may be above what is restored. */
+  /** One period, or a span of them, whose true usage may be above what is restored. */
   public record Unsure(String workspace, String limit, Period period) {}
 
   final List<String> problems = new ArrayList<>();

@@ -89,18 +89,30 @@ final class MergedBudgets {
     if (stored != null) {
       return stored;
     }
-    Limit limit = limitSet.limit(id);
-    Account keeper = homeOf(id);
-    Period period = limit.lifetime();
+    Period period = calendarPeriod(id, timeMs);
     if (period == null) {
-      period =
-          calendar.periodAt(
-              limit.spec(), keeper == null ? new Periods() : keeper.periods(id), timeMs);
-    }
-    if (period == null) {
-      throw new InvalidRequestException("this Java lacks the time zone " + limit.spec().timeZone());
+      throw new InvalidRequestException(
+          "this Java lacks the time zone " + limitSet.limit(id).spec().timeZone());
     }
     return at(id, period, timeMs);
+  }
+
+  /** Opens no budget. Only the instant itself, if the period's zone is unknown here. */
+  Period periodAround(int id, long timeMs) {
+    MergedBudget stored = find(id, timeMs);
+    return stored != null
+        ? stored.period
+        : requireNonNullElse(calendarPeriod(id, timeMs), new Period(timeMs, timeMs + 1));
+  }
+
+  private @Nullable Period calendarPeriod(int id, long timeMs) {
+    Limit limit = limitSet.limit(id);
+    Account keeper = homeOf(id);
+    Period lifetime = limit.lifetime();
+    return lifetime != null
+        ? lifetime
+        : calendar.periodAt(
+            limit.spec(), keeper == null ? new Periods() : keeper.periods(id), timeMs);
   }
 
   /** The budget for the instant; a new one gets as much of {@code period} as no other has. */

@@ -9,6 +9,7 @@ import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.MergeReport.Fate;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -110,18 +111,31 @@ final class WorkspaceMerger {
     return judged;
   }
 
+  /** Names spans, since a lost part may have used periods of which no other part has a trace. */
   private void nameUnsurePeriods(long sinceMs) {
-    if (sinceMs < Long.MAX_VALUE) {
-      // The lost part may have been the only one to use the last period.
-      for (Limit limit : budgets.limitSet().live()) {
-        attempt(name, () -> budgets.at(limit.id(), input.timeMs()));
+    List<MergedBudget> readable = budgets.readable();
+    for (Limit limit : budgets.limitSet().limits()) {
+      Period span = null;
+      if (sinceMs < Long.MAX_VALUE) {
+        long fromMs = Math.max(sinceMs, limit.createdAtMs());
+        span =
+            budgets
+                .periodAround(limit.id(), fromMs)
+                .spanning(budgets.periodAround(limit.id(), Math.max(fromMs, input.timeMs())));
       }
-    }
-    for (MergedBudget budget : budgets.readable()) {
-      budget.unsure |= budget.period.endMs() > sinceMs;
-      if (budget.unsure) {
-        String limit = budgets.limitSet().limit(budget.limit).name();
-        report.unsure.add(new MergeReport.Unsure(name, limit, budget.period));
+      for (MergedBudget budget : readable) {
+        if (budget.limit != limit.id()) {
+          continue;
+        }
+        if (span != null && budget.period.endMs() > sinceMs) {
+          budget.unsure = true;
+          span = span.spanning(budget.period);
+        } else if (budget.unsure) {
+          report.unsure.add(new MergeReport.Unsure(name, limit.name(), budget.period));
+        }
+      }
+      if (span != null) {
+        report.unsure.add(new MergeReport.Unsure(name, limit.name(), span));
       }
     }
   }

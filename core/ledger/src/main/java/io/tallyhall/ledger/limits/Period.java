@@ -29,6 +29,11 @@ public record Period(long startMs, long endMs) {
     return new Period(Math.max(startMs, other.startMs), Math.min(endMs, other.endMs));
   }
 
+  /** Both, and all that lies between them. */
+  public Period spanning(Period other) {
+    return new Period(Math.min(startMs, other.startMs), Math.max(endMs, other.endMs));
+  }
+
   /** The part that sticks out at one end of {@code other}. */
   public Period outside(Period other) {
     return startMs < other.startMs
