@@ -176,3 +176,46 @@ reserve, commit, release, grant and limit change was resent, and usage was compa
 - The release's `bench` passed against the new nodes each time: `last-drop.json` at scale 0.05, with 98,141 keys and no wrong denial.
 - An old node on its old folder was refused by name and stayed unready. On an upgraded folder it exited with 1.
 - `KilledReleaseTest` keeps a 17 KB folder of one such node.
+
+## Backups, model-checked at `d902f5d` and `c88fbb2`
+
+A model that had written none of the product took the rules from the contract and `docs/backup.md`, and added
+[`--restores`](../testing/history-check/README.md#backups). The main check's callers leave attempts in doubt, so it has only bounds. These callers
+follow every key to its outcome, so each restored figure is compared exactly. Each run was made once, on a crowded 32-core VM, and passed every row:
+
+| Run | Commit | Faults | Restores | Kept decisions and settlements | Checks of work | Checks of resends |
+|---|---|--:|--:|--:|--:|--:|
+| 3 nodes, 100 s, seed 2 | `d902f5d` | 14 | 7 | 86,086 | 37,903 | 118,310 |
+| 5 nodes, 100 s, seed 3 | `d902f5d` | 16 | 7 | 98,371 | 47,983 | 152,575 |
+| 5 nodes, 70 s, seed 4 | `d902f5d` | 21 | 7 | 107,071 | 54,814 | 177,159 |
+| 3 nodes, 30 s, seed 5 | `c88fbb2` | 7 | 4 | 30,615 | 12,094 | 34,368 |
+| 5 nodes, 25 s, seed 6 | `c88fbb2` | 9 | 4 | 43,179 | 18,514 | 52,682 |
+
+- **It fails 0.2.0:** 8,216 of 9,615 decisions and settlements lost after a wrong clock, usage without its keys, overage beside free room,
+  a damaged manifest that stops later runs, and files that anyone can read.
+- **Its first wrong clock caught nothing,** even in 0.2.0. The node must also be cut off from its peers, as it is for seeds 5 and 6.
+- **No salvage named a period as unsure,** so only the rules' own tests reach that excuse. Every 5-node salvage took some ranges of a split workspace
+  from the earlier backup. Usage still equalled the keys, and with work it was exact. Without work it was low, and only positions were named.
+- **It is not in CI.** Its shortest useful run took 2 minutes, and over 4 minutes of CPU time.
+
+These were each tried once by hand, and behaved as the manual says:
+
+- A backup under `umask 0`, and into folders that had lost the manifest, every image or every file of keys.
+- A restore with one clock two days ahead. With every clock three days ahead it waited until they were right, and lost nothing.
+- Work for a denied key, for a hold and its `record:` key together, for a hold of an earlier period, a deleted limit and a replaced one.
+  Work from before its limit, from before the 40 kept minutes, and of 2^53 - 1 twice. The same restore run again.
+- A cut file of keys, skipped, with work that overlapped it; then a backup of that cluster, restored with the same work. Nothing was billed twice.
+
+### Were tests weakened since `dd9c820`?
+
+| Change | Verdict |
+|---|---|
+| `3a98644`: no jump of every clock during a simulated restore | **Weaker.** The reason given covers only an unused cluster, but the fault is left out for the whole restore and after it. |
+| `3a98644`: a resend may get `conflict` if its hold is open | **Looser in part.** It now checks the hold's state, but no longer that the resend has an owner. |
+| Seeds that end in a salvage, about 15% | **Less is checked in those:** they skip spending the rest, and the freeze in which holds expire. |
+| A lookup may name a `limit` beside a shortfall, in the audit and here | The new field needs it. Neither checker judges which limit is named. |
+| The audit's and this check's bounds on `used` and `overage` | As strict for the debt rule: the sum stays exact, and overage has a new upper bound. `remaining >= 0` became `used + held <= limit`. |
+| No rows from before a limit was made, in both checkers, `EndedPeriodsTest`, `AcrossPeriodsTest` and the commands' tests | As strict: such a row now fails. The command's test of 12 adjoining months is gone, and `EndedPeriodsTest` keeps its own. |
+| `EscrowTest`, lasting faults and the excuse for rot | Stricter. |
+| Two restore tests that were replaced in `41ee073` and `861db57` | As strict, though an uncopied verdict is now tested on images and not on a cluster. |
+| `ProgressWatch`, `BackupTest`, `LargeStateTest` and the stewards | Moved, renamed or adapted, with the same limits. |

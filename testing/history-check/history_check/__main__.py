@@ -8,6 +8,8 @@ import tempfile
 from pathlib import Path
 
 from . import history
+from .backups import rules as backup_rules
+from .backups import session as backup_session
 from .check import check
 from .record.faults import FAULTS
 from .record.session import Settings, record
@@ -39,11 +41,19 @@ def _parser() -> argparse.ArgumentParser:
         type=Path,
         help="an earlier release's launcher: upgrade in place of faults",
     )
+    add(
+        "--restores",
+        type=int,
+        default=0,
+        help="check backups taken under the faults, by this many restores; 7 cover each kind",
+    )
     return parser
 
 
 def _judge(file: Path) -> bool:
-    report = check(history.read(file))
+    recorded = history.read(file)
+    of_backups = any(attempt.op == "backup" for attempt in recorded.attempts)
+    report = backup_rules.check(recorded) if of_backups else check(recorded)
     print(report)
     return report.passed
 
@@ -66,7 +76,8 @@ def main() -> int:
         faults=options.faults,
         upgrade_from=options.upgrade_from,
     )
-    passed = _judge(record(settings))
+    restores = options.restores
+    passed = _judge(backup_session.record(settings, restores) if restores else record(settings))
     if passed and not options.keep:
         shutil.rmtree(folder)
     return 0 if passed else 1

@@ -50,7 +50,11 @@ _EVIDENCE = 8
 
 
 class Report:
-    def __init__(self) -> None:
+    def __init__(
+        self, promises: dict[str, str] = PROMISES, required: list[str] = _REQUIRED
+    ) -> None:
+        self._promises = promises
+        self._required = required
         self.exercised: Counter[str] = Counter()
         self.details: dict[str, Counter[str]] = defaultdict(Counter)
         self.broken: dict[str, list[str]] = defaultdict(list)
@@ -75,7 +79,7 @@ class Report:
 
     @property
     def unexercised(self) -> list[str]:
-        return [name for name in _REQUIRED if not self.exercised[name]]
+        return [name for name in self._required if not self.exercised[name]]
 
     @property
     def passed(self) -> bool:
@@ -85,7 +89,7 @@ class Report:
     def __str__(self) -> str:
         lines = [f"{name}: {why}" for name, found in self.broken.items() for why in found[:_SHOWN]]
         lines.append(f"{'promise':60}{'exercised':>10}{'broken':>8}")
-        for name, meaning in PROMISES.items():
+        for name, meaning in self._promises.items():
             counts = f"{self.exercised[name]:10,}{len(self.broken.get(name, ())):8,}"
             details = ", ".join(f"{n:,} {what}" for what, n in sorted(self.details[name].items()))
             lines.append(f"{name:14}{meaning:46}{counts}  {details}".rstrip())

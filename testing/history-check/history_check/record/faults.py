@@ -11,7 +11,6 @@ from pathlib import Path
 from ..history import Json
 from .caller import Caller
 from .cluster import Cluster, Node, stop
-from .workspaces import WORKSPACES
 
 # A node hides a refusal for two seconds, so only a longer stall reaches its callers.
 _STALL = {"stall_ms": 3500}
@@ -21,11 +20,11 @@ _LONGER_RETENTION = "--retention-hours=72"
 
 
 class Faults:
-    def __init__(self, seed: int, cluster: Cluster, caller: Caller) -> None:
+    def __init__(self, seed: int, cluster: Cluster, caller: Caller, workspaces: list[str]) -> None:
         self._nodes = cluster.nodes
         self._caller = caller
         self._random = random.Random(seed)
-        self._ways = {workspace.name: 1 for workspace in WORKSPACES}
+        self._ways = dict.fromkeys(workspaces, 1)
         self._copied = self._any()
 
     def _any(self) -> Node:

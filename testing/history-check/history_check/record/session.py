@@ -62,7 +62,7 @@ class _Session:
         self._cluster = cluster
         self._journal = journal
         self._caller = Caller([node.address for node in cluster.nodes], journal)
-        self._faults = Faults(settings.seed, cluster, self._caller)
+        self._faults = Faults(settings.seed, cluster, self._caller, [w.name for w in WORKSPACES])
         self._began = time.time()
         # So that even a short run sees a minute and an hour end.
         self._rollover = int(self._began) + 15

@@ -1,0 +1,1 @@
+"""Backups taken under faults, restored, and held against what the callers were told."""
