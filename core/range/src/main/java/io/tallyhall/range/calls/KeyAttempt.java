@@ -308,7 +308,7 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
     }
     // Without its age, a new key cannot be told from one that the backup lost.
     return !restore.lostKeys().isEmpty()
-        && (attempt.takesBudget() || request.finishOnly() || request.op() == Op.RELEASE)
+        && request.op() != Op.LOOKUP
         && LostKeys.throughMsAt(restore.lostKeys(), attempt.position()) >= remembersSinceMs();
   }
 
