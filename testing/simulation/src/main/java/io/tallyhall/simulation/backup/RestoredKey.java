@@ -38,6 +38,10 @@ final class RestoredKey {
   private final long plannedFrom;
 
   private final boolean remembered;
+
+  /** A hold that was open in the earlier backup, and whose end only a damaged disk recorded. */
+  private final boolean endMayBeLost;
+
   private Answer.@Nullable Found found;
 
   RestoredKey(KeyOutcome old, Request.Decide admission, Origin origin, long nowMs) {
@@ -50,6 +54,11 @@ final class RestoredKey {
     completeUntil = backup.completeUntil(position);
     plannedFrom = backup.completeUntil(Bounds.ofWorkspace(admission.position()));
     remembered = admission.firstSentAtMs() > nowMs - REMEMBERED_MS;
+    endMayBeLost =
+        backup.isFromADamagedSurvivor(position)
+            && old.isHold()
+            && old.possiblyOpenUntil() >= completeUntil
+            && old.surelyOpenUntil() < backup.copiedAt();
   }
 
   /** A resend must not be decided anew, whenever it comes. */
@@ -68,9 +77,7 @@ final class RestoredKey {
         answer -> {
           found = answer instanceof Answer.Found it ? it : null;
           if (found == null) {
-            require(
-                !remembered || (!wasDecidedBy(completeUntil) && line == null),
-                "is missing: " + answer);
+            checkMissing(inquiry, answer);
           } else if (remembered && (!salvaged || wasDecidedBy(completeUntil))) {
             checkDecision(found);
             checkHold(found, holdsWereEnded, untilMs);
@@ -172,6 +179,19 @@ final class RestoredKey {
     Map<String, Long> work = found.committed().toMap();
     found.shortfall().toMap().forEach((meter, amount) -> work.merge(meter, amount, Long::sum));
     return Amounts.of(work);
+  }
+
+  private void checkMissing(Inquiry inquiry, Answer lookup) {
+    if (!remembered || (!wasDecidedBy(completeUntil) && line == null)) {
+      return;
+    }
+    require(endMayBeLost && line == null, "is missing: " + lookup);
+    // Usage may count its commit already.
+    inquiry.ask(
+        Request.Decide.commit(admission.workspace(), admission.key(), old.reported())
+            .firstSentAt(admission.firstSentAtMs()),
+        answer ->
+            require(answer.status() == Status.TOO_OLD, "was lost, and a commit got " + answer));
   }
 
   private void checkDecision(Answer.Found found) {

@@ -5,6 +5,7 @@ import io.tallyhall.cli.backup.BackupSummary;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.history.WorkspaceHistory;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A copy of a backup's folder, and what it owes its user. Instants are those of the history.
@@ -29,10 +30,19 @@ public record SavedBackup(
     return isSalvaged(bounds) ? earlierBeganAt : beganAt;
   }
 
-  /** Positions sort as their text does. */
   boolean isSalvaged(Bounds bounds) {
+    return stretchesIn(bounds).findAny().isPresent();
+  }
+
+  /** Whether the command said that the replica it took there had lost keys. */
+  boolean isFromADamagedSurvivor(Bounds bounds) {
+    return stretchesIn(bounds).anyMatch(stretch -> stretch.source().equals("damaged_survivor"));
+  }
+
+  /** Positions sort as their text does. */
+  private Stream<BackupSummary.Salvaged> stretchesIn(Bounds bounds) {
     return salvaged.stream()
-        .anyMatch(
+        .filter(
             stretch ->
                 stretch.first().compareTo(bounds.last().toString()) <= 0
                     && bounds.first().toString().compareTo(stretch.last()) <= 0);
