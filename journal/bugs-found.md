@@ -264,6 +264,11 @@ Found at `dd9c820` by checks on real processes. Backup ran only in its own tests
 | A damaged manifest stopped all later runs | The test of mending damaged only a file of keys. The one that damaged every file only restored. |
 | Anyone could read a backup | No test looked at a mode, and the folder took the umask as a node's own does. |
 | One bad block on a range's last replica failed the whole salvage | Salvage was tested with lost nodes, and damage with live peers, never both. The simulation found it once it ran backups. |
+| Where keys were lost, a commit or extension without `first_sent_at` got `not_found` | The rule listed the calls that write a record, and its test lost only charges. |
+
+Seeds 43060233 and 43181017 at `d902f5d` led to the last row, but were themselves the checker's mistake. A hold was open in a backup, then expired, and the only survivor's disk lost
+that record. The checker demanded the key, but nothing left says how the hold ended, and restoring it as open or expired could bill a committed one twice. It is a lost key.
+The checker now excuses only a hold that can have ended between the backup and the salvage, on a `damaged_survivor`, and with no line of work.
 
 A run now [proves itself](backup.md#what-is-new-since-the-last-backup) against its source.
 
