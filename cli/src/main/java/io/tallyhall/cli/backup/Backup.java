@@ -16,8 +16,10 @@ import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Backup {
   /**
-   * @param salvage whether to take a range without a leader from its best replica
+   * @param salvage whether to take a range without a working leader from its best replica
    */
   public record Options(long bytesPerSecond, boolean salvage) {}
 
@@ -59,6 +61,9 @@ public final class Backup {
   private final List<Part> parts = new ArrayList<>();
   private final List<Slice> records = new ArrayList<>();
   private final Set<String> oldNodes = new HashSet<>();
+
+  /** By node, since when it has given no barrier that it was asked for. */
+  private final Map<String, Long> stalledSinceMs = new HashMap<>();
 
   /** The replica that lacked keys of the range that is being copied. */
   private @Nullable String doubted;
@@ -173,7 +178,7 @@ public final class Backup {
             boolean settled = attempt > 0 && cluster.millis() - startedMs >= ELECTIONS_MS;
             return options.salvage()
                     && settled
-                    && (map.findLeader(first).isEmpty() || hasLostItsHome(first))
+                    && (!hasWorkingLeader(first) || hasLostItsHome(first))
                 ? salvage(first)
                 : copyWhole(first, attempt);
           });
@@ -188,6 +193,14 @@ public final class Backup {
     }
   }
 
+  /** A leader may never log again, as when too few nodes are left to agree on the time. */
+  private boolean hasWorkingLeader(Position first) {
+    long nowMs = cluster.millis();
+    return map.findLeader(first)
+        .filter(leader -> nowMs - stalledSinceMs.getOrDefault(leader.node(), nowMs) < ELECTIONS_MS)
+        .isPresent();
+  }
+
   /** Claims there may wait for ever, and no barrier can say what their callers were told. */
   private boolean hasLostItsHome(Position first) {
     return parts.stream()
@@ -198,10 +211,7 @@ public final class Backup {
 
   private Part copyWhole(Position first, int attempt) throws IOException {
     Replica leader = map.leader(first);
-    // The second barrier is past the first one's entry, which gives an idle range a fresh time.
-    var request = new BackupRequest.Barrier(first);
-    cluster.call(leader.node(), request, BackupReply.Barrier.class);
-    var barrier = cluster.call(leader.node(), request, BackupReply.Barrier.class);
+    BackupReply.Barrier barrier = barrierAt(leader.node(), first);
     List<Replica> sources = new ArrayList<>(map.replicasAt(first));
     boolean alone = sources.size() == 1;
     sources.removeIf(replica -> !alone && replica.node().equals(doubted));
@@ -236,6 +246,16 @@ public final class Backup {
         copy,
         Source.WHOLE,
         knowsTerm ? new LogEntry(leader.info().lastTerm(), barrier.index()) : null);
+  }
+
+  private BackupReply.Barrier barrierAt(String leader, Position first) throws IOException {
+    stalledSinceMs.putIfAbsent(leader, cluster.millis());
+    // The second barrier is past the first one's entry, which gives an idle range a fresh time.
+    var request = new BackupRequest.Barrier(first);
+    cluster.call(leader, request, BackupReply.Barrier.class);
+    var barrier = cluster.call(leader, request, BackupReply.Barrier.class);
+    stalledSinceMs.remove(leader);
+    return barrier;
   }
 
   /** Keeps all the keys that the folder had there, since no survivor is known to have them. */

@@ -116,6 +116,17 @@ final class MemoryAccess implements ClusterAccess {
     return ((AdminReply.Ranges) admin(new AdminRequest.ListRanges(workspace))).ranges();
   }
 
+  /** Moves one replica of that range of the workspace. True once it is on just those nodes. */
+  boolean stepTowards(String workspace, int index, List<String> nodes) {
+    AdminReply.RangeInfo range = ranges(workspace).get(index);
+    var extra = range.replicas().stream().filter(node -> !nodes.contains(node)).findFirst();
+    var missing = nodes.stream().filter(node -> !range.replicas().contains(node)).findFirst();
+    if (extra.isPresent() && missing.isPresent()) {
+      admin(new AdminRequest.Move(range.id(), extra.get(), missing.get(), 0));
+    }
+    return extra.isEmpty() && missing.isEmpty();
+  }
+
   /** One attempt, at the node that a first one names as the leader. */
   void attempt(Request request, Consumer<Answer> done) {
     List<Node> nodes = cluster.nodes();

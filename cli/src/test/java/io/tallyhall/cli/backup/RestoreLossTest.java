@@ -165,17 +165,9 @@ class RestoreLossTest {
 
   private void splitOnto(List<String> lower, List<String> upper) {
     source.admin(new AdminRequest.Split("w", 2, true, 0));
-    source.await("the placement", () -> stepTowards(0, lower) && stepTowards(1, upper));
-  }
-
-  private boolean stepTowards(int index, List<String> nodes) {
-    AdminReply.RangeInfo range = source.ranges("w").get(index);
-    var extra = range.replicas().stream().filter(node -> !nodes.contains(node)).findFirst();
-    var missing = nodes.stream().filter(node -> !range.replicas().contains(node)).findFirst();
-    if (extra.isPresent() && missing.isPresent()) {
-      source.admin(new AdminRequest.Move(range.id(), extra.get(), missing.get(), 0));
-    }
-    return extra.isEmpty() && missing.isEmpty();
+    source.await(
+        "the placement",
+        () -> source.stepTowards("w", 0, lower) && source.stepTowards("w", 1, upper));
   }
 
   private static Restore.Options skipping(List<WorkLine> work) {

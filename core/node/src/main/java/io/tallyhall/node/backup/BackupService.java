@@ -49,6 +49,7 @@ public final class BackupService {
   private static final int MAX_EXPORTS = 4;
   private static final int MAX_COMMAND_BYTES = Replica.MAX_COMMAND_BYTES / 2;
   private static final long IDLE_EXPORT_MS = 30_000;
+  private static final String NO_TIME = "this node and its peers have not agreed on the time";
 
   private final Environment environment;
   private final Cluster cluster;
@@ -222,7 +223,7 @@ public final class BackupService {
     if (leader == null) {
       reply.accept(notLeader());
     } else if (!leader.knowsTime()) {
-      reply.accept(busy("this node and its peers have not agreed on the time"));
+      reply.accept(busy(NO_TIME));
     } else if (command.timeMs() > leader.nowMs() + MAX_CLOCK_LAG_MS) {
       reply.accept(
           new BackupReply.Failed(
@@ -302,7 +303,7 @@ public final class BackupService {
 
           @Override
           public void shed() {
-            reply.accept(busy("the range's log is behind"));
+            reply.accept(busy(leader.knowsTime() ? "the range's log is behind" : NO_TIME));
           }
 
           @Override
