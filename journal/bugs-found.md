@@ -274,6 +274,19 @@ The checker now excuses only a hold that can have ended between the backup and t
 
 A run now [proves itself](backup.md#what-is-new-since-the-last-backup) against its source.
 
+## Leaders that could not do their job
+
+Found by 30,000 seeds at `d902f5d`, with `--backups 0.15`.
+
+| Fault | Why it was missed |
+|---|---|
+| A leader with damaged records resigned unless it had committed within half a second, and gave a successor as long. With the best log and a slow voter, that never ended (43070550) | Damage was tested on quick links, and slow links with sound disks. It now resigns only if its majority needs a snapshot, and after 2 s waits for a slow successor. |
+| A salvage failed on a range that kept its majority, but whose restarted leader had too few peers left to learn the time (43150928, 43210142) | It took any leader for a working one, and the error blamed the log. No test restarted a survivor with many peers. A range whose leader gives no barrier for 5 s is now salvaged. |
+
+With the first one fixed, 43070550 still stalled, and rightly. Rot from before the healing was read only after a lasting fault had killed the second replica, and
+the third had entry 31 where the damaged one's log began after 38. Two of three replicas were faulty, which is beyond the promise. Starting no lasting fault
+after rot would have hidden the first bug, so `StrandedRanges` excuses only that state, and only until the dead node is back.
+
 ## Runs of 100,000 new seeds
 
 Each ran on 72 to 168 cores of virtual machines, in 5 to 10 minutes. None has yet been wholly clean.

@@ -19,6 +19,7 @@ import io.tallyhall.platform.Peers;
 import io.tallyhall.range.RangeService;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.replication.ReplicaListener;
+import io.tallyhall.replication.ReplicaProgress;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
 import io.tallyhall.storage.records.RecordStore;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node, without I/O. Every method belongs to the decision thread, whose driver loops: hand over
@@ -184,6 +186,11 @@ public final class Node {
   /** Whether requests here wait for verdicts from home, which take several log writes in a row. */
   public boolean awaitsVerdicts() {
     return ranges.awaitsVerdicts();
+  }
+
+  /** Null unless this node has a replica of that group. */
+  public @Nullable ReplicaProgress progress(long group) {
+    return host.view(group) == null ? null : host.progress(group);
   }
 
   public NodeStats stats() {

@@ -106,6 +106,14 @@ final class Election {
     quietTicks = 0;
   }
 
+  /** A successor is heard from after two round trips, and its transfer took at least one. */
+  void awaitSuccessor(long node, int transferTicks) {
+    heardFrom(node);
+    if (transferTicks >= Timeouts.TRANSFER) {
+      leaderTimeout.raiseTo(3 * transferTicks);
+    }
+  }
+
   /** The term has moved on, or this replica has stopped leading. */
   void reset() {
     withdraw();

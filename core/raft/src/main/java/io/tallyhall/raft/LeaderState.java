@@ -28,7 +28,8 @@ final class LeaderState {
   private long committedAtBeatBefore;
   private int ticksLed;
   private @Nullable Progress successor;
-  private int transferTicksLeft;
+  private int transferTicks;
+  private int mostTransferTicks;
 
   /** {@code electionTicks} is how long the election took, and so at least one round trip. */
   LeaderState(long self, RaftLog log, Durability durability, RaftHost host, int electionTicks) {
@@ -99,13 +100,27 @@ final class LeaderState {
   }
 
   boolean transferTo(long node) {
-    if (!isServing() || successor != null || !log.membership().isVoter(node) || !isCaughtUp(node)) {
+    return isCaughtUp(node) && beginTransfer(node, Timeouts.TRANSFER);
+  }
+
+  boolean transferPatientlyTo(long node) {
+    return isCaughtUp(node, quorumTimeout.ticks()) && beginTransfer(node, Timeouts.LONGEST);
+  }
+
+  private boolean beginTransfer(long node, int mostTicks) {
+    if (!isServing() || successor != null || !log.membership().isVoter(node)) {
       return false;
     }
     successor = requireNonNull(find(node));
     successor.probe();
-    transferTicksLeft = Timeouts.TRANSFER;
+    transferTicks = 0;
+    mostTransferTicks = mostTicks;
     return true;
+  }
+
+  /** How long the transfer has taken; at least a round trip once the successor is ready. */
+  int transferTicks() {
+    return transferTicks;
   }
 
   /** The chosen successor, once it has answered, and all is applied here and logged there. */
@@ -120,13 +135,24 @@ final class LeaderState {
   }
 
   boolean isCaughtUp(long node) {
+    return isCaughtUp(node, Timeouts.LIVE);
+  }
+
+  private boolean isCaughtUp(long node, int answeredWithinTicks) {
     Progress follower = find(node);
     long needed = Math.max(committedAtBeatBefore, log.membership().since().index());
-    return follower != null && follower.isAvailable() && follower.countedIndex() >= needed;
+    return follower != null
+        && follower.isAvailableWithin(answeredWithinTicks)
+        && follower.countedIndex() >= needed;
   }
 
   boolean hasAvailableQuorum(Membership membership) {
     return membership.isQuorum(voter -> voter == self || requireNonNull(find(voter)).isAvailable());
+  }
+
+  boolean needsSnapshotsToCommit() {
+    return ticksLed >= quorumTimeout.ticks()
+        && !log.membership().isQuorum(voter -> voter == self || takesEntries(voter));
   }
 
   boolean hears(long node) {
@@ -171,7 +197,7 @@ final class LeaderState {
       committedAtBeatBefore = committedAtLastBeat;
       committedAtLastBeat = log.committed();
     }
-    if (successor != null && --transferTicksLeft == 0) {
+    if (successor != null && (++transferTicks == mostTransferTicks || !hears(successor.node()))) {
       successor = null;
     }
     ticksLed = Math.min(ticksLed + 1, Timeouts.LONGEST);
@@ -208,6 +234,11 @@ final class LeaderState {
   private boolean isWitnessed(long index) {
     return log.membership()
         .isQuorum(voter -> voter == self || requireNonNull(find(voter)).witnessedIndex() >= index);
+  }
+
+  private boolean takesEntries(long voter) {
+    Progress follower = requireNonNull(find(voter));
+    return !follower.needsSnapshot() && follower.countsWithin(quorumTimeout.ticks());
   }
 
   private LogId nextId() {

@@ -94,7 +94,15 @@ final class Progress {
 
   /** Whether it may be given new duties. */
   boolean isAvailable() {
-    return countsWithin(Timeouts.LIVE) && incarnation != stoppingRun;
+    return isAvailableWithin(Timeouts.LIVE);
+  }
+
+  boolean isAvailableWithin(int ticks) {
+    return countsWithin(ticks) && incarnation != stoppingRun;
+  }
+
+  boolean needsSnapshot() {
+    return needsSnapshot;
   }
 
   void stops(long run) {

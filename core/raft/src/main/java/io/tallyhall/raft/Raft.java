@@ -109,6 +109,9 @@ public interface Raft {
    */
   boolean transferTo(long node);
 
+  /** As {@link #transferTo}, but takes a slow successor, and waits up to 8 s while it answers. */
+  boolean transferPatientlyTo(long node);
+
   /**
    * A leader steps down, and lets the others stand first. Unlike a transfer, it needs no commit.
    */
@@ -121,6 +124,9 @@ public interface Raft {
 
   /** On a leader: a quorum answers, leaving out those that are about to stop. */
   boolean hasAvailableQuorum();
+
+  /** On a leader: it has had time to hear its voters, and too few can do without a snapshot. */
+  boolean needsSnapshotsToCommit();
 
   /** On a leader: {@code node} has answered within the time that a quorum is given. */
   boolean hears(long node);
@@ -225,6 +231,9 @@ public interface Raft {
 
   /** The entries still in memory after {@code index}, for a host that rewrites its log. */
   List<Entry> entriesAfter(long index);
+
+  /** The index of the last entry that is no longer in memory. */
+  long logBase();
 
   /** About how much memory the log's entries take. */
   long logBytes();

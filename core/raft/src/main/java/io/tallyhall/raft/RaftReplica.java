@@ -180,6 +180,18 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public boolean transferPatientlyTo(long node) {
+    LeaderState leadership = role.leadership();
+    return leadership != null && leadership.transferPatientlyTo(node);
+  }
+
+  @Override
+  public boolean needsSnapshotsToCommit() {
+    LeaderState leadership = role.leadership();
+    return leadership != null && leadership.needsSnapshotsToCommit();
+  }
+
+  @Override
   public void resign() {
     role.resign();
   }
@@ -338,6 +350,11 @@ final class RaftReplica implements Raft {
   @Override
   public List<Entry> entriesAfter(long index) {
     return log.entriesAfter(Math.max(index, log.base().index()), Long.MAX_VALUE);
+  }
+
+  @Override
+  public long logBase() {
+    return log.base().index();
   }
 
   @Override

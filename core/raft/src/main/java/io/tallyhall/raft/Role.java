@@ -130,7 +130,7 @@ final class Role {
         leadership.flush();
         witnesses.flush();
       } else {
-        handOver(successor);
+        handOver(successor, leadership.transferTicks());
       }
       return;
     }
@@ -236,10 +236,10 @@ final class Role {
   }
 
   /** The vote is synced while the handover travels, and is given when the successor asks. */
-  private void handOver(Progress successor) {
+  private void handOver(Progress successor, int transferTicks) {
     stepDown();
     durability.vote(durability.term() + 1, successor.node());
-    election.heardFrom(successor.node());
+    election.awaitSuccessor(successor.node(), transferTicks);
     durability.sendNow(
         successor.node(), new Handover(durability.term(), successor.incarnation(), log.last()));
   }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LyingDiskTest {
@@ -161,15 +162,43 @@ class LyingDiskTest {
     cluster.add(0, 500);
     cluster.split(RANGE, 250);
     TestNode node = cluster.node(id);
-    node.machine.workers().runAll();
-    rotAll(node, "records-");
-    assertThat(cluster.acknowledged.stream().allMatch(node::hasRecord)).isFalse();
+    loseRecords(node);
 
     for (int second = 0; second < 5; second++) {
       cluster.run(1_000);
       cluster.acknowledged.forEach(node::hasRecord);
     }
     cluster.assertComplete(node);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "400, 1", "1200, 1", "1500, 1", "0, 1000", "0, 2000"})
+  void theBestLogWithLostRecordsCatchesASlowVoterUpAndHandsOver(int delayMillis, int runsEvery) {
+    cluster.add(0, 500);
+    cluster.assertFoundersComplete();
+    cluster.isolate(c);
+    cluster.add(500, 503);
+    cluster.run(5);
+    a.cutPower();
+    c.delayMillis = delayMillis;
+    c.runsEveryMillis = runsEvery;
+    cluster.heal();
+    loseRecords(b);
+
+    cluster.await("the handover", () -> c.view(RANGE).serving());
+    cluster.add(503, 505);
+    assertThat(c.view(RANGE).serving()).isTrue();
+  }
+
+  @Test
+  void aLeaderWithLostRecordsResignsIfItsMajorityNeedsASnapshot() {
+    cluster.isolate(c);
+    cluster.add(0, 500);
+    cluster.run(1_500);
+    b.cutPower();
+    loseRecords(a);
+    cluster.heal();
+    cluster.await("the resignation", () -> cluster.serving(RANGE).isEmpty());
   }
 
   @Test
@@ -238,6 +267,12 @@ class LyingDiskTest {
 
     a.start();
     cluster.assertFoundersComplete();
+  }
+
+  private void loseRecords(TestNode node) {
+    node.machine.workers().runAll();
+    rotAll(node, "records-");
+    assertThat(cluster.acknowledged.stream().allMatch(node::hasRecord)).isFalse();
   }
 
   static void damage(TestNode node, String prefix) {

@@ -12,12 +12,15 @@ import io.tallyhall.simulation.watch.ReplicaWatch;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.StrandedRanges;
 import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
 import java.time.Instant;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,14 +165,25 @@ final class Simulation {
     // A leader that has lost its quorum takes a moment to notice.
     world.runFor(2 * SECOND);
     progress.demandUnaided(
-        "electing during " + fault.name(), () -> cluster.unserved(fault.groups()));
+        "electing during " + fault.name(), () -> cluster.unserved(withoutStranded(fault.groups())));
     if (fault.allDecide()) {
+      LongSupplier undecided = workload.voidNewKeys(PROBES_PER_WORKSPACE);
       progress.demandUnaided(
-          "deciding during " + fault.name(), workload.voidNewKeys(PROBES_PER_WORKSPACE));
+          "deciding during " + fault.name(),
+          () -> StrandedRanges.of(cluster).isEmpty() ? undecided.getAsLong() : 0);
+    }
+    if (!StrandedRanges.of(cluster).isEmpty()) {
+      world.reached("range stranded by rot beside a dead node");
     }
     fault.end().run();
     healAndAudit(startMs);
     progress.demand("restoring every replica after a lasting fault", cluster::isWhole);
+  }
+
+  private Set<Long> withoutStranded(Set<Long> groups) {
+    Set<Long> rest = new TreeSet<>(groups);
+    rest.removeAll(StrandedRanges.of(cluster));
+    return rest;
   }
 
   private void healAndAudit(long startMs) {

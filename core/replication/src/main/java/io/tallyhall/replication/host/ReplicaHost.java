@@ -225,9 +225,12 @@ public final class ReplicaHost {
 
   /** Only for a group that has a replica here. */
   public ReplicaProgress progress(long group) {
-    Raft raft = requireNonNull(replicas.get(group)).raft();
+    LocalReplica replica = requireNonNull(replicas.get(group));
+    Raft raft = replica.raft();
     List<Entry> tail = raft.entriesAfter(raft.applied().index());
     return new ReplicaProgress(
+        raft.logBase(),
+        repair.isNeededBy(replica),
         raft.applied().index(),
         tail.isEmpty() ? raft.applied().term() : tail.getLast().term(),
         raft.lastIndex(),

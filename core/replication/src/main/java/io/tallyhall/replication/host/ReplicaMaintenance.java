@@ -21,12 +21,16 @@ public final class ReplicaMaintenance {
   private static final int NO_ROOM_ROUNDS = 3;
   private static final int NO_ROOM_REPEAT_ROUNDS = 10;
 
+  /** A leader with damaged records tries prompt successors first, and then slow ones too. */
+  private static final int QUICK_HANDOVER_ROUNDS = 4;
+
   /** A stale message can make an empty replica that no leader will ever fill. */
   private static final int STRAY_ROUNDS = 60;
 
   private static final class Observations {
     long appliedLastRound;
     int leaderlessRounds;
+    long roundsLedDamaged;
     boolean hasSettled;
   }
 
@@ -50,14 +54,11 @@ public final class ReplicaMaintenance {
     long spare = allowance - all.stream().mapToLong(replica -> replica.raft().logBytes()).sum();
     for (LocalReplica replica : all) {
       trimLog(replica, Math.max(allowance / all.size(), replica.raft().logBytes() + spare));
-      if (outOfRoom || repair.isNeededBy(replica)) {
-        handOver(replica);
+      if (outOfRoom) {
+        handOver(replica, false);
       }
       replica.markRecords();
-      if (repair.isNeededBy(replica) && !replica.isServing()) {
-        // It may need followers that wait for a snapshot, which it cannot give them.
-        replica.drive().resign();
-      }
+      stopLeadingIfDamaged(replica);
       dropIfStray(replica);
     }
     repair.askLeaders();
@@ -97,11 +98,28 @@ public final class ReplicaMaintenance {
     }
   }
 
-  private void handOver(LocalReplica replica) {
+  /** It may have the best log, so it leads until another voter has that too. */
+  private void stopLeadingIfDamaged(LocalReplica replica) {
+    Observations observed = observationsOf(replica);
+    if (!repair.isNeededBy(replica) || replica.raft().leader() != host.self()) {
+      observed.roundsLedDamaged = 0;
+    } else if (replica.raft().needsSnapshotsToCommit()) {
+      // It cannot give them.
+      replica.drive().resign();
+    } else {
+      handOver(replica, ++observed.roundsLedDamaged > QUICK_HANDOVER_ROUNDS);
+    }
+  }
+
+  private void handOver(LocalReplica replica, boolean patiently) {
     List<Long> voters = new ArrayList<>(replica.raft().membership().voters());
     Collections.shuffle(voters, host.environment().random());
     for (long voter : voters) {
-      if (voter != host.self() && replica.isServing() && replica.drive().transferTo(voter)) {
+      if (voter != host.self()
+          && replica.isServing()
+          && (patiently
+              ? replica.drive().transferPatientlyTo(voter)
+              : replica.drive().transferTo(voter))) {
         return;
       }
     }

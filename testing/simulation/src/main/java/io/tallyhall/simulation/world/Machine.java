@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -37,6 +38,7 @@ public final class Machine {
   private @Nullable SimulatedProcess process;
   private boolean powered = true;
   private boolean retired;
+  private boolean hasHadRot;
   private int rots;
   private boolean hasStrayFiles;
   private long clockJumpMs;
@@ -188,7 +190,14 @@ public final class Machine {
   /** Flips one bit in one file. */
   public void rotDisk() {
     rots++;
-    disk.rot("").ifPresent(file -> world.trace(() -> name() + " has rot in " + file));
+    Optional<String> file = disk.rot("");
+    hasHadRot |= file.isPresent();
+    file.ifPresent(rotten -> world.trace(() -> name() + " has rot in " + rotten));
+  }
+
+  /** Records stay lost after a merge has removed the rotten file. */
+  boolean hasHadRot() {
+    return hasHadRot;
   }
 
   public void setClockJump(long millis) {
