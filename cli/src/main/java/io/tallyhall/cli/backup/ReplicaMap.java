@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -50,11 +51,11 @@ final class ReplicaMap {
         inventories.values(), Comparator.comparingLong(BackupReply.Inventory::settingsVersion));
   }
 
-  /** The median of the nodes' times, which one wrong clock cannot move. */
-  synchronized long timeMs() {
+  /** The median of the nodes' times, which one wrong clock cannot move. Empty if none answered. */
+  synchronized OptionalLong timeMs() {
     long[] times =
         inventories.values().stream().mapToLong(BackupReply.Inventory::timeMs).sorted().toArray();
-    return times[times.length / 2];
+    return times.length == 0 ? OptionalLong.empty() : OptionalLong.of(times[times.length / 2]);
   }
 
   /** The longest that any node knows of. */

@@ -130,7 +130,7 @@ public final class Restore {
     } catch (ClusterAccess.Unavailable e) {
       throw e;
     } catch (IOException refusal) {
-      checkWorkIsPast(map.timeMs());
+      map.timeMs().ifPresent(this::checkWorkIsPast);
       throw refusal;
     }
   }

@@ -17,6 +17,7 @@ import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.ledger.backup.WorkLine;
+import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.platform.Zones;
 import java.io.IOException;
 import java.time.Duration;
@@ -149,6 +150,21 @@ class RestoreLossTest {
     rig.restore(copy, billing(List.of()));
     assertThat(copy.ask(claim).status()).isEqualTo(Status.ALLOWED);
     assertThat(figures(copy, "w", startMs)).containsExactly(995L, 0L, 0L);
+  }
+
+  @Test
+  void aRestoreWhoseClusterGoesDownAsItBeginsSaysSo() throws IOException {
+    rig.backUp(false);
+    MemoryAccess copy = rig.newCluster(0);
+    copy.onCall =
+        (_, request) -> {
+          if (!(request instanceof BackupRequest.Inventory)) {
+            copy.names.forEach(copy::cutPower);
+          }
+        };
+    assertThatThrownBy(() -> rig.restore(copy, billing(work)))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("no node answers");
   }
 
   /** Returns a charge of 5 in the second range, which only home can decide. */
