@@ -158,7 +158,7 @@ class ArchitectureTest {
     assertThat(callersOf(NodeCalendar.class)).containsExactly("PeriodOpener");
     assertThat(callersOf(Version1.LocalCalendar.class)).containsExactly("Version1");
     assertThat(callersOf(Version1.class))
-        .containsExactly("EntryBatch", "LedgerImage", "RangeMachine");
+        .containsExactly("LedgerImage", "RangeMachine", "StepBatch");
   }
 
   @Test

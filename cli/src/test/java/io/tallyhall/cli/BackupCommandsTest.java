@@ -32,7 +32,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The runbook's backup and restore, on real processes with TLS and tokens. */
-@ExtendWith(TestCluster.Shared.class)
+@ExtendWith(ProcessCluster.Shared.class)
 class BackupCommandsTest {
   private static final int BATCH = 200;
   private static final int CALLERS = 3;
@@ -47,7 +47,7 @@ class BackupCommandsTest {
     Path backup = dir.resolve("backup");
     Set<Integer> required;
     String appToken;
-    try (TestCluster old = start("old", 3);
+    try (ProcessCluster old = start("old", 3);
         ExecutorService threads = Executors.newCachedThreadPool()) {
       caller(old, "old", adminToken("old")).putLimit("hot", "tokens", LIMIT);
       appToken =
@@ -62,7 +62,7 @@ class BackupCommandsTest {
         for (int i = 0; i < CALLERS; i++) {
           work.add(threads.submit(() -> charge(http, loading)));
         }
-        TestCluster.await("there are keys", () -> acknowledged.size() > 10 * BATCH);
+        ProcessCluster.await("there are keys", () -> acknowledged.size() > 10 * BATCH);
         work.add(threads.submit(() -> run(old, "old", "split hot 4").ok()));
         run(old, "old", "backup " + backup).ok();
         assertOwnerOnly(backup);
@@ -83,11 +83,11 @@ class BackupCommandsTest {
     }
     assertThat(
             CommandResult.against(
-                    "http://127.0.0.1:" + TestCluster.freePorts(1), "restore --check " + backup)
+                    "http://127.0.0.1:" + ProcessCluster.freePorts(1), "restore --check " + backup)
                 .ok())
         .contains("is sound");
 
-    try (TestCluster fresh = start("fresh", 4)) {
+    try (ProcessCluster fresh = start("fresh", 4)) {
       assertAnUnfinishedRestoreShows(fresh, appToken);
       Path work =
           Files.writeString(
@@ -103,7 +103,7 @@ class BackupCommandsTest {
                   .ok())
           .contains("what was decided after", "keys billed: 1");
       Http app = caller(fresh, "fresh", appToken);
-      TestCluster.await(
+      ProcessCluster.await(
           "the old token works", () -> app.get("/v1/workspaces/hot/usage").code() == 200);
       app.usage("late").with("/usage/0/used", "7");
       Set<Integer> replayed = resendAll(app);
@@ -118,7 +118,7 @@ class BackupCommandsTest {
   }
 
   @Test
-  void badInputIsRefusedAndHarmsNoNode(TestCluster cluster) throws IOException {
+  void badInputIsRefusedAndHarmsNoNode(ProcessCluster cluster) throws IOException {
     Files.writeString(dir.resolve("notes.txt"), "mine");
     Files.setPosixFilePermissions(dir, PosixFilePermissions.fromString("rwxr-xr-x"));
     assertThat(CommandResult.against(cluster.url(0), "backup " + dir).err()).contains("notes.txt");
@@ -155,10 +155,11 @@ class BackupCommandsTest {
   }
 
   /** Takes the first step of a restore, and no more. */
-  private void assertAnUnfinishedRestoreShows(TestCluster fresh, String oldToken) throws Exception {
+  private void assertAnUnfinishedRestoreShows(ProcessCluster fresh, String oldToken)
+      throws Exception {
     Http admin = caller(fresh, "fresh", adminToken("fresh"));
     admin.post("/v1/admin/backup/mark", "{'restore':1,'step':'BEGUN'}").expect(200, "ok");
-    TestCluster.await("it is not ready", () -> !admin.isReady());
+    ProcessCluster.await("it is not ready", () -> !admin.isReady());
     Http app = caller(fresh, "fresh", oldToken);
     app.once("GET", "/v1/workspaces/hot/usage", new byte[0]).expect(503, "busy");
     CommandResult status = run(fresh, "fresh", "status");
@@ -184,7 +185,7 @@ class BackupCommandsTest {
     Set<Integer> replayed = new HashSet<>();
     for (int first = 0; first < sent.get(); first += BATCH) {
       int from = first;
-      TestCluster.await(
+      ProcessCluster.await(
           "a batch is decided",
           () -> {
             JsonNode answers = batch(http, from, firstSent);
@@ -216,19 +217,19 @@ class BackupCommandsTest {
     return http.post("/v1/batch", "{'requests':[" + requests + "]}").json().path("answers");
   }
 
-  private TestCluster start(String name, int nodes) throws Exception {
+  private ProcessCluster start(String name, int nodes) throws Exception {
     CertificateAuthority.issue(secrets(name), List.of(), List.of());
-    return TestCluster.start(
+    return ProcessCluster.start(
         dir.resolve(name), nodes, "--credentials=" + secrets(name).resolve("node"));
   }
 
-  private Http caller(TestCluster cluster, String name, String token) throws IOException {
+  private Http caller(ProcessCluster cluster, String name, String token) throws IOException {
     var trust = (JdkSslContext) ClientSettings.trusting(secrets(name).resolve("ca.pem"));
     HttpClient https = Http.builder().sslContext(trust.context()).build();
     return new Http(https, cluster.url(0), List.of()).header("Authorization", "Bearer " + token);
   }
 
-  private CommandResult run(TestCluster cluster, String name, String line) {
+  private CommandResult run(ProcessCluster cluster, String name, String line) {
     return CommandResult.against(
         cluster.url(0),
         "%s --ca %s --token-file %s"

@@ -12,14 +12,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bad input is refused at once, with a message that names the cause. */
-@ExtendWith(TestCluster.Shared.class)
+@ExtendWith(ProcessCluster.Shared.class)
 class BadInputTest {
   private static final String HEAD = " HTTP/1.1\r\nHost: localhost\r\n";
   private static final String LAST = "Connection: close\r\n\r\n";
 
   private final Http http;
 
-  BadInputTest(TestCluster cluster) {
+  BadInputTest(ProcessCluster cluster) {
     http = cluster.http(0);
   }
 

@@ -52,7 +52,7 @@ class BenchTest {
 
   @Test
   void partsShareAHotWorkspaceAndMergeIntoOneAudit() throws Exception {
-    try (TestCluster cluster = TestCluster.start(folder.resolve("nodes"), 3);
+    try (ProcessCluster cluster = ProcessCluster.start(folder.resolve("nodes"), 3);
         var threads = Executors.newCachedThreadPool()) {
       String startAt = "--start-at=" + (Instant.now().getEpochSecond() + SET_UP_S);
       List<Callable<Integer>> parts = new ArrayList<>();
@@ -85,7 +85,7 @@ class BenchTest {
         Files.readString(Path.of("../workloads/peer-hot.json"))
             .replaceAll("(timeout|deadline)_ms\": \\d+", "$1_ms\": 0.001"));
     String[] run = {"bench", hasty.toString(), "--scale=0.00002", "--duration=1", "--warmup=0"};
-    try (TestCluster cluster = TestCluster.start(folder.resolve("nodes"), 1)) {
+    try (ProcessCluster cluster = ProcessCluster.start(folder.resolve("nodes"), 1)) {
       String nodes = "--cluster=" + cluster.url(0);
       assertThat(Main.commandLine().execute(with(run, nodes))).isOne();
       JsonNode report = passes(with(run, nodes, "--allow-undecided"));

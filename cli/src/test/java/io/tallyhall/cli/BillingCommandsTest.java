@@ -19,11 +19,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** Recording work, changing plans and invoicing, from the command line. */
 class BillingCommandsTest {
   @TempDir static Path dir;
-  private static TestCluster cluster;
+  private static ProcessCluster cluster;
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = TestCluster.start(dir.resolve("cluster"), 1);
+    cluster = ProcessCluster.start(dir.resolve("cluster"), 1);
   }
 
   @AfterAll
@@ -113,7 +113,7 @@ class BillingCommandsTest {
     Instant reset = putLimitThatSoonResets();
     String export = "export --json --name pages ";
     String invoice = export + "--ended-between 2020-01-01 " + reset.plusSeconds(1);
-    TestCluster.await("the first period is final", () -> run(invoice).code() == 0);
+    ProcessCluster.await("the first period is final", () -> run(invoice).code() == 0);
 
     JsonNode rows = run(invoice).json().path("usage");
     assertThat(rows.findValuesAsText("period_end")).containsExactly(reset.toString());

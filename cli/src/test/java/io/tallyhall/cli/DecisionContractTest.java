@@ -12,14 +12,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The decision calls, over HTTP, on real processes. Calls go to different nodes on purpose. */
-@ExtendWith(TestCluster.Shared.class)
+@ExtendWith(ProcessCluster.Shared.class)
 class DecisionContractTest {
-  private final TestCluster cluster;
+  private final ProcessCluster cluster;
   private final Http first;
   private final Http second;
   private final String workspace;
 
-  DecisionContractTest(TestCluster cluster) {
+  DecisionContractTest(ProcessCluster cluster) {
     this.cluster = cluster;
     first = cluster.http(0);
     second = cluster.http(1);
@@ -184,7 +184,7 @@ class DecisionContractTest {
   @Test
   void anExpiredHoldFreesItsBudgetAndCannotBeCommitted() throws InterruptedException {
     reserve("k", 100, ",'ttl_ms':1").expect(200, "allowed");
-    TestCluster.await(
+    ProcessCluster.await(
         "the hold expires", () -> first.usage(workspace).text("/usage/0/held").equals("0"));
     first.decide("commit", workspace, "k", "").expect(410, "expired");
     first.decide("release", workspace, "k", "").expect(200, "released");

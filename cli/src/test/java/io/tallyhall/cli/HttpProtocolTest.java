@@ -19,7 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules of HTTP itself, and what proxies and load balancers expect. */
-@ExtendWith(TestCluster.Shared.class)
+@ExtendWith(ProcessCluster.Shared.class)
 class HttpProtocolTest {
   private static final Pattern STATUS = Pattern.compile("\"status\":\"(\\w+)\"");
   private static final String CLOSE = "Connection: close\r\n";
@@ -28,7 +28,7 @@ class HttpProtocolTest {
   private final Http http;
   private final String workspace;
 
-  HttpProtocolTest(TestCluster cluster) {
+  HttpProtocolTest(ProcessCluster cluster) {
     http = cluster.http(0);
     workspace = cluster.workspace(100);
   }
@@ -137,11 +137,11 @@ class HttpProtocolTest {
 
   @Test
   void theOptionsCheckFailsOnANodeThatIsNotReady(@TempDir Path dir) throws Exception {
-    try (TestCluster own = TestCluster.start(dir, 3)) {
+    try (ProcessCluster own = ProcessCluster.start(dir, 3)) {
       own.kill(1);
       own.kill(2);
       Http alone = own.http(0);
-      TestCluster.await("the last node is not ready", () -> !alone.isReady());
+      ProcessCluster.await("the last node is not ready", () -> !alone.isReady());
       assertThat(alone.raw("OPTIONS / HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 503");
       assertThat(alone.raw("OPTIONS /health/live HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 200");
     }

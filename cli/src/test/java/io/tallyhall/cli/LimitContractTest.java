@@ -12,14 +12,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Limits, grants, usage and lists, over HTTP, on real processes. */
-@ExtendWith(TestCluster.Shared.class)
+@ExtendWith(ProcessCluster.Shared.class)
 class LimitContractTest {
   private final Http http;
   private final String workspace;
   private final String base;
   private final String limit;
 
-  LimitContractTest(TestCluster cluster) {
+  LimitContractTest(ProcessCluster cluster) {
     http = cluster.http(2);
     workspace = cluster.workspace(100);
     base = "/v1/workspaces/" + workspace;

@@ -16,12 +16,12 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What an operator sees, and what a cluster of real processes lives through. */
-@ExtendWith(TestCluster.Shared.class)
+@ExtendWith(ProcessCluster.Shared.class)
 class OperationsTest {
   @TempDir Path dir;
 
   @Test
-  void nodesAndRangesAreListed(TestCluster cluster) {
+  void nodesAndRangesAreListed(ProcessCluster cluster) {
     Http http = cluster.http(1);
     assertThat(http.get("/v1/admin/nodes").json().findValuesAsText("name"))
         .containsExactly("node1", "node2", "node3");
@@ -32,7 +32,7 @@ class OperationsTest {
   }
 
   @Test
-  void metricsNameNoWorkspace(TestCluster cluster) {
+  void metricsNameNoWorkspace(ProcessCluster cluster) {
     String workspace = cluster.workspace(1);
     cluster.http(0).charge(workspace, "k", 1);
     String all =
@@ -48,9 +48,9 @@ class OperationsTest {
 
   @Test
   void decisionsSurviveTheDeathOfOneNodeAndOfAll() throws Exception {
-    int port = TestCluster.freePorts(9);
+    int port = ProcessCluster.freePorts(9);
     String workspace;
-    try (TestCluster cluster = new TestCluster(dir, 3, port)) {
+    try (ProcessCluster cluster = new ProcessCluster(dir, 3, port)) {
       workspace = cluster.workspace(100);
       for (int node = 0; node < 3; node++) {
         cluster.kill(node);
@@ -60,7 +60,7 @@ class OperationsTest {
       }
       IntStream.range(0, 3).forEach(cluster::kill);
     }
-    try (TestCluster cluster = new TestCluster(dir, 3, port)) {
+    try (ProcessCluster cluster = new ProcessCluster(dir, 3, port)) {
       cluster.http(0).charge(workspace, "k2", 10).expect(200, "allowed").with("/replayed", "true");
       cluster.http(1).usage(workspace).with("/usage/0/used", "30");
     }
@@ -68,7 +68,7 @@ class OperationsTest {
 
   @Test
   void aNodeThatIsCutOffPromisesNothingFalse() throws Exception {
-    try (TestCluster cluster = TestCluster.start(dir, 3, "--testing")) {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 3, "--testing")) {
       String workspace = cluster.workspace(100);
       byte[] charge =
           "{\"workspace\":\"%s\",\"key\":\"k\",\"amounts\":{\"tokens\":1}}"
@@ -91,14 +91,14 @@ class OperationsTest {
 
   @Test
   void connectionsBeyondTheBoundAreRefused() throws Exception {
-    try (TestCluster cluster = TestCluster.start(dir, 1, "--", "--max-connections=2")) {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 1, "--", "--max-connections=2")) {
       var address = URI.create(cluster.url(0));
       String request = "GET /health/live HTTP/1.1\r\nConnection: close\r\n\r\n";
       try (var _ = admitted(address);
           var _ = admitted(address)) {
         assertThat(raw(cluster, request)).contains("503", "too many connections");
       }
-      TestCluster.await("there is room again", () -> raw(cluster, request).contains("200 OK"));
+      ProcessCluster.await("there is room again", () -> raw(cluster, request).contains("200 OK"));
     }
   }
 
@@ -117,7 +117,7 @@ class OperationsTest {
     throw new AssertionError("no connection was admitted");
   }
 
-  private static String raw(TestCluster cluster, String request) {
+  private static String raw(ProcessCluster cluster, String request) {
     try {
       return cluster.http(0).raw(request);
     } catch (IOException e) {

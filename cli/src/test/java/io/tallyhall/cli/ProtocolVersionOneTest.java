@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** A node's binary port, spoken to in the bytes of release 0.1.0's client. */
-@ExtendWith(TestCluster.Shared.class)
+@ExtendWith(ProcessCluster.Shared.class)
 class ProtocolVersionOneTest {
   private static final String HELLO = "54414c4c5948414c" + "01" + "00";
 
@@ -22,19 +22,19 @@ class ProtocolVersionOneTest {
   private static final String RESERVE = "01" + "e807" + "0c" + "010131016b01017405010000";
 
   @Test
-  void itIsGreetedAndAnsweredInItsOwnVersion(TestCluster cluster) throws InterruptedException {
+  void itIsGreetedAndAnsweredInItsOwnVersion(ProcessCluster cluster) throws InterruptedException {
     cluster.http(0).putLimit("1", "t", 0);
     // The id, then "denied".
-    TestCluster.await("a denial", () -> !fromTheLeader(cluster, RESERVE, "0101").isEmpty());
+    ProcessCluster.await("a denial", () -> !fromTheLeader(cluster, RESERVE, "0101").isEmpty());
 
     // The id; "found", denied, 5 of "t"; a time; no hold and nothing committed, and there it ends.
-    TestCluster.await(
+    ProcessCluster.await(
         "a look-up",
         () -> fromTheLeader(cluster, LOOK_UP, "0106").matches("01060201017405.{12}0000"));
   }
 
   /** The first node's answer that starts so, or nothing: the others answer "moving". */
-  private static String fromTheLeader(TestCluster cluster, String request, String start) {
+  private static String fromTheLeader(ProcessCluster cluster, String request, String start) {
     for (int node = 0; node < 3; node++) {
       URI address = URI.create("tcp://" + cluster.binary(node));
       try (Socket socket = new Socket(address.getHost(), address.getPort())) {

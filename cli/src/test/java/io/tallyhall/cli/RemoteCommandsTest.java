@@ -18,11 +18,11 @@ import org.junit.jupiter.api.io.TempDir;
 /** The operator's and billing commands, against a cluster of their own. */
 class RemoteCommandsTest {
   @TempDir static Path dir;
-  private static TestCluster cluster;
+  private static ProcessCluster cluster;
 
   @BeforeAll
   static void start() throws Exception {
-    cluster = TestCluster.start(dir.resolve("cluster"), 4);
+    cluster = ProcessCluster.start(dir.resolve("cluster"), 4);
   }
 
   @AfterAll
@@ -158,10 +158,10 @@ class RemoteCommandsTest {
   @Test
   void aTokenIsShownOnceAndCanBeRevoked() throws InterruptedException {
     String token = run("tokens create app --scopes decide,read").ok().strip();
-    TestCluster.await("it is listed", () -> run("tokens list").ok().contains("decide,read"));
+    ProcessCluster.await("it is listed", () -> run("tokens list").ok().contains("decide,read"));
     assertThat(run("tokens list --json").ok()).doesNotContain(token);
     run("tokens revoke app").ok();
-    TestCluster.await("it is gone", () -> !run("tokens list").ok().contains("app"));
+    ProcessCluster.await("it is gone", () -> !run("tokens list").ok().contains("app"));
   }
 
   @Test

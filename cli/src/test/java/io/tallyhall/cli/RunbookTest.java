@@ -25,7 +25,7 @@ class RunbookTest {
 
   @Test
   void nodesAreRestartedInTurnAndReplaced() throws Exception {
-    try (TestCluster cluster = start("cluster", 5)) {
+    try (ProcessCluster cluster = start("cluster", 5)) {
       for (int node = 4; node >= 0; node--) {
         cluster.stop(node);
         cluster.restart(node);
@@ -48,7 +48,8 @@ class RunbookTest {
       chargeAndCheck(cluster.http(0));
 
       cluster.kill(3);
-      TestCluster.await("the dead node is removed", () -> run(cluster, "remove node4").code() == 0);
+      ProcessCluster.await(
+          "the dead node is removed", () -> run(cluster, "remove node4").code() == 0);
       awaitHealthy(cluster);
       assertThat(run(cluster, "ranges").ok()).doesNotContain("node4", "node5");
       chargeAndCheck(cluster.http(0));
@@ -58,7 +59,7 @@ class RunbookTest {
   @Test
   void unavailableRangesAreBroughtBackVouchedForAndAtLastSalvaged() throws Exception {
     Path backup = dir.resolve("salvage");
-    try (TestCluster cluster = start("cluster", 3)) {
+    try (ProcessCluster cluster = start("cluster", 3)) {
       IntStream.range(0, 3).forEach(cluster::kill);
       for (int node = 0; node < 3; node++) {
         cluster.restart(node);
@@ -69,10 +70,10 @@ class RunbookTest {
       cluster.kill(2);
       cluster.kill(1);
       cluster.restart(1);
-      TestCluster.await(
+      ProcessCluster.await(
           "status advises it", () -> run(cluster, "status").out().contains("vouch node2"));
       run(cluster, "vouch node2").ok();
-      TestCluster.await("all ranges decide", () -> run(cluster, "status").code() == 0);
+      ProcessCluster.await("all ranges decide", () -> run(cluster, "status").code() == 0);
       chargeAndCheck(cluster.http(0));
 
       cluster.kill(1);
@@ -82,7 +83,7 @@ class RunbookTest {
       assertThat(run(cluster, "backup " + backup + " --salvage").ok())
           .contains("node2,node3", "survivor");
     }
-    try (TestCluster fresh = TestCluster.start(dir.resolve("fresh"), 1)) {
+    try (ProcessCluster fresh = ProcessCluster.start(dir.resolve("fresh"), 1)) {
       assertThat(run(fresh, "restore " + backup).ok()).contains("survivor");
       chargeAndCheck(fresh.http(0));
     }
@@ -90,7 +91,7 @@ class RunbookTest {
 
   @Test
   void aNodeRestartsCleanlyWhileAnotherIsDead() throws Exception {
-    try (TestCluster cluster = start("cluster", 3)) {
+    try (ProcessCluster cluster = start("cluster", 3)) {
       awaitHealthy(cluster);
       cluster.kill(2);
       chargeAndCheck(cluster.http(0));
@@ -105,7 +106,7 @@ class RunbookTest {
 
   @Test
   void supportFindsADoubleChargeAndTheHoldBehindADenial() throws Exception {
-    try (TestCluster cluster = TestCluster.start(dir, 1)) {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, 1)) {
       Http http = cluster.http(0);
       http.putLimit("acme", "tokens", 100);
       for (String key : List.of("first", "retry", "retry")) {
@@ -127,8 +128,8 @@ class RunbookTest {
     }
   }
 
-  private TestCluster start(String name, int nodes) throws Exception {
-    TestCluster cluster = TestCluster.start(dir.resolve(name), nodes);
+  private ProcessCluster start(String name, int nodes) throws Exception {
+    ProcessCluster cluster = ProcessCluster.start(dir.resolve(name), nodes);
     while (workspaces.size() < WORKSPACES) {
       workspaces.add(cluster.workspace(100));
     }
@@ -148,12 +149,12 @@ class RunbookTest {
     rounds++;
   }
 
-  private static void awaitHealthy(TestCluster cluster) throws InterruptedException {
-    TestCluster.await(
+  private static void awaitHealthy(ProcessCluster cluster) throws InterruptedException {
+    ProcessCluster.await(
         "status is clean", () -> run(cluster, "status --json").out().contains("\"healthy\""));
   }
 
-  private static CommandResult run(TestCluster cluster, String line) {
+  private static CommandResult run(ProcessCluster cluster, String line) {
     return CommandResult.against(cluster.url(0), line);
   }
 

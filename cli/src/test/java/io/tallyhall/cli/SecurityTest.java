@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A cluster with credentials: TLS on every port, and tokens on both protocols. */
 class SecurityTest {
   @TempDir static Path dir;
-  private static TestCluster cluster;
+  private static ProcessCluster cluster;
   private static SslContext trust;
   private static HttpClient https;
   private static Http admin;
@@ -44,7 +44,8 @@ class SecurityTest {
   static void start() throws Exception {
     CertificateAuthority.issue(dir.resolve("ours"), List.of(), List.of());
     cluster =
-        TestCluster.start(dir.resolve("cluster"), 3, "--credentials=" + dir.resolve("ours/node"));
+        ProcessCluster.start(
+            dir.resolve("cluster"), 3, "--credentials=" + dir.resolve("ours/node"));
     trust = SslContextBuilder.forClient().trustManager(dir.resolve("ours/ca.pem").toFile()).build();
     https = Http.builder().sslContext(((JdkSslContext) trust).context()).build();
     admin = caller(0, Files.readString(dir.resolve("ours/admin.token")).strip());
@@ -117,7 +118,7 @@ class SecurityTest {
       assertThat(client.charge("a", one).status()).isEqualTo(Status.ALLOWED);
       assertThat(client.charge("b", one).status()).isEqualTo(Status.FORBIDDEN);
       admin.send("DELETE", "/v1/admin/tokens/revoked", "").expect(200, "ok");
-      TestCluster.await(
+      ProcessCluster.await(
           "the token is refused", () -> client.charge("a", one).status() == Status.UNAUTHORIZED);
     }
   }
@@ -197,7 +198,7 @@ class SecurityTest {
             .post("/v1/admin/tokens", "{'name':'" + name + "'," + fields + "}")
             .expect(200, "ok")
             .text("/token");
-    TestCluster.await(
+    ProcessCluster.await(
         "every node knows the token",
         () ->
             IntStream.range(0, 3)

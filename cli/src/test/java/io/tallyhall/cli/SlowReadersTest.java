@@ -18,8 +18,8 @@ class SlowReadersTest {
   /** Sixteen answers of about 10 MB are more than the node's direct memory. */
   @Test
   void unreadAnswersCostOnlyTheirOwnCallers(@TempDir Path dir) throws Exception {
-    try (TestCluster cluster =
-        TestCluster.start(
+    try (ProcessCluster cluster =
+        ProcessCluster.start(
             dir, 1, "--jvm-option=-Xmx256m", "--jvm-option=-XX:MaxDirectMemorySize=128m")) {
       Http http = cluster.http(0);
       String other = cluster.workspace(1_000);
@@ -41,7 +41,7 @@ class SlowReadersTest {
       for (Socket reader : readers) {
         reader.close();
       }
-      TestCluster.await(
+      ProcessCluster.await(
           "only the scrape holds memory", () -> metric(http, "caller_memory_bytes") < 4_096);
     }
   }

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code /v1/batch} with a line for each answer. */
-@ExtendWith(TestCluster.Shared.class)
+@ExtendWith(ProcessCluster.Shared.class)
 class StreamedBatchTest {
   private static final String ACCEPT = "Accept: application/x-ndjson\r\n";
   private static final String CLOSE = "Connection: close\r\n";
@@ -24,7 +24,7 @@ class StreamedBatchTest {
   private final Http http;
   private final String workspace;
 
-  StreamedBatchTest(TestCluster cluster) {
+  StreamedBatchTest(ProcessCluster cluster) {
     http = cluster.http(0);
     workspace = cluster.workspace(100);
   }
@@ -60,7 +60,7 @@ class StreamedBatchTest {
 
   @Test
   void aStalledCallDelaysNoOtherLineAndTheConnectionGoesOn(@TempDir Path dir) throws Exception {
-    try (TestCluster own = TestCluster.start(dir, 1, "--testing")) {
+    try (ProcessCluster own = ProcessCluster.start(dir, 1, "--testing")) {
       chargeThroughAStall(own.http(0), own.workspace(100), own.workspace(100));
     }
   }

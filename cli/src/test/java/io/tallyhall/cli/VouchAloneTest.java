@@ -19,7 +19,7 @@ class VouchAloneTest {
 
   @Test
   void theSurvivorOfTwoVotersGoesOnWithWhatWasAcknowledged(@TempDir Path dir) throws Exception {
-    try (TestCluster cluster = TestCluster.start(dir, NODES, "--testing")) {
+    try (ProcessCluster cluster = ProcessCluster.start(dir, NODES, "--testing")) {
       String workspace = cluster.workspace(100);
       cluster.http(0).charge(workspace, "before", 30).expect(200, "allowed");
       int survivor = loseBothFollowersInTurn(cluster, workspace);
@@ -34,11 +34,11 @@ class VouchAloneTest {
           .startsWith("nothing changed");
       byte[] lookup =
           "{\"workspace\":\"%s\",\"key\":\"before\"}".formatted(workspace).getBytes(UTF_8);
-      TestCluster.await(
+      ProcessCluster.await(
           "the range has stopped", () -> http.once("POST", "/v1/lookup", lookup).code() > 500);
 
       String advised = "vouch %s --range %s --alone".formatted(name, range);
-      TestCluster.await(
+      ProcessCluster.await(
           "status advises it", () -> CommandResult.against(url, "status").out().contains(advised));
 
       assertThat(CommandResult.against(url, advised).ok())
@@ -52,7 +52,7 @@ class VouchAloneTest {
   }
 
   /** Returns the node that led the range. A stalled move keeps the replacement from its vote. */
-  private static int loseBothFollowersInTurn(TestCluster cluster, String workspace)
+  private static int loseBothFollowersInTurn(ProcessCluster cluster, String workspace)
       throws InterruptedException {
     String path = "/v1/admin/ranges?workspace=" + workspace;
     JsonNode range = cluster.http(0).get(path).json().at("/ranges/0");
@@ -76,14 +76,14 @@ class VouchAloneTest {
             () -> cluster.http(followers.getLast()).post("/v1/admin/move", move));
     Supplier<JsonNode> replicas =
         () -> cluster.http(leader).get(path).json().at("/ranges/0/replicas");
-    TestCluster.await("the dead voter is removed", () -> replicas.get().size() == 2);
+    ProcessCluster.await("the dead voter is removed", () -> replicas.get().size() == 2);
     assertThat(moving).isNotDone();
     assertThat(nodesIn(cluster, replicas.get())).containsOnly(leader, followers.getLast());
     cluster.kill(followers.getLast());
     return leader;
   }
 
-  private static List<Integer> nodesIn(TestCluster cluster, JsonNode names) {
+  private static List<Integer> nodesIn(ProcessCluster cluster, JsonNode names) {
     return IntStream.range(0, NODES)
         .filter(node -> names.toString().contains(cluster.name(node)))
         .boxed()

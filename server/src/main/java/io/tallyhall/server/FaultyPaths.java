@@ -9,7 +9,7 @@ import io.tallyhall.server.faults.Slowdown;
 import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.http.HttpApi;
 import io.tallyhall.server.http.TestingEndpoints;
-import io.tallyhall.server.runtime.NodeLink;
+import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.security.Tokens;
 import java.util.List;
@@ -57,7 +57,7 @@ final class FaultyPaths implements TrafficPaths {
 
   /** A node that is cut off from the servers can only try a request itself. */
   @Override
-  public Forwarder forwarder(Forwarder forwarder, NodeLink local) {
+  public Forwarder forwarder(Forwarder forwarder, DecisionBridge local) {
     return (request, waitedMs, answer) -> {
       if (partition.cutsServers()) {
         local.attempt(

@@ -7,7 +7,7 @@ import io.tallyhall.client.LoopClient;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.net.Sockets;
-import io.tallyhall.server.runtime.NodeLink;
+import io.tallyhall.server.runtime.DecisionBridge;
 
 /** Forwards one I/O thread's HTTP requests, through the client library that callers use too. */
 final class Forwarding implements Forwarder {
@@ -17,9 +17,9 @@ final class Forwarding implements Forwarder {
   private final LoopClient client;
 
   /** The first seed in {@code settings} is this node. */
-  Forwarding(EventLoop loop, ClientSettings settings, NodeLink link) {
+  Forwarding(EventLoop loop, ClientSettings settings, DecisionBridge bridge) {
     this.client = new LoopClient(loop, Sockets.CHANNEL_TYPE, settings);
-    client.linkLocally(settings.seeds().getFirst(), link);
+    client.linkLocally(settings.seeds().getFirst(), bridge);
   }
 
   @Override

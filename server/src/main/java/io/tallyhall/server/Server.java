@@ -23,12 +23,12 @@ import io.tallyhall.server.net.ConnectionLimit;
 import io.tallyhall.server.net.PeerNetwork;
 import io.tallyhall.server.net.PeerReceiver;
 import io.tallyhall.server.net.Sockets;
+import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.runtime.DecisionThread;
 import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.runtime.HugePages;
 import io.tallyhall.server.runtime.JdkZones;
 import io.tallyhall.server.runtime.Linger;
-import io.tallyhall.server.runtime.NodeLink;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.runtime.WarmUp;
@@ -167,17 +167,17 @@ public final class Server {
             .withToken(tokens.forwardingToken())
             .withTls(tls(Credentials::toNodes))
             .withMaxCalls(MAX_FORWARDED_PER_THREAD);
-    Map<EventLoop, NodeLink> links = new HashMap<>();
+    Map<EventLoop, DecisionBridge> bridges = new HashMap<>();
     Map<EventLoop, FairForwarder> forwarders = new HashMap<>();
     Map<EventLoop, BinaryConnections> binary = new HashMap<>();
     for (EventLoop loop : clientSockets.loops()) {
       binary.put(loop, new BinaryConnections(loop));
-      NodeLink link = new NodeLink(node, loop, clock, metrics);
-      links.put(loop, link);
+      DecisionBridge bridge = new DecisionBridge(node, loop, clock, metrics);
+      bridges.put(loop, bridge);
       forwarders.put(
           loop,
           new FairForwarder(
-              paths.forwarder(new Forwarding(loop, forwarding, link), link), FORWARDING_ROOM));
+              paths.forwarder(new Forwarding(loop, forwarding, bridge), bridge), FORWARDING_ROOM));
     }
     CallerMemory memory = callerMemory();
     listen(
@@ -202,7 +202,7 @@ public final class Server {
               BinaryConnection.serve(
                   channel,
                   memory.open(channel),
-                  requireNonNull(links.get(channel.eventLoop())),
+                  requireNonNull(bridges.get(channel.eventLoop())),
                   tokens,
                   admitted);
           requireNonNull(binary.get(channel.eventLoop())).add(channel, connection);

@@ -6,7 +6,7 @@ import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.http.HttpApi;
-import io.tallyhall.server.runtime.NodeLink;
+import io.tallyhall.server.runtime.DecisionBridge;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -31,7 +31,7 @@ interface TrafficPaths {
     return receiver;
   }
 
-  default Forwarder forwarder(Forwarder forwarder, NodeLink local) {
+  default Forwarder forwarder(Forwarder forwarder, DecisionBridge local) {
     return forwarder;
   }
 

@@ -59,19 +59,19 @@ final class ReplicaCopier {
       throws IOException {
     var export = new ExportReader(cluster, folder, pace, node, open.export(), opened.timeMs());
     Bounds bounds = upTo(open.bounds(), opened.bounds());
-    RecordProof proof =
+    VerifiedRecords verified =
         opened.scans()
-            ? RecordProof.make(export, earlier, bounds, opened.timeMs())
-            : RecordProof.copyAll(export, earlier, bounds);
+            ? VerifiedRecords.make(export, earlier, bounds, opened.timeMs())
+            : VerifiedRecords.copyAll(export, earlier, bounds);
     return new Copy(
         bounds,
         new Image(folder.write("image", export.image()), opened.bounds()),
         opened.timeMs(),
         opened.nextSinceMs(),
         export.forgottenThroughMs(),
-        proof.slices(),
+        verified.slices(),
         opened.scans(),
-        proof.sourceLacksKeys(),
+        verified.sourceLacksKeys(),
         opened.lostKeys());
   }
 }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Status;
-import io.tallyhall.cli.TestCluster;
+import io.tallyhall.cli.ProcessCluster;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
@@ -132,7 +132,7 @@ class ApiTest {
   }
 
   private static String deadNode() {
-    return "http://127.0.0.1:" + TestCluster.freePorts(1);
+    return "http://127.0.0.1:" + ProcessCluster.freePorts(1);
   }
 
   private String node(String script) throws IOException {

@@ -28,7 +28,7 @@ class RandomFaultsTest {
 
   private static Optional<String> failureOf(int voters, long seed) {
     try {
-      new RandomFaults(voters, seed).run();
+      new RandomGroupRun(voters, seed).run();
       return Optional.empty();
     } catch (AssertionError | RuntimeException failure) {
       return Optional.of("\nseed " + seed + ": " + failure + " at " + failure.getStackTrace()[0]);

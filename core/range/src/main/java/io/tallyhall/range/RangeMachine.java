@@ -12,7 +12,7 @@ import io.tallyhall.ledger.budget.BudgetCounters;
 import io.tallyhall.ledger.budget.Footprint;
 import io.tallyhall.ledger.budget.TransferTotals;
 import io.tallyhall.ledger.limits.Limit;
-import io.tallyhall.range.leader.EntryBatch;
+import io.tallyhall.range.leader.StepBatch;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.replication.StateMachine;
 import java.util.ArrayList;
@@ -54,10 +54,10 @@ public final class RangeMachine implements StateMachine {
 
   @Override
   public void apply(byte[] command, @Nullable Object proposal) {
-    if (proposal instanceof EntryBatch batch) {
+    if (proposal instanceof StepBatch batch) {
       requireNonNull(leader).pipeline().apply(batch);
     } else {
-      EntryBatch.applyEncoded(command, ledger, service.version1());
+      StepBatch.applyEncoded(command, ledger, service.version1());
     }
     service.noteStamp(ledger.timeMs());
   }
@@ -65,7 +65,7 @@ public final class RangeMachine implements StateMachine {
   /** A range's only entry has no later one to say that it is committed, yet shows the time. */
   @Override
   public void preview(byte[] command) {
-    service.noteStamp(EntryBatch.stampOf(command));
+    service.noteStamp(StepBatch.stampOf(command));
   }
 
   @Override

@@ -77,10 +77,10 @@ public final class PieceFile {
     private final Disk.File file;
     private final CRC32C checksum = new CRC32C();
     private final ByteWriter unwritten = new ByteWriter();
-    private final Appender appender;
+    private final LargeFileWriter appender;
 
     Writer(Disk.File file) {
-      appender = new Appender(file);
+      appender = new LargeFileWriter(file);
       this.file = file;
       putInt(MAGIC);
       putInt(VERSION);

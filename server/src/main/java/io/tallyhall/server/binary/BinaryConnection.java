@@ -20,7 +20,7 @@ import io.tallyhall.node.admission.FlowController;
 import io.tallyhall.routing.Router;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.Sockets;
-import io.tallyhall.server.runtime.NodeLink;
+import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.security.Access;
 import io.tallyhall.server.security.StoredToken;
 import io.tallyhall.server.security.Tokens;
@@ -57,7 +57,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
               null));
 
   private final Channel channel;
-  private final NodeLink node;
+  private final DecisionBridge node;
   private final Tokens tokens;
   private final boolean admitted;
   private final FlowController.Connection flow;
@@ -70,7 +70,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   private int silentSeconds;
   private int unanswered;
 
-  private BinaryConnection(Channel channel, NodeLink node, Tokens tokens, boolean admitted) {
+  private BinaryConnection(Channel channel, DecisionBridge node, Tokens tokens, boolean admitted) {
     this.channel = channel;
     this.node = node;
     this.tokens = tokens;
@@ -81,7 +81,11 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** A connection that is not {@code admitted} is answered {@code busy}, and soon closed. */
   public static BinaryConnection serve(
-      Channel channel, CallerMemory.Share memory, NodeLink node, Tokens tokens, boolean admitted) {
+      Channel channel,
+      CallerMemory.Share memory,
+      DecisionBridge node,
+      Tokens tokens,
+      boolean admitted) {
     var connection = new BinaryConnection(channel, node, tokens, admitted);
     channel
         .config()

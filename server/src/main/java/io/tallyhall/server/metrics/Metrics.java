@@ -15,7 +15,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.load.SlowResource;
 import io.tallyhall.platform.Disk;
-import io.tallyhall.server.runtime.NodeLink;
+import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.runtime.RunningNode;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -33,7 +33,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A node's metrics. Any thread may count and scrape. */
-public final class Metrics implements NodeLink.Observer {
+public final class Metrics implements DecisionBridge.Observer {
   public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
   private static final int WAIT_SAMPLING = 64;

@@ -79,7 +79,7 @@ public final class DecisionThread implements Executor {
     wake();
   }
 
-  /** Never refused: each {@link NodeLink} bounds how many it has waiting. */
+  /** Never refused: each {@link DecisionBridge} bounds how many it has waiting. */
   void submit(Batch batch) {
     waitingRequests.addAndGet(batch.requests());
     batches.add(batch);

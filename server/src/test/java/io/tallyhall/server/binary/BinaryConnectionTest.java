@@ -8,7 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tallyhall.api.Request;
 import io.tallyhall.server.net.CallerMemory;
-import io.tallyhall.server.runtime.NodeLink;
+import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.security.Tokens;
 import io.tallyhall.wire.FrameWriter;
@@ -24,8 +24,8 @@ class BinaryConnectionTest {
   @BeforeEach
   @SuppressWarnings("NullAway")
   void greet() {
-    NodeLink link = new NodeLink(null, channel.eventLoop(), new SystemClock(), null);
-    BinaryConnection.serve(channel, memory.open(channel), link, new Tokens(null), false);
+    DecisionBridge bridge = new DecisionBridge(null, channel.eventLoop(), new SystemClock(), null);
+    BinaryConnection.serve(channel, memory.open(channel), bridge, new Tokens(null), false);
     channel.writeInbound(Unpooled.wrappedBuffer(Hello.of("").toFrame()));
   }
 

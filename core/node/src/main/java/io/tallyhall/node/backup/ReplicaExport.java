@@ -8,7 +8,7 @@ import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.LedgerImage;
 import io.tallyhall.ledger.Version1;
 import io.tallyhall.platform.Workers;
-import io.tallyhall.range.leader.EntryBatch;
+import io.tallyhall.range.leader.StepBatch;
 import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.records.ExportedRecords;
 import io.tallyhall.storage.records.RecordExport;
@@ -127,7 +127,7 @@ final class ReplicaExport {
           }
         };
     Ledger copy = LedgerImage.restore(bounds, sink, version1, pieces.iterator());
-    tail.forEach(entry -> EntryBatch.applyEncoded(entry, copy, version1));
+    tail.forEach(entry -> StepBatch.applyEncoded(entry, copy, version1));
     pieces.clear();
     copy.freeze().encode(pieces::add);
     return new Encoded(copy.timeMs(), pieces, records);

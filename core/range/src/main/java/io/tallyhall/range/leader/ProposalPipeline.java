@@ -46,7 +46,7 @@ public final class ProposalPipeline {
   private final RetrySchedule retrySchedule = new RetrySchedule();
   private final PeriodOpener periods = new PeriodOpener(this);
   private final ArrayDeque<Queued> queued = new ArrayDeque<>();
-  private final ArrayDeque<EntryBatch> inFlight = new ArrayDeque<>();
+  private final ArrayDeque<StepBatch> inFlight = new ArrayDeque<>();
   private final ByteWriter entry = new ByteWriter();
   private Runnable roomListener = () -> {};
   private long floorMs;
@@ -233,12 +233,12 @@ public final class ProposalPipeline {
     return !queued.isEmpty();
   }
 
-  public void apply(EntryBatch batch) {
+  public void apply(StepBatch batch) {
     if (!batch.equals(inFlight.poll())) {
       throw new AssertionError("range " + range() + " applied its proposals out of order");
     }
     soonestExpiryInFlightMs = Long.MAX_VALUE;
-    for (EntryBatch later : inFlight) {
+    for (StepBatch later : inFlight) {
       soonestExpiryInFlightMs = Math.min(soonestExpiryInFlightMs, later.soonestExpiryMs);
     }
     node.memory().release(batch.promisedBytes);
@@ -274,7 +274,7 @@ public final class ProposalPipeline {
 
   private void propose() {
     int capacity = Math.min(queued.size(), BATCH_STEPS);
-    EntryBatch batch = new EntryBatch(nowMs(), capacity, entry);
+    StepBatch batch = new StepBatch(nowMs(), capacity, entry);
     while (!queued.isEmpty() && batch.size() < capacity && entry.size() < BATCH_BYTES) {
       Queued item = queued.remove();
       if (!shedIfLate(item)) {

@@ -1,8 +1,8 @@
 package io.tallyhall.storage.log;
 
 import io.tallyhall.platform.Disk;
-import io.tallyhall.storage.Appender;
 import io.tallyhall.storage.DiskFailures;
+import io.tallyhall.storage.LargeFileWriter;
 import io.tallyhall.storage.NumberedNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -34,7 +34,7 @@ final class Segment {
     Segment segment = new Segment(number, bytes);
     try (Disk.File file = disk.open(segment.name())) {
       byte[] zeros = new byte[Math.min(bytes, ZEROS_BYTES)];
-      Appender appender = new Appender(file);
+      LargeFileWriter appender = new LargeFileWriter(file);
       while (appender.size() < bytes) {
         appender.append(ByteBuffer.wrap(zeros));
       }

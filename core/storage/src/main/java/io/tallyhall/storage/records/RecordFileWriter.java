@@ -4,8 +4,8 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
-import io.tallyhall.storage.Appender;
 import io.tallyhall.storage.DiskFailures;
+import io.tallyhall.storage.LargeFileWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32;
@@ -20,7 +20,7 @@ final class RecordFileWriter {
   private final long windowMs;
   private final int blockBytes;
   private final Disk.File file;
-  private final Appender appender;
+  private final LargeFileWriter appender;
   private final BloomFilter filter;
   private final Blocks.Writer blocks;
   private final ByteWriter index = new ByteWriter();
@@ -43,7 +43,7 @@ final class RecordFileWriter {
     this.windowMs = windowMs;
     this.blockBytes = blockBytes;
     file = disk.open(RecordFile.NAMES.of(id));
-    appender = new Appender(file);
+    appender = new LargeFileWriter(file);
     filter = BloomFilter.forRecords(environment.memory(), expectedRecords);
     blocks = new Blocks.Writer(windowMs);
   }

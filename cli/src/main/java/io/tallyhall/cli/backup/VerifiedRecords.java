@@ -18,9 +18,9 @@ import java.util.stream.Stream;
  * @param slices have exactly the replica's records
  * @param sourceLacksKeys the folder had more in some window, which the replica has not forgotten
  */
-record RecordProof(List<Slice> slices, boolean sourceLacksKeys) {
-  static RecordProof make(ExportReader export, EarlierBackup earlier, Bounds bounds, long timeMs)
-      throws IOException {
+record VerifiedRecords(List<Slice> slices, boolean sourceLacksKeys) {
+  static VerifiedRecords make(
+      ExportReader export, EarlierBackup earlier, Bounds bounds, long timeMs) throws IOException {
     long sinceMs = earlier.nextSinceMs(bounds.first());
     List<Slice> slices = new ArrayList<>(earlier.proven(new RecordSpan(bounds, 0, sinceMs - 1)));
     ExportReader.Pass pass = export.scan(0, slices.isEmpty() ? 0 : sinceMs, timeMs);
@@ -41,15 +41,15 @@ record RecordProof(List<Slice> slices, boolean sourceLacksKeys) {
     if (!byWindow(slices.stream().map(Slice::tally)).equals(source)) {
       throw new ClusterAccess.Unavailable("the keys that a replica sent are not those it counted");
     }
-    return new RecordProof(slices, lacksKeys(source, held, export.forgottenThroughMs()));
+    return new VerifiedRecords(slices, lacksKeys(source, held, export.forgottenThroughMs()));
   }
 
   /** Copies every record, for a replica that cannot scan. Some may come twice. */
-  static RecordProof copyAll(ExportReader export, EarlierBackup earlier, Bounds bounds)
+  static VerifiedRecords copyAll(ExportReader export, EarlierBackup earlier, Bounds bounds)
       throws IOException {
     List<Slice> slices = export.readAll();
     List<Slice> held = earlier.proven(new RecordSpan(bounds, 0, Long.MAX_VALUE));
-    return new RecordProof(
+    return new VerifiedRecords(
         slices,
         lacksKeys(
             byWindow(slices.stream().map(Slice::tally)),

@@ -26,10 +26,10 @@ import picocli.CommandLine;
 
 /**
  * Real node processes, started as {@code tallyhall dev} starts them. With {@code
- * ExtendWith(TestCluster.Shared.class)} a parameter of this type is one three-node cluster that all
- * tests share: such tests keep to workspaces of their own, and harm no node.
+ * ExtendWith(ProcessCluster.Shared.class)} a parameter of this type is one three-node cluster that
+ * all tests share: such tests keep to workspaces of their own, and harm no node.
  */
-public final class TestCluster implements AutoCloseable {
+public final class ProcessCluster implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private final DevCluster cluster;
@@ -37,7 +37,7 @@ public final class TestCluster implements AutoCloseable {
   private final AtomicInteger workspaces = new AtomicInteger();
 
   /** {@code options} are further arguments of {@code dev}. */
-  public TestCluster(Path dir, int nodes, int port, String... options)
+  public ProcessCluster(Path dir, int nodes, int port, String... options)
       throws IOException, InterruptedException {
     List<String> arguments =
         new ArrayList<>(
@@ -55,16 +55,16 @@ public final class TestCluster implements AutoCloseable {
         CommandLine.populateCommand(new DevCommand(), arguments.toArray(String[]::new)).start();
   }
 
-  public static TestCluster start(Path dir, int nodes, String... options)
+  public static ProcessCluster start(Path dir, int nodes, String... options)
       throws IOException, InterruptedException {
-    return new TestCluster(dir, nodes, freePorts(3 * nodes), options);
+    return new ProcessCluster(dir, nodes, freePorts(3 * nodes), options);
   }
 
   /** The first of that many free ports, below those that the kernel hands out by itself. */
   public static int freePorts(int count) {
     while (true) {
       int first = ThreadLocalRandom.current().nextInt(20_000, 30_000);
-      if (IntStream.range(first, first + count).allMatch(TestCluster::isFree)) {
+      if (IntStream.range(first, first + count).allMatch(ProcessCluster::isFree)) {
         return first;
       }
     }
@@ -162,7 +162,7 @@ public final class TestCluster implements AutoCloseable {
   public static final class Shared implements ParameterResolver {
     @Override
     public boolean supportsParameter(ParameterContext parameter, ExtensionContext context) {
-      return parameter.getParameter().getType() == TestCluster.class;
+      return parameter.getParameter().getType() == ProcessCluster.class;
     }
 
     @Override
@@ -170,10 +170,10 @@ public final class TestCluster implements AutoCloseable {
       return context
           .getRoot()
           .getStore(ExtensionContext.Namespace.GLOBAL)
-          .getOrComputeIfAbsent(TestCluster.class, _ -> startShared());
+          .getOrComputeIfAbsent(ProcessCluster.class, _ -> startShared());
     }
 
-    private static TestCluster startShared() {
+    private static ProcessCluster startShared() {
       try {
         Path dir = Path.of("target", "shared-cluster");
         if (Files.exists(dir)) {

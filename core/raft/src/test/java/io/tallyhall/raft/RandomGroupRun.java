@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /** One seed's run of random work and faults on a group, then healing and a demand for progress. */
-final class RandomFaults {
+final class RandomGroupRun {
   private static final int STEPS = 400;
 
   private final TestGroup group;
@@ -27,7 +27,7 @@ final class RandomFaults {
 
   private int proposals;
 
-  RandomFaults(int voters, long seed) {
+  RandomGroupRun(int voters, long seed) {
     this.voters = voters;
     group = new TestGroup(voters, seed);
     random = group.random;

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Carries attempts from one I/O thread to the decision thread, and their answers back. All that one
  * turn of either thread produces crosses as one list, so the cost of a wake-up is shared.
  */
-public final class NodeLink implements LocalNode {
+public final class DecisionBridge implements LocalNode {
   private static final int MAX_BATCH = 256;
   private static final int FIRST_ANSWERS = 8;
 
@@ -44,16 +44,16 @@ public final class NodeLink implements LocalNode {
 
   // The I/O thread's.
   private final ConcurrencyLimiter limiter;
-  private final List<LinkAttempt> admitted = new ArrayList<>();
+  private final List<BridgedAttempt> admitted = new ArrayList<>();
   private final RefusalSampler refusals = new RefusalSampler();
-  private List<LinkAttempt> refused = new ArrayList<>();
+  private List<BridgedAttempt> refused = new ArrayList<>();
   private long askedNanos;
   private boolean inRound;
 
   // The decision thread's.
   private Answers answered = new Answers(FIRST_ANSWERS);
 
-  public NodeLink(RunningNode node, Executor ioThread, Clock clock, Observer observer) {
+  public DecisionBridge(RunningNode node, Executor ioThread, Clock clock, Observer observer) {
     this.node = node;
     this.ioThread = ioThread;
     this.clock = clock;
@@ -73,7 +73,7 @@ public final class NodeLink implements LocalNode {
   @Override
   public void attempt(Request request, Position position, long timeoutMs, Consumer<Answer> answer) {
     beginRound();
-    LinkAttempt attempt = new LinkAttempt(request, position, askedNanos, timeoutMs, answer);
+    BridgedAttempt attempt = new BridgedAttempt(request, position, askedNanos, timeoutMs, answer);
     if (limiter.admits(attempt.workspace, timeoutMs, request.settles())) {
       limiter.enter(attempt.workspace, attempt.weight);
       admitted.add(attempt);
@@ -124,10 +124,10 @@ public final class NodeLink implements LocalNode {
     inRound = false;
     sendAdmitted();
     if (!refused.isEmpty()) {
-      List<LinkAttempt> batch = refused;
+      List<BridgedAttempt> batch = refused;
       refused = new ArrayList<>();
       long now = clock.nanos();
-      for (LinkAttempt attempt : batch) {
+      for (BridgedAttempt attempt : batch) {
         attempt.deliver(limiter.refusal(now), now);
       }
     }
@@ -135,16 +135,16 @@ public final class NodeLink implements LocalNode {
 
   private void sendAdmitted() {
     if (!admitted.isEmpty()) {
-      LinkAttempt[] batch = admitted.toArray(new LinkAttempt[0]);
+      BridgedAttempt[] batch = admitted.toArray(new BridgedAttempt[0]);
       admitted.clear();
       node.logic().prepare(batch);
       node.thread().submit(new DecisionThread.Batch(batch.length, () -> start(batch)));
     }
   }
 
-  private void start(LinkAttempt[] batch) {
+  private void start(BridgedAttempt[] batch) {
     RangeAttempt.prefetch(batch);
-    for (LinkAttempt attempt : batch) {
+    for (BridgedAttempt attempt : batch) {
       node.thread().linger().requestStarted();
       node.logic().attempt(attempt);
     }
@@ -169,16 +169,16 @@ public final class NodeLink implements LocalNode {
 
   /** Apart from the attempts, so that their cache lines stay with the I/O thread. */
   private static final class Answers {
-    LinkAttempt[] attempts;
+    BridgedAttempt[] attempts;
     Answer[] answers;
     int size;
 
     Answers(int capacity) {
-      attempts = new LinkAttempt[capacity];
+      attempts = new BridgedAttempt[capacity];
       answers = new Answer[capacity];
     }
 
-    void add(LinkAttempt attempt, Answer answer) {
+    void add(BridgedAttempt attempt, Answer answer) {
       if (size == attempts.length) {
         attempts = Arrays.copyOf(attempts, 2 * size);
         answers = Arrays.copyOf(answers, 2 * size);
@@ -188,14 +188,14 @@ public final class NodeLink implements LocalNode {
     }
   }
 
-  private final class LinkAttempt extends RangeAttempt {
+  private final class BridgedAttempt extends RangeAttempt {
     final int workspace;
     final int weight;
     final long arrivedNanos;
     final Consumer<Answer> caller;
     boolean delivered;
 
-    LinkAttempt(
+    BridgedAttempt(
         Request request,
         Position position,
         long arrivedNanos,

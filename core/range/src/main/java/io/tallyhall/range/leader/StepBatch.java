@@ -12,7 +12,7 @@ import io.tallyhall.ledger.Version1;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one log entry: a format, a stamp, then the commands. */
-public final class EntryBatch {
+public final class StepBatch {
   private static final int FORMAT = 2;
 
   /** Commands are applied this many at a time, so that their cache misses can overlap. */
@@ -32,7 +32,7 @@ public final class EntryBatch {
   /** When the first of the holds that this entry may open will expire. */
   long soonestExpiryMs = Long.MAX_VALUE;
 
-  EntryBatch(long stampMs, int capacity, ByteWriter out) {
+  StepBatch(long stampMs, int capacity, ByteWriter out) {
     this.stampMs = stampMs;
     commands = new Command[capacity];
     steps = new LogStep[capacity];

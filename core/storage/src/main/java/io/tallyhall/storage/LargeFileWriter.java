@@ -8,14 +8,14 @@ import java.nio.ByteBuffer;
  * Writes a large file from its start, in a worker. It syncs as it goes, so that the log's sync
  * never queues behind much of the file. The caller syncs at the end.
  */
-public final class Appender {
+public final class LargeFileWriter {
   private static final int SYNC_EVERY_BYTES = 512 << 10;
 
   private final Disk.File file;
   private long size;
   private long syncedSize;
 
-  public Appender(Disk.File file) {
+  public LargeFileWriter(Disk.File file) {
     this.file = file;
   }
 
