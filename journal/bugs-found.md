@@ -287,6 +287,10 @@ With the first one fixed, 43070550 still stalled, and rightly. Rot from before t
 the third had entry 31 where the damaged one's log began after 38. Two of three replicas were faulty, which is beyond the promise. Starting no lasting fault
 after rot would have hidden the first bug, so `StrandedRanges` excuses only that state, and only until the dead node is back.
 
+Seed 44390770 at `0a68439` was the same state by way of a missed split: one voter's new ranges were empty, the second was dead, and the third met old rot as it read
+their snapshots. With the excuse alone added to that commit, the run is the same up to the stall, names those two ranges, and passes once the dead node is back.
+It was missed because no test lost records beside an empty voter; `LyingDiskTest` now does.
+
 ## Runs of 100,000 new seeds
 
 Each ran on 72 to 168 cores of virtual machines, in 5 to 10 minutes. None has yet been wholly clean.

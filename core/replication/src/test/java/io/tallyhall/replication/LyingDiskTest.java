@@ -202,6 +202,28 @@ class LyingDiskTest {
   }
 
   @Test
+  void aChildWithLostRecordsAndAnEmptyVoterWaitsForTheThirdAndLosesNothing() {
+    cluster.isolate(c);
+    cluster.add(0, 500);
+    long child = cluster.split(RANGE, 250);
+    cluster.run(1_500);
+    b.cutPower();
+    loseRecords(a);
+    cluster.heal();
+    cluster.run(10_000);
+
+    assertThat(c.view(child).waitsFor()).isEqualTo(ReplicaView.Wait.SNAPSHOT);
+    assertThat(a.host().progress(child).lostRecords()).isTrue();
+    assertThat(c.host().progress(child).lastIndex()).isLessThan(a.host().progress(child).base());
+    assertThat(cluster.serving(child)).isEmpty();
+
+    b.start();
+    cluster.add(500, 510);
+    cluster.await("the repair", () -> cluster.acknowledged.stream().allMatch(a::hasRecord));
+    cluster.assertFoundersComplete();
+  }
+
+  @Test
   void theOnlyReplicaRefusesToStartFromADamagedDisk() {
     TestNode alone = cluster.node(5);
     alone.host().found(99, Bounds.ALL, List.of(alone.id), true);
