@@ -210,9 +210,10 @@ These were each tried once by hand, and behaved as the manual says:
 
 | Change | Verdict |
 |---|---|
-| `3a98644`: no jump of every clock during a simulated restore | **Weaker.** The reason given covers only an unused cluster, but the fault is left out for the whole restore and after it. |
-| `3a98644`: a resend may get `conflict` if its hold is open | **Looser in part.** It now checks the hold's state, but no longer that the resend has an owner. |
-| Seeds that end in a salvage, about 15% | **Less is checked in those:** they skip spending the rest, and the freeze in which holds expire. |
+| `3a98644`: no jump of every clock during a simulated restore | **Was weaker,** since the fault was left out for the whole restore. Now it is spared only until the first range has a time. |
+| `3a98644`: a resend may get `conflict` if its hold is open | **Was looser in part.** Now the hold must be another owner's: the one who was given it or, if no answer says, one who asked. A replay of an open hold needs the same owner, and a record may not get `conflict`. |
+| Seeds that end in a salvage, about 15% | **Less is checked in those.** All acknowledged charges, the last load's too, must now fit each limit. The old cluster still skips spending the rest, which would leave that load nothing, and the freeze in which holds expire. |
+| `f80b04d`: a hold may be missing on a `damaged_survivor` | The excuse is no wider than the manual's. **Its test of `too_old` proved little,** since any unknown key with that `first_sent_at` gets it. Now a commit and a reserve without one must get it too. |
 | A lookup may name a `limit` beside a shortfall, in the audit and here | The new field needs it. Neither checker judges which limit is named. |
 | The audit's and this check's bounds on `used` and `overage` | As strict for the debt rule: the sum stays exact, and overage has a new upper bound. `remaining >= 0` became `used + held <= limit`. |
 | No rows from before a limit was made, in both checkers, `EndedPeriodsTest`, `AcrossPeriodsTest` and the commands' tests | As strict: such a row now fails. The command's test of 12 adjoining months is gone, and `EndedPeriodsTest` keeps its own. |

@@ -5,6 +5,7 @@ import static io.tallyhall.simulation.world.World.SECOND;
 import io.tallyhall.simulation.backup.BackupJob;
 import io.tallyhall.simulation.backup.SavedBackup;
 import io.tallyhall.simulation.faults.Fault;
+import io.tallyhall.simulation.history.AcknowledgedWork;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
@@ -89,6 +90,10 @@ final class Backups {
 
   /** Once the cluster has stopped. */
   void restoreOne(History history) {
+    if (endsInSalvage) {
+      // The audit ended before the last load.
+      AcknowledgedWork.check(history);
+    }
     if (chosen != null) {
       Restoration.run(world, scenario, history, chosen);
     }

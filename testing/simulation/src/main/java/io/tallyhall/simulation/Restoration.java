@@ -14,7 +14,6 @@ import io.tallyhall.simulation.backup.Origin;
 import io.tallyhall.simulation.backup.RestoredWorkspace;
 import io.tallyhall.simulation.backup.SavedBackup;
 import io.tallyhall.simulation.backup.SimulatedAccess;
-import io.tallyhall.simulation.faults.Fault;
 import io.tallyhall.simulation.faults.Nemesis;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.history.LoggedPeriods;
@@ -78,19 +77,17 @@ final class Restoration {
     options = new Restore.Options(input.work(), List.of(), false, ZoneTable.draw(random, true));
     scenario = old.ofAnotherSize(random);
     world.trace(() -> "RESTORING into " + scenario);
+    var watch = new ReplicaWatch(world, new LoggedPeriods());
     cluster =
         new SimulatedCluster(
             world,
             scenario.nodes(),
             scenario.replicas(),
             scenario.latencyNanos(),
-            new SmallSizes(
-                world.newRandom(), scenario, new ReplicaWatch(world, new LoggedPeriods())));
+            new SmallSizes(world.newRandom(), scenario, watch));
     List<String> names = origin.workspaces().stream().map(WorkspaceHistory::name).toList();
-    // A cluster believes any time until it has been used.
-    List<Fault> faults =
-        scenario.faults().stream().filter(f -> f != Fault.EVERY_CLOCK_AHEAD).toList();
-    nemesis = new Nemesis(world, cluster, faults, names);
+    nemesis = new Nemesis(world, cluster, scenario.faults(), names);
+    nemesis.spareClocksUntil(watch::hasSeenUse);
     inquiry = new Inquiry(world, cluster);
     progress = new ProgressWatch(world, cluster, nemesis, inquiry::describe);
     workspaces =

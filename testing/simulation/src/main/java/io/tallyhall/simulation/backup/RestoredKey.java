@@ -15,8 +15,10 @@ import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.simulation.load.Inquiry;
 import io.tallyhall.simulation.world.Violation;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One key of the old cluster's history, and what the restored cluster says of it. */
@@ -186,12 +188,17 @@ final class RestoredKey {
       return;
     }
     require(endMayBeLost && line == null, "is missing: " + lookup);
-    // Usage may count its commit already.
-    inquiry.ask(
-        Request.Decide.commit(admission.workspace(), admission.key(), old.reported())
-            .firstSentAt(admission.firstSentAtMs()),
-        answer ->
-            require(answer.status() == Status.TOO_OLD, "was lost, and a commit got " + answer));
+    // Usage may count its commit already. With first_sent_at, any unknown key would be too old.
+    Request.Decide commit =
+        Request.Decide.commit(admission.workspace(), admission.key(), old.reported());
+    for (Request.Decide call :
+        List.of(commit.firstSentAt(admission.firstSentAtMs()), commit, resend().firstSentAt(0))) {
+      inquiry.ask(
+          call,
+          answer ->
+              require(
+                  answer.status() == Status.TOO_OLD, "was lost, and " + call + " got " + answer));
+    }
   }
 
   private void checkDecision(Answer.Found found) {
@@ -240,12 +247,15 @@ final class RestoredKey {
     }
     boolean fits =
         switch (answer) {
-          case Answer.Allowed allowed -> replays(Status.ALLOWED, allowed.decidedAtMs());
+          case Answer.Allowed allowed ->
+              replays(Status.ALLOWED, allowed.decidedAtMs())
+                  && (!isOpen(allowed.hold())
+                      || possibleOwners().anyMatch(admission.owner()::equals));
           case Answer.Denied denied -> replays(Status.DENIED, denied.decidedAtMs());
           case Answer.Committed committed -> replays(Status.ALLOWED, committed.decidedAtMs());
           case Answer.Closed _ -> found != null && found.decision() == Status.VOIDED;
           case Answer.Conflict conflict ->
-              found != null && (conflict.hold() == HoldState.OPEN || admission.op() == Op.RECORD);
+              conflict.hold() == HoldState.OPEN && possibleOwners().anyMatch(this::isRival);
           // A line does not say what was reserved.
           case Answer.Refused _ when answer.status() == Status.MISMATCH ->
               found != null && !found.amounts().equals(admission.amounts());
@@ -254,6 +264,36 @@ final class RestoredKey {
                   && (answer.status() == Status.TOO_OLD || answer.status() == Status.NO_LIMIT);
         };
     require(fits, "was resent, and got " + answer);
+  }
+
+  /** Of the restored hold, if it is open: the one who was given it, or else any who asked. */
+  private Stream<String> possibleOwners() {
+    if (found == null || !isOpen(found.hold())) {
+      return Stream.empty();
+    }
+    List<Exchange> reserves = old.attempts.stream().filter(a -> a.op() == Op.RESERVE).toList();
+    List<Exchange> given = reserves.stream().filter(this::wasGivenTheHold).toList();
+    Stream<Exchange> candidates =
+        given.isEmpty()
+            ? reserves.stream()
+                .filter(a -> a.start() < backup.copiedAt())
+                .filter(a -> !a.decide().finishOnly() && !a.wasTurnedAway())
+            : given.stream();
+    return candidates.map(attempt -> attempt.decide().owner());
+  }
+
+  private boolean wasGivenTheHold(Exchange reserve) {
+    return reserve.answer() instanceof Answer.Allowed allowed
+        && isOpen(allowed.hold())
+        && replays(Status.ALLOWED, allowed.decidedAtMs());
+  }
+
+  private boolean isRival(String owner) {
+    return !owner.equals(admission.owner());
+  }
+
+  private static boolean isOpen(Answer.@Nullable HoldView hold) {
+    return hold != null && hold.state() == HoldState.OPEN;
   }
 
   private void checkCommit(Answer answer) {

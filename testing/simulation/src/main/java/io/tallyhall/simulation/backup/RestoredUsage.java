@@ -4,7 +4,6 @@ import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.Request;
-import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.limits.AuditedPeriod;
 import io.tallyhall.audit.limits.SentChanges;
 import io.tallyhall.cli.backup.UnsureUsage;
@@ -135,7 +134,7 @@ final class RestoredUsage {
     require(
         leastHeld <= held && held <= mostHeld, where, "its holds are", leastHeld, mostHeld, row);
     if (row != null) {
-      long allowed = Math.min(row.limit(), largestEver(limit));
+      long allowed = Math.min(row.limit(), old.largestEver(limit));
       require(row.used() + held <= allowed, where, "the limit allows", 0, allowed, row);
       long leastUsed = row.closed() && row.overage() > 0 ? row.limit() : 0;
       require(row.used() >= leastUsed, where, "beside overage, used is", leastUsed, allowed, row);
@@ -168,17 +167,6 @@ final class RestoredUsage {
       }
     }
     return sum;
-  }
-
-  private long largestEver(Limit limit) {
-    return old.changesOf(limit).largestSize()
-        + old.grants().stream()
-            .map(Exchange::request)
-            .distinct()
-            .map(Request.Grant.class::cast)
-            .filter(grant -> grant.name().equals(limit.name()))
-            .mapToLong(Request.Grant::amount)
-            .sum();
   }
 
   private static void require(

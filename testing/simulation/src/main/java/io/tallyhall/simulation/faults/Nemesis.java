@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ public final class Nemesis {
   private final List<OldDiskAtSplit> ambushes = new ArrayList<>();
   private final List<ForgottenHandover> handovers = new ArrayList<>();
   private List<Fault> faults = List.of();
+  private BooleanSupplier clusterIsUsed = () -> true;
   private boolean active;
   private int freezesLeft;
   private int aimedLeft;
@@ -89,6 +91,11 @@ public final class Nemesis {
             .toList(),
         strikes,
         durationNanos);
+  }
+
+  /** An unused cluster believes any time, so not every clock may jump before this holds. */
+  public void spareClocksUntil(BooleanSupplier used) {
+    clusterIsUsed = used;
   }
 
   public void heal() {
@@ -193,7 +200,7 @@ public final class Nemesis {
   }
 
   private void strike(Fault fault, Machine target) {
-    if (!active) {
+    if (!active || (fault == Fault.EVERY_CLOCK_AHEAD && !clusterIsUsed.getAsBoolean())) {
       return;
     }
     world.reached("fault " + fault);

@@ -73,6 +73,18 @@ public final class WorkspaceHistory {
     return grants;
   }
 
+  /** Its largest size, with every grant that was ever sent. */
+  public long largestEver(Limit limit) {
+    return changesOf(limit).largestSize()
+        + grants.stream()
+            .map(Exchange::request)
+            .distinct()
+            .map(Request.Grant.class::cast)
+            .filter(grant -> grant.name().equals(limit.name()))
+            .mapToLong(Request.Grant::amount)
+            .sum();
+  }
+
   private void addChange(List<Exchange> attempts) {
     long sentAt = attempts.getFirst().start();
     long doneAt =

@@ -32,6 +32,7 @@ public final class ReplicaWatch {
   private final LoggedPeriods periods;
   private final Map<String, Lineage> lineages = new HashMap<>();
   private final Conservation conservation = new Conservation();
+  private boolean used;
 
   public ReplicaWatch(World world, LoggedPeriods periods) {
     this.world = world;
@@ -59,6 +60,15 @@ public final class ReplicaWatch {
             (int) label.varint());
       }
     };
+  }
+
+  /** Whether any range has been given a time. */
+  public boolean hasSeenUse() {
+    return used;
+  }
+
+  void noteTime(long timeMs) {
+    used |= timeMs != 0;
   }
 
   /** Returns whether this replica is the first to take the step. */

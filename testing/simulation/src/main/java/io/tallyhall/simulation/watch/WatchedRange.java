@@ -39,6 +39,7 @@ final class WatchedRange implements StateMachine {
   @Override
   public void apply(byte[] command, @Nullable Object proposal) {
     range.apply(command, proposal);
+    watch.noteTime(range.ledger().timeMs());
     if (proposal != null && range.hasPendingClaims()) {
       host.reached(FaultPoint.PENDING_CLAIM);
     }

@@ -1,0 +1,58 @@
+package io.tallyhall.simulation.history;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Status;
+import io.tallyhall.audit.keys.KeyOutcome;
+import io.tallyhall.audit.limits.AuditedPeriod;
+import io.tallyhall.audit.limits.SentChanges;
+import io.tallyhall.simulation.history.WorkspaceHistory.Limit;
+import io.tallyhall.simulation.world.Violation;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongFunction;
+
+/**
+ * Checks that what callers were told was charged fits every limit. Unlike the audit, it can judge a
+ * history whose last calls stay in doubt.
+ */
+public final class AcknowledgedWork {
+  private AcknowledgedWork() {}
+
+  public static void check(History history) {
+    for (WorkspaceHistory workspace : history.workspaces()) {
+      workspace.limits().keySet().forEach(limit -> check(workspace, limit, history.periods()));
+    }
+  }
+
+  private static void check(WorkspaceHistory workspace, Limit limit, LoggedPeriods periods) {
+    LongFunction<AuditedPeriod> calendar =
+        periods.calendar(workspace.name(), limit.name(), limit.spec());
+    SentChanges changes = workspace.changesOf(limit);
+    long allowed = workspace.largestEver(limit);
+    Map<AuditedPeriod, Long> sums = new HashMap<>();
+    for (KeyOutcome key : workspace.keys()) {
+      Long timeMs = key.decidedAtMs;
+      if (timeMs != null && changes.mustExist(key.askedAt, key.decisionSeenAt)) {
+        AuditedPeriod period = calendar.apply(timeMs);
+        long sum = sums.merge(period, charged(key).get(limit.spec().meter()), Long::sum);
+        if (sum > allowed) {
+          throw new Violation(
+              "limit",
+              "%s of %s allows %d at most in %s, but %d was acknowledged"
+                  .formatted(limit, workspace.name(), allowed, period, sum));
+        }
+      }
+    }
+  }
+
+  private static Amounts charged(KeyOutcome key) {
+    if (key.decision == Status.ALLOWED
+        && key.admission != null
+        && key.admission.op() == Op.CHARGE) {
+      return key.admission.amounts();
+    }
+    return Objects.requireNonNullElse(key.committed, Amounts.NONE);
+  }
+}
