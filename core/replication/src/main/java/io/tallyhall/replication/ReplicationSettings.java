@@ -7,7 +7,8 @@ package io.tallyhall.replication;
  *     it grows very fast
  * @param keptLogBytes entries kept in memory, by all groups together, for followers that lag
  * @param snapshotBytesPerSecond for all the snapshots that a node sends
- * @param snapshotsAtOnce how many a node sends, and how many it receives, at one time
+ * @param snapshotsAtOnce how many a node sends, and how many it receives, at one time, not counting
+ *     the place that is kept for an urgent one
  * @param pinnedLogBytes further entries kept for a group while its image is being sent
  */
 public record ReplicationSettings(
@@ -28,6 +29,11 @@ public record ReplicationSettings(
   public ReplicationSettings(
       long checkpointBytes, long keptLogBytes, long snapshotBytesPerSecond, int snapshotsAtOnce) {
     this(checkpointBytes, keptLogBytes, snapshotBytesPerSecond, snapshotsAtOnce, PINNED_LOG_BYTES);
+  }
+
+  /** A snapshot is urgent if its group cannot commit without it. */
+  public int snapshotPlaces(boolean urgent) {
+    return snapshotsAtOnce + (urgent ? 1 : 0);
   }
 
   /** Smaller where the heap is. A restart holds the whole log since the checkpoint in memory. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.fake.EventQueue;
+import io.tallyhall.raft.RaftClock;
 import io.tallyhall.replication.host.ReplicaHost;
 import io.tallyhall.replication.local.RaftEnvelope;
 import io.tallyhall.replication.snapshot.SnapshotMessage;
@@ -41,6 +42,7 @@ final class TestCluster {
   }
 
   final ReplicationSettings settings;
+  final RaftClock raftClock;
   final List<TestNode> nodes = new ArrayList<>();
 
   /** Each key that some leader reported as added. */
@@ -56,9 +58,14 @@ final class TestCluster {
     this(1, ReplicationSettings.TINY);
   }
 
-  /** Five nodes, of which the first three found one range, led by the first. */
   TestCluster(long seed, ReplicationSettings settings) {
+    this(seed, settings, RaftClock.UNUSED);
+  }
+
+  /** Five nodes, of which the first three found one range, led by the first. */
+  TestCluster(long seed, ReplicationSettings settings, RaftClock raftClock) {
     this.settings = settings;
+    this.raftClock = raftClock;
     for (int id = 1; id <= 5; id++) {
       nodes.add(new TestNode(this, id, seed * 8 + id));
       node(id).start();

@@ -8,7 +8,6 @@ import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.platform.fake.FakeMachine;
 import io.tallyhall.platform.fake.MemoryDisk;
-import io.tallyhall.raft.RaftClock;
 import io.tallyhall.replication.host.ReplicaHost;
 import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.StorageSettings;
@@ -69,7 +68,7 @@ final class TestNode implements Peers, ReplicaListener {
               maker,
               cluster.settings,
               past,
-              RaftClock.UNUSED);
+              cluster.raftClock);
       host.listen(this);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

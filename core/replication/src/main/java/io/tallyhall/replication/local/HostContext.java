@@ -23,6 +23,11 @@ public record HostContext(
     return peers.self();
   }
 
+  /** Urgent offers came in the same cluster format as the messages about time. */
+  public boolean peersReadUrgentOffers() {
+    return raftClock.isWitnessed();
+  }
+
   public long nanos() {
     return environment.clock().nanos();
   }

@@ -2,6 +2,7 @@ package io.tallyhall.replication.local;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The followers that wait for a snapshot from this node, longest wait first, each at most once. */
@@ -22,7 +23,13 @@ public final class SnapshotRequests {
     return List.copyOf(waiting);
   }
 
-  public @Nullable Request poll() {
-    return waiting.isEmpty() ? null : waiting.removeFirst();
+  public @Nullable Request poll(Predicate<Request> eligible) {
+    for (Request request : waiting) {
+      if (eligible.test(request)) {
+        waiting.remove(request);
+        return request;
+      }
+    }
+    return null;
   }
 }

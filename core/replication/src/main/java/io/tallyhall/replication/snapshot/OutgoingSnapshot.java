@@ -61,7 +61,8 @@ final class OutgoingSnapshot {
   private boolean over;
 
   /** {@code onProgress} runs when a worker has made more to send. */
-  OutgoingSnapshot(HostContext host, LocalReplica replica, long node, Runnable onProgress) {
+  OutgoingSnapshot(
+      HostContext host, LocalReplica replica, long node, boolean urgent, Runnable onProgress) {
     this.host = host;
     this.replica = replica;
     this.node = node;
@@ -69,7 +70,9 @@ final class OutgoingSnapshot {
     this.transfer = host.environment().random().nextLong(1, Long.MAX_VALUE);
     this.term = replica.raft().term();
     this.heardNanos = host.nanos();
-    add(Kind.OFFER, SnapshotMessage.NOTHING);
+    add(
+        Kind.OFFER,
+        urgent && host.peersReadUrgentOffers() ? SnapshotMessage.URGENT : SnapshotMessage.NOTHING);
   }
 
   void receive(SnapshotMessage message) {

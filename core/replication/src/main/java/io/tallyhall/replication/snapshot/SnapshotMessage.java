@@ -3,6 +3,7 @@ package io.tallyhall.replication.snapshot;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Peers;
+import java.util.Arrays;
 
 /**
  * One message of a snapshot's transfer. The sender numbers its chunks from 0, in the order of the
@@ -18,6 +19,9 @@ public record SnapshotMessage(Kind kind, long group, long transfer, long number,
   static final int IMAGE_CHUNK_BYTES = 224 << 10;
 
   public static final byte[] NOTHING = {};
+
+  /** The payload of an urgent offer, from cluster format 3. */
+  static final byte[] URGENT = {1};
 
   /** The order is part of the wire format. */
   public enum Kind {
@@ -47,6 +51,11 @@ public record SnapshotMessage(Kind kind, long group, long transfer, long number,
   SnapshotMessage ack(long chunks, long recordsThrough) {
     byte[] held = new ByteWriter().varint(recordsThrough).toArray();
     return new SnapshotMessage(Kind.ACK, group, transfer, chunks, held);
+  }
+
+  /** Of an OFFER: the group cannot commit without this snapshot. */
+  boolean isUrgent() {
+    return Arrays.equals(payload, URGENT);
   }
 
   /** Of an ACK: the entry through which the receiver has every record. */

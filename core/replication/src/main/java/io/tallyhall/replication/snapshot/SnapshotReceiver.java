@@ -100,7 +100,8 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
     sweep();
     // A leader makes one attempt at a time, so it has given up the one before.
     closeIf((group, _) -> group == offer.group());
-    if (byGroup.size() >= host.settings().snapshotsAtOnce() || !host.replicaLog().hasRoom()) {
+    if (byGroup.size() >= host.settings().snapshotPlaces(offer.isUrgent())
+        || !host.replicaLog().hasRoom()) {
       return null;
     }
     IncomingSnapshot snapshot = new IncomingSnapshot(host, files, this, from, offer);

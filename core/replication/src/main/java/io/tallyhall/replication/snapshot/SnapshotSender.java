@@ -75,14 +75,27 @@ public final class SnapshotSender {
         }
       }
     }
-    SnapshotRequests.Request request;
-    while (running.size() < host.settings().snapshotsAtOnce()
-        && (request = requests.poll()) != null) {
-      begin(request);
-    }
+    fillPlaces(true);
+    fillPlaces(false);
     for (OutgoingSnapshot snapshot : running) {
       allowance -= snapshot.send(allowance);
     }
+  }
+
+  private void fillPlaces(boolean urgent) {
+    SnapshotRequests.Request request;
+    while (running.size() < host.settings().snapshotPlaces(urgent)
+        && (request = requests.poll(waiting -> !urgent || isUrgent(waiting))) != null) {
+      begin(request, urgent);
+    }
+  }
+
+  private boolean isUrgent(SnapshotRequests.Request request) {
+    LocalReplica replica = replicas.get(request.group());
+    return replica != null
+        && replica.raft().needsSnapshotsToCommit()
+        && replica.raft().membership().isVoter(request.node())
+        && replica.raft().hears(request.node());
   }
 
   /** Each would wait out the same silence, ahead of nodes that answer. A live node asks again. */
@@ -98,7 +111,7 @@ public final class SnapshotSender {
     }
   }
 
-  private void begin(SnapshotRequests.Request request) {
+  private void begin(SnapshotRequests.Request request, boolean urgent) {
     long node = request.node();
     LocalReplica replica = replicas.get(request.group());
     if (replica == null || isRunning(request)) {
@@ -109,7 +122,7 @@ public final class SnapshotSender {
         && replica.state() != null
         && replica.raft().membership().contains(node)
         && (positions == null || !host.records().isDamaged(positions))) {
-      running.add(new OutgoingSnapshot(host, replica, node, this::advance));
+      running.add(new OutgoingSnapshot(host, replica, node, urgent, this::advance));
     } else {
       replica.drive().snapshotEnded(node);
     }
