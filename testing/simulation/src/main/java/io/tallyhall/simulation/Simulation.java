@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -167,10 +166,10 @@ final class Simulation {
     progress.demandUnaided(
         "electing during " + fault.name(), () -> cluster.unserved(withoutStranded(fault.groups())));
     if (fault.allDecide()) {
-      LongSupplier undecided = workload.voidNewKeys(PROBES_PER_WORKSPACE);
+      var undecided = workload.voidNewKeys(PROBES_PER_WORKSPACE);
       progress.demandUnaided(
           "deciding during " + fault.name(),
-          () -> StrandedRanges.of(cluster).isEmpty() ? undecided.getAsLong() : 0);
+          () -> StrandedRanges.countOutside(cluster, undecided.get()));
     }
     if (!StrandedRanges.of(cluster).isEmpty()) {
       world.reached("range stranded by rot beside a dead node");

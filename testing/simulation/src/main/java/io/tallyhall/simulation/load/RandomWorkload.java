@@ -6,6 +6,7 @@ import static io.tallyhall.simulation.world.World.SECOND;
 
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Op;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import io.tallyhall.simulation.history.History;
@@ -15,7 +16,7 @@ import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** A seeded mix of every call, with resends, hedges and settlements racing each other. */
 public final class RandomWorkload {
@@ -114,17 +115,18 @@ public final class RandomWorkload {
   /**
    * Closes new keys in every workspace, which takes a log entry but no census.
    *
-   * @return how many are still undecided
+   * @return the positions of those still undecided
    */
-  public LongSupplier voidNewKeys(int each) {
-    long[] undecided = {(long) each * workspaces.size()};
+  public Supplier<List<Position>> voidNewKeys(int each) {
+    List<Position> undecided = new ArrayList<>();
     for (Workspace workspace : workspaces) {
       for (int i = 0; i < each; i++) {
         Request.Decide charge = admission(workspace, Op.CHARGE, workspace.someAmounts(), 0);
-        callers.askUntilDecided(charge.asFinishOnly(), _ -> undecided[0]--);
+        undecided.add(charge.position());
+        callers.askUntilDecided(charge.asFinishOnly(), _ -> undecided.remove(charge.position()));
       }
     }
-    return () -> undecided[0];
+    return () -> List.copyOf(undecided);
   }
 
   public void askForEveryKey() {

@@ -1,10 +1,14 @@
 package io.tallyhall.simulation.world;
 
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.replication.ReplicaProgress;
 import io.tallyhall.replication.ReplicaView;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,15 +19,24 @@ public final class StrandedRanges {
   private StrandedRanges() {}
 
   public static Set<Long> of(SimulatedCluster cluster) {
-    Set<Long> stranded = new TreeSet<>();
-    for (Machine machine : cluster.machines()) {
-      if (machine.hasHadRot()) {
-        machine.replicas().stream()
-            .filter(view -> isStranded(cluster, machine, view))
-            .forEach(view -> stranded.add(view.group()));
-      }
-    }
-    return stranded;
+    return new TreeSet<>(views(cluster).map(ReplicaView::group).toList());
+  }
+
+  /** The directory's bounds cover every position, since any call may need it to find its range. */
+  public static long countOutside(SimulatedCluster cluster, List<Position> positions) {
+    List<Bounds> stranded =
+        views(cluster).map(ReplicaView::bounds).filter(Objects::nonNull).toList();
+    return positions.stream()
+        .filter(position -> stranded.stream().noneMatch(bounds -> bounds.contains(position)))
+        .count();
+  }
+
+  private static Stream<ReplicaView> views(SimulatedCluster cluster) {
+    return cluster.machines().stream()
+        .filter(Machine::hasHadRot)
+        .flatMap(
+            machine ->
+                machine.replicas().stream().filter(view -> isStranded(cluster, machine, view)));
   }
 
   private static boolean isStranded(SimulatedCluster cluster, Machine rotten, ReplicaView view) {
