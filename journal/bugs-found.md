@@ -285,7 +285,16 @@ Found by 30,000 seeds at `d902f5d`, with `--backups 0.15`.
 
 With the first one fixed, 43070550 still stalled, and rightly. Rot from before the healing was read only after a lasting fault had killed the second replica, and
 the third had entry 31 where the damaged one's log began after 38. Two of three replicas were faulty, which is beyond the promise. Starting no lasting fault
-after rot would have hidden the first bug, so `StrandedRanges` excuses only that state, and only until the dead node is back.
+after rot would have hidden the first bug, so `StrandedRanges` excuses only that state, and only until the dead node is back. Keys of other ranges must still be decided.
+
+## A needed snapshot that never got its turn
+
+Seed 44380865, one in 80,000. A range had two of five voters dead, and a third behind a round trip of 2.3 s that needed a snapshot. That node took one
+at a time, and four leaders kept offering it those of ranges that could commit without it. The needed one came up four times in a minute, and was never admitted.
+It was missed because `SlowPeerTest` has one range, so no snapshot there waits for another.
+
+Sender and receiver now keep one more place for a snapshot that a group needs to commit (`UrgentSnapshotTest`). Going first at the sender alone would leave
+the receiver's place to chance, and ending a running transfer would waste a large one.
 
 Seed 44390770 at `0a68439` was the same state by way of a missed split: one voter's new ranges were empty, the second was dead, and the third met old rot as it read
 their snapshots. With the excuse alone added to that commit, the run is the same up to the stall, names those two ranges, and passes once the dead node is back.
