@@ -193,7 +193,7 @@ final class RestoredKey {
         Request.Decide.commit(admission.workspace(), admission.key(), old.reported());
     for (Request.Decide call :
         List.of(commit.firstSentAt(admission.firstSentAtMs()), commit, resend().firstSentAt(0))) {
-      inquiry.ask(
+      inquiry.askUndated(
           call,
           answer ->
               require(

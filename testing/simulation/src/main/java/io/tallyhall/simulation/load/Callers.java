@@ -25,10 +25,16 @@ final class Callers {
   /** A call under way. */
   private static final class Pending {
     final Request request;
+    final boolean dated;
     @Nullable Answer lastAnswer;
 
     Pending(Request request) {
+      this(request, true);
+    }
+
+    Pending(Request request, boolean dated) {
       this.request = request;
+      this.dated = dated;
     }
   }
 
@@ -75,6 +81,12 @@ final class Callers {
         done);
   }
 
+  /** As a caller without a client library, who sets no {@code first_sent_at}. */
+  void askUndated(Request request, Consumer<Answer> done) {
+    Pending call = new Pending(request, false);
+    send(random.pick(callers), call, MAX_TIMEOUT_MS, a -> !(a instanceof Answer.Retry), done);
+  }
+
   boolean areIdle() {
     return pending.isEmpty();
   }
@@ -110,6 +122,7 @@ final class Callers {
     pending.add(call);
     caller.call(
         call.request,
+        call.dated,
         timeoutMs,
         answer -> {
           count(call.request, answer);

@@ -20,6 +20,11 @@ public final class Inquiry {
     callers.askUntilDecided(request, done);
   }
 
+  /** The same, and a request without {@code first_sent_at} is not given one. */
+  public void askUndated(Request request, Consumer<Answer> done) {
+    callers.askUndated(request, done);
+  }
+
   /** Gives up after a while. */
   public void tryOnce(Request request, Consumer<Answer> done) {
     callers.call(request, done);

@@ -61,10 +61,12 @@ public final class SimulatedCaller implements Transport, Scheduler {
     resender = new Resender(router, this, random, MAX_CALLS);
   }
 
-  public void call(Request request, long timeoutMs, Consumer<Answer> done) {
-    // As the resender will stamp it.
+  /**
+   * @param dated whether to set a missing {@code first_sent_at}, as the clients do
+   */
+  public void call(Request request, boolean dated, long timeoutMs, Consumer<Answer> done) {
     Request stamped =
-        request instanceof Request.Decide decide && decide.firstSentAtMs() == 0
+        dated && request instanceof Request.Decide decide && decide.firstSentAtMs() == 0
             ? decide.firstSentAt(wallMillis())
             : request;
     Exchange call = new Exchange(stamped, world.stamp());
@@ -72,11 +74,11 @@ public final class SimulatedCaller implements Transport, Scheduler {
     Position position = request.position();
     callsByPosition.put(position, call);
 
-    resender.send(
-        request,
+    resender.forward(
+        stamped,
         position,
         timeoutMs,
-        answer -> {
+        (answer, _) -> {
           call.finish(answer, world.stamp());
           if (history.addIfJoined(call)) {
             world.reached("answer shared with a joined resend");
