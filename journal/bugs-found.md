@@ -108,6 +108,7 @@ All were found by the simulation's demand for progress.
 | Two handovers of one range passed its leadership to and fro for ever, and held up its repair | Each move's lease stayed on the leader that it had left, and blocked the other's last step there. Blocked time does not count towards a move's timeout. The test of two handovers never fell into step |
 | `status` told an operator to start five running nodes | A directory replica that had lost its log answered from its empty state, and named a leader from its route cache, so the answer passed for current |
 | After a power cut, clocks that were a year ahead were believed | The check compares with the latest time in any range. A range's only entry is not known to be committed, so it was not applied at start-up, and an unused range got a leader first |
+| Clocks that all jumped a year ahead just after a cluster's first decision were believed, and two nodes then refused the way back (P9) | The fix above looked at unapplied entries only at start-up. Running followers that had stored the only entry, and lost their leader before hearing of its commit, still took the cluster for unused. A stamp now counts once it is logged. One seed in 100,000 (45070793) |
 | A snapshot never finished | A repeated offer reopened the transfer on a restarted receiver. It acknowledged chunk 0 for ever, and the sender counted that as an answer |
 | A split workspace filled its nodes with copies of its limits, and other tenants got `busy` | The memory tests split only a workspace with one limit, and only to fill it with holds. The journal knew that a PUT was judged for home alone, and called it "not done" without working out what it allowed. See [state-bounds.md](state-bounds.md#one-figure-for-a-split-workspace). |
 | 0.2.0 called itself 0.1.0, so `pip install --upgrade` kept the old client | The number is in many files, and no check compared any of them with the changelog. The release check now does. |

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FirstEntryTest {
   @Test
@@ -18,9 +20,24 @@ class FirstEntryTest {
       after.start(name, before.kill(name));
     }
 
+    assertNobodyLearnsTheTime(after);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c"})
+  void followersRefuseAJumpThoughOnlyTheLostLeaderAppliedTheOnlyEntry(String lost)
+      throws IOException {
+    MemoryCluster cluster = MemoryCluster.found(List.of("a", "b", "c"), 1);
+    cluster.kill(lost);
+    cluster.jumpEveryClock(Duration.ofDays(365).toMillis());
+
+    assertNobodyLearnsTheTime(cluster);
+  }
+
+  private static void assertNobodyLearnsTheTime(MemoryCluster cluster) {
     for (int step = 0; step < 500; step++) {
-      after.run(10);
-      assertThat(after.anyKnowsTheTime()).isFalse();
+      cluster.run(10);
+      assertThat(cluster.anyKnowsTheTime()).isFalse();
     }
   }
 }

@@ -86,6 +86,10 @@ final class MemoryCluster {
     return disk;
   }
 
+  void jumpEveryClock(long millis) {
+    cluster.clock().jumpWallMillis(millis);
+  }
+
   boolean anyKnowsTheTime() {
     return cluster.nodes().stream().anyMatch(node -> node.stats().clockKnown());
   }

@@ -41,7 +41,10 @@ public interface StateMachine {
    */
   void apply(byte[] command, @Nullable Object proposal);
 
-  /** At start-up, shows a logged command that may never be applied. It must change no state. */
+  /**
+   * Shows a command when it is logged, and again at start-up. It may never be applied, so this must
+   * change no state.
+   */
   default void preview(byte[] command) {}
 
   /**

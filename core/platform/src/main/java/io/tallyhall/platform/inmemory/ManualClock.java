@@ -9,9 +9,15 @@ public final class ManualClock implements Clock, AgreedClock {
   private static final long START_MILLIS = 1_800_000_000_000L;
 
   private long nanos;
+  private long wallJumpMillis;
 
   public void advanceMillis(long millis) {
     nanos += TimeUnit.MILLISECONDS.toNanos(millis);
+  }
+
+  /** Sets the time of day, and leaves the monotonic clock alone. */
+  public void jumpWallMillis(long millis) {
+    wallJumpMillis += millis;
   }
 
   @Override
@@ -21,7 +27,7 @@ public final class ManualClock implements Clock, AgreedClock {
 
   @Override
   public long wallMillis() {
-    return START_MILLIS + TimeUnit.NANOSECONDS.toMillis(nanos);
+    return START_MILLIS + wallJumpMillis + TimeUnit.NANOSECONDS.toMillis(nanos);
   }
 
   @Override

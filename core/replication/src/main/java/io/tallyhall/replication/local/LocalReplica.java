@@ -265,10 +265,12 @@ public final class LocalReplica implements Replica, RaftHost {
   }
 
   void previewUnapplied() {
-    for (Entry entry : raft.entriesAfter(raft.applied().index())) {
-      if (entry.kind() == AppliedState.COMMAND) {
-        requireNonNull(state).machine().preview(entry.command());
-      }
+    raft.entriesAfter(raft.applied().index()).forEach(this::preview);
+  }
+
+  private void preview(Entry entry) {
+    if (state != null && entry.kind() == AppliedState.COMMAND) {
+      state.machine().preview(entry.command());
     }
   }
 
@@ -376,6 +378,7 @@ public final class LocalReplica implements Replica, RaftHost {
 
   @Override
   public long write(Entry entry) {
+    preview(entry);
     return writeRecord(new Appended(group, entry, Math.min(raft.committed(), entry.index() - 1)));
   }
 
