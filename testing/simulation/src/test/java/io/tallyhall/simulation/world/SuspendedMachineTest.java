@@ -141,7 +141,7 @@ class SuspendedMachineTest {
 
   private List<Answer> send(Request request) {
     List<Answer> answers = new ArrayList<>();
-    caller.call(request, 30_000, answers::add);
+    caller.call(request, true, 30_000, answers::add);
     return answers;
   }
 
