@@ -301,6 +301,21 @@ Seed 44390770 at `0a68439` was the same state by way of a missed split: one vote
 their snapshots. With the excuse alone added to that commit, the run is the same up to the stall, names those two ranges, and passes once the dead node is back.
 It was missed because no test lost records beside an empty voter; `LyingDiskTest` now does.
 
+## A removed replica forgot its removal
+
+Seed 46651240 at `e39b02b`, once in 100,000, had two leaders in one term. A leader was cut off while the others elected another and moved a replica
+from n2 to n5. Then n1's disk was damaged. The old leader came back, and sent its snapshot to n1 and to n2, which had kept only the membership that
+removed it. The snapshot replaced that, so n2 answered as a sound voter of the old three, and a `vouch` for n1 was accepted.
+
+An empty replica now refuses a snapshot from before its removal. It was missed because it takes a whole move, a damaged disk and a deposed
+leader that still leads, all within two seconds.
+
+## An upgrade gave every new range a time
+
+The entry that turns on the rules of format 3 was stamped, so a cluster that had never been used no longer believed clocks that were set after its
+start. Three outside reproducers could not set up. An unused range now logs that entry ahead of its first step. No test of ours set the clocks of a new
+cluster by a year.
+
 ## Runs of 100,000 new seeds
 
 Each ran on 72 to 168 cores of virtual machines, in 5 to 10 minutes. None has yet been wholly clean.

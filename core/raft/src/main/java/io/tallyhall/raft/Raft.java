@@ -145,7 +145,8 @@ public interface Raft {
 
   /**
    * Jumps to a snapshot that the host has synced, whoever sent it. Later entries stay if they
-   * continue it. False, with nothing done, unless {@code last} is beyond {@link #applied}.
+   * continue it. False, with nothing done, unless {@code last} is beyond {@link #applied}, and no
+   * older than the removal of a replica that was dropped here.
    */
   boolean install(LogId last, Membership membership);
 

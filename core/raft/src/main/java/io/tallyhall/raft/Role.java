@@ -160,7 +160,9 @@ final class Role {
   }
 
   boolean install(LogId last, Membership membership) {
-    if (last.index() <= log.applied()) {
+    // An empty replica may know of its removal, which a deposed leader's snapshot would erase.
+    if (last.index() <= log.applied()
+        || (log.isEmpty() && last.index() < log.settledMembership().since().index())) {
       return false;
     }
     if (leadership != null || !log.contains(last)) {
