@@ -243,6 +243,7 @@ The [design](restore.md) has the fixes. The tests of restores compared a copy wi
 | A half-restored cluster was ready, healthy and `unauthorized` | The test of interruptions asked only the ranges, in memory, where there are no tokens. |
 | A restore dropped a longer retention | Every cluster in those tests had the default. |
 | One bad file of keys cost all limits and usage | A test demanded the refusal, and nothing asked what an operator could do next. |
+| After a salvage, a hold's commit was billed twice, by its line of work or by a resend (seed 46600054 at `e39b02b`). The hold was open in the earlier backup, and committed before a split whose parent survived | The test of a lost range had only charges and no earlier backup. In the simulation the record's other position usually lay in a gap too, and a salvaged period's usage has only bounds. Such a hold is now a lost key, which the checker excuses only behind a newer part of its workspace. |
 | After a salvage, a period that only the lost range had used read too low and was not named (seeds 43130166 and 43170486 at `d902f5d`, `--backups 0.15`) | Only the periods in surviving images and the last one were named. The test of a lost range did all its work in one month. |
 | One node's slow clock made a restore refuse past work as future (seeds 43230027 and 43080788, likewise) | The time came from the node with the newest settings. That was mended for backups, but not for this second use of it, and the restore's tests had one clock. |
 

@@ -110,6 +110,28 @@ class RestoreLossTest {
   }
 
   @Test
+  void aHoldInTheEarlierBackupThatWasCommittedBeforeASplitIsBilledOnce() throws IOException {
+    List<Decide> commits =
+        work.stream().map(line -> Decide.commit("w", line.key(), line.amounts())).toList();
+    source.ask(work.stream().map(it -> Decide.reserve("w", it.key(), tokens(2), 600_000)).toList());
+    rig.backUp(false);
+    source.pause(1_000);
+    source.ask(commits);
+    splitOnto(source.names.subList(0, 3), source.names.subList(3, 6));
+    source.ranges("w").getLast().replicas().forEach(source::cutPower);
+    rig.backUp(true);
+
+    for (List<WorkLine> logged : List.of(work, List.<WorkLine>of())) {
+      MemoryAccess copy = rig.newCluster(0);
+      rig.restore(copy, billing(logged));
+      List<Answer> resent = copy.ask(commits);
+      assertThat(figures(copy, "w", startMs)).containsExactly((long) KEYS, 0L, 0L);
+      assertThat(resent.stream().anyMatch(answer -> answer.status() == Status.TOO_OLD))
+          .isEqualTo(logged.isEmpty());
+    }
+  }
+
+  @Test
   void periodsThatOnlyALostRangeKnewAreNamedToo() throws IOException {
     source.ask(put("w", "rate", PeriodKind.MINUTE, 10));
     long usedAtMs = rig.nowMs();

@@ -78,12 +78,13 @@ public final class ImageMerger {
     if (!bounds.equals(used)) {
       behind.add(new Behind(used, image.timeMs()));
     }
-    if (!bounds.first().equals(used.first())) {
+    boolean handedOver = !bounds.first().equals(used.first());
+    if (handedOver) {
       noteKeysCountedEarlier(used, image.timeMs());
     }
     noteEarlierRestore(image.restoreState(), used);
     copyVerdicts(image, used);
-    addAccountsAndHolds(image, used);
+    addAccountsAndHolds(image, used, handedOver);
     return finishUpTo(used);
   }
 
@@ -135,7 +136,7 @@ public final class ImageMerger {
     }
   }
 
-  private void addAccountsAndHolds(Ledger image, Bounds used) {
+  private void addAccountsAndHolds(Ledger image, Bounds used, boolean handedOver) {
     Map<Position, WorkspaceMerger> bySlot = new HashMap<>();
     image
         .accounts()
@@ -163,7 +164,7 @@ public final class ImageMerger {
               boolean within = used.contains(hold.position());
               if (within) {
                 Position slot = new Position(hold.position().workspace(), 0, hold.rank());
-                requireNonNull(bySlot.get(slot)).add(hold, image.timeMs());
+                requireNonNull(bySlot.get(slot)).add(hold, image.timeMs(), handedOver);
               }
               return within;
             });

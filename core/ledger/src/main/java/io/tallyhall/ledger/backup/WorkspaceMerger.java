@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes one account of all that a workspace's holders had, and of its callers' logged work. */
 final class WorkspaceMerger {
-  private record ImagedHold(Hold hold, long imageTimeMs) {}
+  /**
+   * @param endMayBeCounted whether a later image's usage may have the hold's commit
+   */
+  private record ImagedHold(Hold hold, long imageTimeMs, boolean endMayBeCounted) {}
 
   private record Judged(WorkLine line, @Nullable Hold hold, Fate fate) {
     boolean getsRecord() {
@@ -58,8 +61,12 @@ final class WorkspaceMerger {
     }
   }
 
-  void add(Hold hold, long imageTimeMs) {
-    holds.put(hold.position(), new ImagedHold(hold, imageTimeMs));
+  /**
+   * @param handedOver whether a split has since taken the hold's position from the image's range
+   */
+  void add(Hold hold, long imageTimeMs, boolean handedOver) {
+    boolean endMayBeCounted = handedOver && countedThroughMs > imageTimeMs;
+    holds.put(hold.position(), new ImagedHold(hold, imageTimeMs, endMayBeCounted));
   }
 
   /** A record that no file of the backup has. */
@@ -104,7 +111,9 @@ final class WorkspaceMerger {
   private Judged judge(WorkLine line, WorkBiller biller) {
     ImagedHold open = holds.get(line.position());
     Hold hold = open == null ? null : open.hold;
-    Judged judged = new Judged(line, hold, biller.fateOf(line, hold));
+    Fate fate = biller.fateOf(line, hold);
+    boolean doubtful = fate == Fate.BILLED && open != null && open.endMayBeCounted;
+    Judged judged = new Judged(line, hold, doubtful ? Fate.IN_DOUBT : fate);
     if (judged.getsRecord()) {
       holds.remove(line.position());
     }
@@ -142,6 +151,8 @@ final class WorkspaceMerger {
 
   private void keepHolds() {
     List<ImagedHold> oldestFirst = new ArrayList<>(holds.values());
+    // These become lost keys. Open or expired, they would let a resent commit be billed again.
+    oldestFirst.removeIf(ImagedHold::endMayBeCounted);
     oldestFirst.sort(Comparator.comparingLong(each -> each.hold.decidedAtMs()));
     for (ImagedHold each : oldestFirst) {
       if (countIfItFits(each.hold)) {

@@ -41,7 +41,7 @@ final class RestoredKey {
 
   private final boolean remembered;
 
-  /** A hold that was open in the earlier backup, and whose end only a damaged disk recorded. */
+  /** A hold that was open in an earlier image, and whose end usage may have with no record. */
   private final boolean endMayBeLost;
 
   private Answer.@Nullable Found found;
@@ -57,10 +57,11 @@ final class RestoredKey {
     plannedFrom = backup.completeUntil(Bounds.ofWorkspace(admission.position()));
     remembered = admission.firstSentAtMs() > nowMs - REMEMBERED_MS;
     endMayBeLost =
-        backup.isFromADamagedSurvivor(position)
-            && old.isHold()
+        old.isHold()
             && old.possiblyOpenUntil() >= completeUntil
-            && old.surelyOpenUntil() < backup.copiedAt();
+            && (backup.isOlderThanALowerPart(admission.position())
+                || (backup.isFromADamagedSurvivor(position)
+                    && old.surelyOpenUntil() < backup.copiedAt()));
   }
 
   /** A resend must not be decided anew, whenever it comes. */

@@ -1,9 +1,12 @@
 package io.tallyhall.simulation.backup;
 
 import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
 import io.tallyhall.cli.backup.BackupSummary;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.history.WorkspaceHistory;
+import java.math.BigInteger;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -37,6 +40,30 @@ public record SavedBackup(
   /** Whether the command said that the replica it took there had lost keys. */
   boolean isFromADamagedSurvivor(Bounds bounds) {
     return stretchesIn(bounds).anyMatch(stretch -> stretch.source().equals("damaged_survivor"));
+  }
+
+  /** Whether it was salvaged from an older image than lower positions of its workspace were. */
+  boolean isOlderThanALowerPart(Position position) {
+    Position home = Bounds.ofWorkspace(position).first();
+    List<BackupSummary.Salvaged> upToIt = stretchesIn(new Bounds(home, position)).toList();
+    if (!isSalvaged(new Bounds(position, position))) {
+      return false;
+    }
+    Instant own = timeOf(upToIt.getLast());
+    // What lies between the stretches was copied from a working range.
+    String next = home.toString();
+    for (BackupSummary.Salvaged stretch : upToIt) {
+      if (stretch.first().compareTo(next) > 0 || timeOf(stretch).isAfter(own)) {
+        return true;
+      }
+      next = "%048x".formatted(new BigInteger(stretch.last(), 16).add(BigInteger.ONE));
+    }
+    return false;
+  }
+
+  private static Instant timeOf(BackupSummary.Salvaged stretch) {
+    String lastEntry = stretch.lastEntry();
+    return lastEntry == null ? Instant.EPOCH : Instant.parse(lastEntry);
   }
 
   /** Positions sort as their text does. */
