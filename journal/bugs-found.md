@@ -311,6 +311,12 @@ removed it. The snapshot replaced that, so n2 answered as a sound voter of the o
 An empty replica now refuses a snapshot from before its removal. It was missed because it takes a whole move, a damaged disk and a deposed
 leader that still leads, all within two seconds.
 
+## A census that no longer fitted its longest round
+
+Seed 46770343 at `e39b02b`. Beside a dead node and one 3 s away, no grant of a split workspace was acknowledged. A round was given up after 8 s at most,
+and confirming the time had added a round trip at each end. It may now take 32 s. The simulation demands decisions during a lasting fault but not
+changes, and saw this only because the grants filled a tiny limiter.
+
 ## An upgrade gave every new range a time
 
 The entry that turns on the rules of format 3 was stamped, so a cluster that had never been used no longer believed clocks that were set after its

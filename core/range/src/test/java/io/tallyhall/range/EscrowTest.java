@@ -107,8 +107,9 @@ class EscrowTest {
     rig.assertSound();
   }
 
-  @Test
-  void aChangeIsAcknowledgedThoughEveryAnswerTakesLongerThanAFirstRound() {
+  @ParameterizedTest
+  @ValueSource(ints = {1_500, 15_000})
+  void aChangeIsAcknowledgedThoughEveryAnswerTakesLongerThanAFirstRound(int delayMs) {
     Rig rig = Rig.withLimit(1_000, 2);
     List<Rig.SentMessage> delayed = new ArrayList<>();
     rig.delivers = mail -> mail.to().keyHigh() == 0 || !delayed.add(mail);
@@ -117,7 +118,7 @@ class EscrowTest {
     for (int i = 0; i < 10; i++) {
       List<Rig.SentMessage> due = List.copyOf(delayed);
       delayed.clear();
-      rig.pass(1_500);
+      rig.pass(delayMs);
       due.forEach(rig::deliver);
     }
 

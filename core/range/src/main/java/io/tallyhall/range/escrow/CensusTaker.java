@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class CensusTaker {
   private static final int QUESTIONS_PER_ROUND = 25;
   private static final long GIVE_UP_NANOS = 1_000_000_000;
-  private static final long LONGEST_ROUND_NANOS = 8 * GIVE_UP_NANOS;
+
+  /** Where a round trip takes 3 s, a round takes five: two confirm the time, and two write logs. */
+  private static final long LONGEST_ROUND_NANOS = 32 * GIVE_UP_NANOS;
+
+  private static final long LONGEST_QUESTION_GAP_NANOS = 320_000_000;
   private static final int MAX_READERS = 50_000;
 
   /**
@@ -124,7 +128,8 @@ final class CensusTaker {
     CensusRound current = round;
     if (current == null
         || current.isComplete()
-        || now - askedAtNanos < roundTimeoutNanos / QUESTIONS_PER_ROUND) {
+        || now - askedAtNanos
+            < Math.min(roundTimeoutNanos / QUESTIONS_PER_ROUND, LONGEST_QUESTION_GAP_NANOS)) {
       return false;
     }
     askedAtNanos = now;
