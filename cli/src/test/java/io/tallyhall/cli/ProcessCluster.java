@@ -32,6 +32,11 @@ import picocli.CommandLine;
 public final class ProcessCluster implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
+  /** Tells apart the JVMs that run test classes at once. */
+  private static final int FORK = Integer.getInteger("tallyhall.test.fork", 0);
+
+  private static final int PORTS_PER_FORK = 1_000;
+
   private final DevCluster cluster;
   private final Map<Integer, Process> restarted = new HashMap<>();
   private final AtomicInteger workspaces = new AtomicInteger();
@@ -60,10 +65,14 @@ public final class ProcessCluster implements AutoCloseable {
     return new ProcessCluster(dir, nodes, freePorts(3 * nodes), options);
   }
 
-  /** The first of that many free ports, below those that the kernel hands out by itself. */
+  /**
+   * The first of that many free ports among this fork's own. They are below 15,000, where those of
+   * {@code bench} and the other checks begin.
+   */
   public static int freePorts(int count) {
+    int lowest = 10_000 + FORK % 5 * PORTS_PER_FORK;
     while (true) {
-      int first = ThreadLocalRandom.current().nextInt(20_000, 30_000);
+      int first = lowest + ThreadLocalRandom.current().nextInt(PORTS_PER_FORK - count);
       if (IntStream.range(first, first + count).allMatch(ProcessCluster::isFree)) {
         return first;
       }
@@ -175,7 +184,7 @@ public final class ProcessCluster implements AutoCloseable {
 
     private static ProcessCluster startShared() {
       try {
-        Path dir = Path.of("target", "shared-cluster");
+        Path dir = Path.of("target", "shared-cluster-" + FORK);
         if (Files.exists(dir)) {
           try (Stream<Path> old = Files.walk(dir)) {
             for (Path path : old.sorted(Comparator.reverseOrder()).toList()) {
