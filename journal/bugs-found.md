@@ -323,6 +323,14 @@ The entry that turns on the rules of format 3 was stamped, so a cluster that had
 start. Three outside reproducers could not set up. An unused range now logs that entry ahead of its first step. No test of ours set the clocks of a new
 cluster by a year.
 
+## A pair that nobody could vouch for
+
+Seed 46630673 at `e39b02b`. A leader logged the removal of a dead voter just after its other follower was
+lost for good. The dead voter came back, but the leader asked only the lost one for votes. `vouch --alone`
+refused an uncommitted pair, and `status` saw three voters and advised nothing, so only a salvage was left.
+The [design](vouch.md#going-on-alone) has the fix. It was missed because the tests and the model lost a
+voter only after the pair was committed, and the model checks no progress.
+
 ## Runs of 100,000 new seeds
 
 Each ran on 72 to 168 cores of virtual machines, in 5 to 10 minutes. None has yet been wholly clean.

@@ -40,6 +40,14 @@ asks all members for 800 ms. It used to go on unless a learner showed a promotio
 learner to answer. If the other voter and the learner are both lost, the range stays down: they may have
 been a majority.
 
+The change that made the pair may be uncommitted. The other voter can then have gone on with the removed
+one, so that one must answer too, with no better log, and the survivor takes a term beyond its term. Spin
+finds a violation without either rule, and none with both (1.7 million states: three voters, four terms, no
+learner). With a learner it found none in three terms; four were not run to the end.
+
+Storing a removal only once the new voters have witnessed it would have made this rarer. It leaves the
+time of one sync, so the operator would still need a way out.
+
 Without `--range`, the command is accepted only if all of the node's leaderless pairs lack the same
 voter, since the word is then equally true of each.
 

@@ -11,6 +11,7 @@
  * HANDOVER: a leader tells a successor to stand, in a message that may arrive at any later time.
  * VOUCH: a node is lost for good, and an operator has a restarted one stop waiting for it.
  * ALONE: one of two voters is lost for good, and the other drops it. No disk is old.
+ * With three voters at first, the removal that made the pair may be uncommitted.
  *
  * SWAP: a learner may be promoted in joint consensus with the voter that it replaces.
  * SEAL: node 0 may stop cleanly once and restart twice, each time from the sealed disk or any other.
@@ -234,12 +235,25 @@ inline remove(n, p) {
 #else
 #define LEARNER_AGREES(n) true
 #endif
+/* Node 1 is the one that is lost, so of three voters this is the one that was removed. */
+#define FORMER(n) (VOTERS == 3 && (n) < 3 -> 2 - (n) : (n))
+#ifndef BROKEN_ALONE_WITHOUT_THE_FORMER_VOTER
+#define FORMER_AGREES(n) (RECENCY(node[FORMER(n)].last) <= RECENCY(node[n].last))
+#else
+#define FORMER_AGREES(n) true
+#endif
+#ifndef BROKEN_ALONE_IN_ITS_NEXT_TERM
+#define TERM_HEARD(n) MAX(node[n].term, node[FORMER(n)].term)
+#else
+#define TERM_HEARD(n) node[n].term
+#endif
 #define MAY_GO_ALONE(n) (ALONE && lost != 0 && VOTERS_OF(n) == (BIT(n) | lost) \
-  && HAS(committed, entry[node[n].last].change) && node[n].role != LEADER \
-  && node[n].term < TERMS && entries <= ENTRIES && LEARNER_AGREES(n))
+  && (HAS(committed, entry[node[n].last].change) \
+    || (VOTERS == 3 && entry[node[n].last].previous == 0 && FORMER_AGREES(n))) \
+  && node[n].role != LEADER && TERM_HEARD(n) < TERMS && entries <= ENTRIES && LEARNER_AGREES(n))
 
 inline goAlone(n) {
-  node[n].term++;
+  node[n].term = TERM_HEARD(n) + 1;
   append(n, BIT(n), LEARNERS_OF(n), 0);
   follow(n, 0)
 }

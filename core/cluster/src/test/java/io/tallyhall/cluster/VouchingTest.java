@@ -140,6 +140,29 @@ class VouchingTest {
   }
 
   @Test
+  void aRangeThatLosesAVoterAsItRemovesAnotherIsAdvisedToGoOnAlone() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode survivor = cluster.node("n1");
+    RangeDescriptor range =
+        cluster.groups().stream()
+            .filter(group -> group.group() != 0 && group.leader() == survivor.id())
+            .findFirst()
+            .orElseThrow();
+    long removed = cluster.node("n3").id();
+    survivor.input(() -> assertThat(survivor.host.remove(range.group(), removed)).isTrue());
+    cluster.node("n2").kill();
+    cluster.run(10_000);
+    assertThat(adviceOn(range, cluster, survivor)).contains(new Advice("n1", true));
+
+    cluster.admin(survivor, new VouchAlone("n1", range.group()), Vouched.class);
+
+    cluster.await(
+        "the range is served",
+        5_000,
+        () -> cluster.groups().stream().anyMatch(group -> group.group() == range.group()));
+  }
+
+  @Test
   void goingOnAloneWithoutARangeIsRefusedIfPairsLackDifferentVoters() {
     TestCluster cluster = TestCluster.ready(3);
     TestNode survivor = cluster.node("n1");

@@ -14,6 +14,9 @@ import java.util.random.RandomGenerator;
  * other had promoted a learner. So it first asks all members for a while. It goes on only if every
  * learner answers from a sound disk, none knows a newer membership, and the other voter stays
  * silent.
+ *
+ * <p>If the change that made the pair may be uncommitted, the other can have gone on with the voter
+ * that it removed. That one must then answer too, from a sound disk and with no better log.
  */
 final class ForcedReconfiguration {
   private final ReplicaId self;
@@ -21,6 +24,10 @@ final class ForcedReconfiguration {
   private final Durability durability;
   private final RandomGenerator random;
   private final Set<Long> unheardLearners = new TreeSet<>();
+  private final Set<Long> unheardFormerVoters = new TreeSet<>();
+
+  /** The other voter may have won this term with a former voter's vote. */
+  private long highestTermHeard;
 
   /** Drawn for each attempt, so that an earlier answer is not taken for a fresh one. */
   private Question question = Question.IDLE;
@@ -52,6 +59,10 @@ final class ForcedReconfiguration {
       unheardLearners.clear();
       unheardLearners.addAll(log.settledMembership().learners());
       unheardLearners.addAll(log.membership().learners());
+      unheardLearners.removeAll(log.membership().voters());
+      unheardFormerVoters.clear();
+      unheardFormerVoters.addAll(log.settledMembership().voters());
+      unheardFormerVoters.removeAll(log.membership().voters());
     }
   }
 
@@ -65,10 +76,16 @@ final class ForcedReconfiguration {
     } else if (message instanceof Message.Append) {
       outcome = VouchOutcome.NEWER_MEMBERS;
     } else if (message instanceof Report report) {
-      if (known.since().isBefore(report.latest().since())) {
+      highestTermHeard = Math.max(highestTermHeard, report.term());
+      if (known.since().isBefore(report.latest().since())
+          || (log.settledMembership().isVoter(from) && log.last().isBefore(report.last()))) {
         outcome = VouchOutcome.NEWER_MEMBERS;
       } else if (report.question().equals(question) && !report.damaged()) {
         unheardLearners.remove(from);
+        unheardFormerVoters.remove(from);
+        if (report.settled().since().equals(known.since())) {
+          unheardFormerVoters.clear();
+        }
       }
     }
   }
@@ -79,12 +96,14 @@ final class ForcedReconfiguration {
       return false;
     }
     Set<Long> asked = new TreeSet<>(log.membership().nodes());
-    asked.addAll(unheardLearners);
+    asked.addAll(log.settledMembership().nodes());
     durability.sendToOthers(self.node(), List.copyOf(asked), question);
     if (--ticksLeft > 0) {
       return false;
     }
-    if (!isOneOfTwo()) {
+    if (!unheardFormerVoters.isEmpty()) {
+      outcome = VouchOutcome.FORMER_VOTER_IN_DOUBT;
+    } else if (!isOneOfTwo()) {
       outcome = VouchOutcome.NOT_A_PAIR;
     } else {
       outcome = unheardLearners.isEmpty() ? VouchOutcome.ACCEPTED : VouchOutcome.LEARNER_IN_DOUBT;
@@ -94,19 +113,24 @@ final class ForcedReconfiguration {
 
   /** In a term of its own, which nobody else can win without this replica's vote. */
   void dropTheOther() {
-    long term = durability.term() + 1;
+    long term = Math.max(durability.term(), highestTermHeard) + 1;
     var id = new LogId(term, log.lastIndex() + 1);
     durability.vote(term, self.node());
     durability.append(
         Entry.of(new Membership(id, List.of(self.node()), log.membership().learners())));
   }
 
-  /** While the change that made the pair is uncommitted, the old voters may have gone on. */
+  /**
+   * Before an uncommitted change too, it must have been a voter: others can do without a learner.
+   */
   private boolean isOneOfTwo() {
-    List<Long> voters = log.membership().voters();
+    Membership pair = log.membership();
+    Membership settled = log.settledMembership();
     return !log.isEmpty()
-        && voters.size() == 2
-        && voters.contains(self.node())
-        && voters.equals(log.settledMembership().voters());
+        && pair.voters().size() == 2
+        && pair.isVoter(self.node())
+        && settled.isVoter(self.node())
+        && (pair.voters().equals(settled.voters())
+            || log.membershipAt(pair.since().index() - 1).equals(settled));
   }
 }

@@ -13,10 +13,12 @@ public enum VouchOutcome {
   NO_MAJORITY,
   /** Its disk was found damaged, and no majority of sound voters makes up for that. */
   DAMAGED,
-  /** It is not one of two committed voters. */
+  /** It is not one of two voters. */
   NOT_A_PAIR,
   /** A learner, which the other voter may have promoted, cannot say whether it was. */
   LEARNER_IN_DOUBT,
+  /** A voter whose removal may be uncommitted cannot say whether the group went on with it. */
+  FORMER_VOTER_IN_DOUBT,
   /** The group has had other members since. */
   NEWER_MEMBERS
 }

@@ -189,6 +189,58 @@ class MembershipTest {
   }
 
   @Test
+  void theSurvivorOfAnUncommittedPairGoesOnOnceTheRemovedVoterAnswers() {
+    group.node(3).crash();
+    group.commit(1, "not on 3");
+    group.node(2).crash();
+    assertThat(group.raft(1).changeMembership(REMOVE, 3)).isTrue();
+    group.run(2_000);
+
+    group.node(1).act(Raft::goOnAlone);
+    group.run(2_000);
+    assertThat(group.raft(1).aloneOutcome()).isEqualTo(VouchOutcome.FORMER_VOTER_IN_DOUBT);
+
+    group.node(3).restart();
+    group.node(1).act(Raft::goOnAlone);
+    assertThat(group.awaitLeader().applied).containsExactly("not on 3");
+    assertThat(group.raft(1).membership().voters()).containsExactly(1L);
+  }
+
+  @Test
+  void nobodyGoesOnAloneIfTheOtherVoterWentOnWithTheRemovedOne() {
+    group.isolate(1);
+    assertThat(group.raft(1).changeMembership(REMOVE, 3)).isTrue();
+    group.run(3_000);
+    group.commit(group.awaitLeader().id, "not on 1");
+    group.node(2).crash();
+    group.node(3).restartFrom(group.node(3).disk);
+    group.heal();
+
+    group.node(1).act(Raft::goOnAlone);
+    group.run(2_000);
+    assertThat(group.raft(1).aloneOutcome()).isEqualTo(VouchOutcome.NEWER_MEMBERS);
+
+    group.node(3).act(raft -> raft.giveUpOn(List.of(2L)));
+    assertThat(group.awaitLeader().applied).containsExactly("not on 1");
+  }
+
+  @Test
+  void aSoleVoterGoesOnAloneIfTheLearnerThatItWasPromotingIsLost() {
+    var sole = new TestGroup(1);
+    sole.commit(1, "a");
+    sole.change(1, ADD_LEARNER, 2);
+    sole.await(() -> sole.raft(1).isCaughtUp(2));
+    sole.node(2).crash();
+    assertThat(sole.raft(1).changeMembership(PROMOTE, 2)).isTrue();
+    sole.run(2_000);
+    assertThat(sole.leader()).isEmpty();
+
+    sole.node(1).act(Raft::goOnAlone);
+
+    assertThat(sole.awaitLeader().applied).containsExactly("a");
+  }
+
+  @Test
   void oneOfThreeVotersNeverGoesOnAlone() {
     group.isolate(3);
     group.run(2_000);

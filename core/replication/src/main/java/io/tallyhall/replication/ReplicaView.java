@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation rises with every applied split and membership change; founding groups have 1
  * @param leader {@link Peers#NOBODY} if none is known
  * @param voters as applied, so they belong to {@code generation}
+ * @param electors the voters; without a leader, as the log has them, committed or not
  * @param serving this replica leads and {@link StateMachine#lead} has been called
  * @param unheard the members whose answers or logs it waits for
  * @param damaged the disk was found damaged, and this replica has not recovered since
@@ -24,6 +25,7 @@ public record ReplicaView(
     long leader,
     List<Long> voters,
     List<Long> learners,
+    List<Long> electors,
     boolean serving,
     Wait waitsFor,
     List<Long> unheard,

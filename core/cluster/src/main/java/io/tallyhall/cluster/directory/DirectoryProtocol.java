@@ -62,13 +62,15 @@ public final class DirectoryProtocol {
    * A replica that cannot take full part, and the members that it waits for.
    *
    * @param descriptor as the replica knows it, since only leaders publish theirs; null if empty
+   * @param electors see {@link ReplicaView#electors}; null from a node of 0.2.0
    */
   public record StuckReplica(
       long group,
       ReplicaView.Wait waitsFor,
       List<Long> unheard,
       boolean damaged,
-      @Nullable RangeDescriptor descriptor) {}
+      @Nullable RangeDescriptor descriptor,
+      @Nullable List<Long> electors) {}
 
   /** What the directory lists a node as. */
   public enum MemberStatus {

@@ -125,7 +125,8 @@ public final class HealthCheck {
   private AdminReply.Wait explain(RangeDescriptor group, List<StuckOn> stuck) {
     List<Long> down = downAmong(group.voters());
     if (group.voters().size() == 2 && down.size() == 1) {
-      return explainPair(group, down);
+      long survivor = group.voters().stream().filter(up::contains).findAny().orElseThrow();
+      return explainPair(group, down, survivor);
     }
     if (2 * down.size() >= group.voters().size()) {
       return waitOf(group, down, "a majority of its replicas: start %s");
@@ -133,6 +134,7 @@ public final class HealthCheck {
     return waitForSilentNode(group, stuck)
         // A learner's vote is needed if its promotion is in the logs but not yet committed.
         .or(() -> waitForSilentNode(group, stuckAmong(group, group.learners())))
+        .or(() -> explainUncommittedPair(group, stuck))
         .orElseGet(
             () ->
                 down.isEmpty() || nodesOf(stuck, StuckReplica::damaged).isEmpty()
@@ -160,15 +162,31 @@ public final class HealthCheck {
     return 2 * (downAmong(voters).size() + damaged) < voters.size();
   }
 
-  private AdminReply.Wait explainPair(RangeDescriptor group, List<Long> down) {
+  /**
+   * A change of voters counts from when it is logged, and the descriptor has only those applied.
+   */
+  private Optional<AdminReply.Wait> explainUncommittedPair(
+      RangeDescriptor group, List<StuckOn> stuck) {
+    for (StuckOn each : stuck) {
+      List<Long> pair = each.stuck().electors();
+      if (pair != null
+          && pair.size() == 2
+          && pair.contains(each.node())
+          && !downAmong(pair).isEmpty()) {
+        return Optional.of(explainPair(group, downAmong(pair), each.node()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private AdminReply.Wait explainPair(RangeDescriptor group, List<Long> down, long survivor) {
     if (!nodesOf(stuckAmong(group, group.nodes()), StuckReplica::damaged).isEmpty()) {
       return waitOf(group, down, "its other replica, since a disk was damaged: start %s");
     }
-    if (!downAmong(group.learners()).isEmpty()) {
+    if (!down.containsAll(downAmong(group.learners()))) {
       String text = "its other replica, or the learner that may have been given a vote: start %s";
       return waitOf(group, downAmong(group.nodes()), text);
     }
-    long survivor = group.voters().stream().filter(up::contains).findAny().orElseThrow();
     String text = "its other replica: start %1$s or, if lost for good, vouch for %2$s alone";
     return advise(group, down, text, survivor, true);
   }

@@ -144,7 +144,8 @@ public final class NodeReporter {
                         view.waitsFor(),
                         view.unheard(),
                         view.damaged(),
-                        RangeDescriptor.of(view)))
+                        RangeDescriptor.of(view),
+                        view.electors()))
             .toList();
     List<Long> silent =
         replicas.peers().stream()

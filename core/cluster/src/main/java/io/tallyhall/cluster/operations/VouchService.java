@@ -128,13 +128,13 @@ public final class VouchService {
     RangeDescriptor listed = routes.get(view.group());
     if (view.leader() != Peers.NOBODY) {
       return VouchOutcome.NOT_WAITING;
-    } else if (view.voters().size() != 2) {
+    } else if (view.electors().size() != 2) {
       return VouchOutcome.NOT_A_PAIR;
     } else if (!otherVoters(view).allMatch(statement.silent()::contains)) {
       return VouchOutcome.PEER_ANSWERS;
     } else if (listed != null
         && listed.generation() > view.generation()
-        && !listed.voters().equals(view.voters())) {
+        && !listed.voters().equals(view.electors())) {
       return VouchOutcome.NEWER_MEMBERS;
     }
     return null;
@@ -151,6 +151,8 @@ public final class VouchService {
           case NOT_A_PAIR -> "is not one of two voters";
           case LEARNER_IN_DOUBT ->
               "has a silent or damaged learner, which may have been given a vote";
+          case FORMER_VOTER_IN_DOUBT ->
+              "has a silent or damaged voter, whose removal may not have been committed";
           case NEWER_MEMBERS -> "has missed a change of members";
         };
     boolean changed = outcome == VouchOutcome.ACCEPTED;
@@ -169,7 +171,7 @@ public final class VouchService {
   }
 
   private static boolean isLeaderlessPair(ReplicaView view) {
-    return view.voters().size() == 2 && view.leader() == Peers.NOBODY;
+    return view.electors().size() == 2 && view.leader() == Peers.NOBODY;
   }
 
   private static boolean isRecovering(ReplicaView view) {
@@ -185,7 +187,7 @@ public final class VouchService {
   }
 
   private Stream<Long> otherVoters(ReplicaView view) {
-    return view.voters().stream().filter(id -> id != book.selfId());
+    return view.electors().stream().filter(id -> id != book.selfId());
   }
 
   private String names(List<Long> ids) {

@@ -40,6 +40,7 @@ public final class ReplicaViews {
         raft.leader(),
         members.voters(),
         members.learners(),
+        (state != null && raft.leader() == Raft.NOBODY ? raft.membership() : members).voters(),
         replica.isServing(),
         waitsFor(wait, raft.leader()),
         wait == null ? List.of() : wait.nodes(),
