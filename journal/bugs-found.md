@@ -331,9 +331,15 @@ refused an uncommitted pair, and `status` saw three voters and advised nothing, 
 The [design](vouch.md#going-on-alone) has the fix. It was missed because the tests and the model lost a
 voter only after the pair was committed, and the model checks no progress.
 
+## A second that belonged to no period
+
+Seed 47013895 at `8690908`. A restore with `--work` fitted a new period to those in home's image alone. A holder's later image had the period before it,
+made under other zone rules, and the two were a second apart. New periods are now fitted to the merged ones. It needs two sets of zone rules, a period's
+end between two images and logged work after both.
+
 ## Runs of 100,000 new seeds
 
-Each ran on 72 to 168 cores of virtual machines, in 5 to 10 minutes. None has yet been wholly clean.
+Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. None has yet been wholly clean.
 
 | Commit | Seeds, from | Failures |
 |---|---|---|
@@ -343,6 +349,11 @@ Each ran on 72 to 168 cores of virtual machines, in 5 to 10 minutes. None has ye
 | `25a8fc0` | 100,800, from 37,000,000 | One stall |
 | `6b0f0e9` | 100,320, from 38,420,000 | Ten stalls, all under the new demand for progress during lasting faults |
 | `bad7610` | 100,800, from 40,000,000 | The two below |
+| `d902f5d` | About 30,000, from 43,000,000 | Eight in restore and salvage, which were new to the simulation, and one stall |
+| `0a68439` | About 80,000, from 44,000,000 | A crash of restore in many seeds, stalls of salvage, two stalled elections |
+| `cf19092` | 101,500, from 45,000,000 | Nine mistakes of the check of restores, and one of the product |
+| `e39b02b` | 100,800, from 46,000,000 | Two leaders in a term, a commit billed twice after a salvage, and two stalls |
+| `d7fd457` | About 99,000, from 48,000,000 | Two stalls |
 
 - 40443524 was the checker's mistake. A read of an instant 25 hours back left out a limit by the minute, as it should, and the checker called
   the limit missing. It now allows that exactly where it already allowed the refusal of such a read.

@@ -45,7 +45,7 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
             options.work().stream()
                 .mapToLong(WorkLine::timeMs)
                 .reduce(manifest.newestMs(), Math::max),
-            new NodeCalendar(options.zones())::periodAt);
+            new NodeCalendar(options.zones())::periodWithin);
     ImageMerger trial = new ImageMerger(input);
     backup.merge(trial, "checked", _ -> {});
     requireNone(trial.report().problems());

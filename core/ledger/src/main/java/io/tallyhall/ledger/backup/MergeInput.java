@@ -2,7 +2,6 @@ package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.ledger.LostKeys;
-import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.limits.Period;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +22,7 @@ public record MergeInput(
     Calendar calendar) {
   /** Merging runs in the command line and never in apply, so it may use that machine's zones. */
   public interface Calendar {
-    /** Null if the zone is unknown. */
-    @Nullable Period periodAt(LimitSpec spec, Periods stored, long timeMs);
+    /** Fits a period into the gap between the stored ones. Null if the zone is unknown. */
+    @Nullable Period periodWithin(LimitSpec spec, Period gap, long timeMs);
   }
 }

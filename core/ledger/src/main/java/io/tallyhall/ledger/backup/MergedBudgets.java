@@ -107,12 +107,10 @@ final class MergedBudgets {
 
   private @Nullable Period calendarPeriod(int id, long timeMs) {
     Limit limit = limitSet.limit(id);
-    Account keeper = homeOf(id);
     Period lifetime = limit.lifetime();
     return lifetime != null
         ? lifetime
-        : calendar.periodAt(
-            limit.spec(), keeper == null ? new Periods() : keeper.periods(id), timeMs);
+        : calendar.periodWithin(limit.spec(), gapAround(id, timeMs), timeMs);
   }
 
   /** The budget for the instant; a new one gets as much of {@code period} as no other has. */
@@ -121,15 +119,18 @@ final class MergedBudgets {
     if (stored != null) {
       return stored;
     }
+    MergedBudget made = new MergedBudget(limit, period.within(gapAround(limit, timeMs)));
+    periodsOf(limit).put(made.period.startMs(), made);
+    return made;
+  }
+
+  /** Among all holders' periods: a later image may have one that home's lacks. */
+  private Period gapAround(int limit, long timeMs) {
     NavigableMap<Long, MergedBudget> periods = periodsOf(limit);
     Map.Entry<Long, MergedBudget> before = periods.floorEntry(timeMs);
-    Period gap =
-        new Period(
-            before == null ? Period.ALL_TIME.startMs() : before.getValue().period.endMs(),
-            requireNonNullElse(periods.higherKey(timeMs), Period.ALL_TIME.endMs()));
-    MergedBudget made = new MergedBudget(limit, period.within(gap));
-    periods.put(made.period.startMs(), made);
-    return made;
+    return new Period(
+        before == null ? Period.ALL_TIME.startMs() : before.getValue().period.endMs(),
+        requireNonNullElse(periods.higherKey(timeMs), Period.ALL_TIME.endMs()));
   }
 
   /** Those of each limit that are recent enough to be read. */

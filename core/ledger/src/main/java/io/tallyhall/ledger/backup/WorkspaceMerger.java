@@ -11,6 +11,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -84,6 +85,8 @@ final class WorkspaceMerger {
     List<WorkLine> lines = input.work().linesOf(name);
     long firstMs = lines.isEmpty() ? input.timeMs() : lines.getFirst().timeMs();
     limits.forEach(limit -> attempt(name, () -> budgets.putIfAbsent(limit, firstMs)));
+    // Before the calendar is asked, so that its periods are fitted to these too.
+    holds.values().forEach(each -> budgetsOf(each.hold));
     WorkBiller biller = new WorkBiller(budgets, input.work(), gaps);
     List<Judged> work = lines.stream().map(line -> judge(line, biller)).toList();
     keepHolds();
@@ -169,11 +172,9 @@ final class WorkspaceMerger {
    * Counting both would raise the limit.
    */
   private boolean countIfItFits(Hold hold) {
-    int[] limits = hold.limits();
-    MergedBudget[] held = new MergedBudget[limits.length];
-    for (int i = 0; i < limits.length; i++) {
-      held[i] = budgets.at(limits[i], hold.periods().get(i), hold.decidedAtMs());
-      if (!budgets.hasRoomForHold(held[i], budgets.limitSet().amountOn(limits[i], hold.cost()))) {
+    MergedBudget[] held = budgetsOf(hold);
+    for (MergedBudget budget : held) {
+      if (!budgets.hasRoomForHold(budget, budgets.limitSet().amountOn(budget.limit, hold.cost()))) {
         return false;
       }
     }
@@ -181,6 +182,13 @@ final class WorkspaceMerger {
       budget.hold(budgets.limitSet().amountOn(budget.limit, hold.cost()));
     }
     return true;
+  }
+
+  private MergedBudget[] budgetsOf(Hold hold) {
+    int[] limits = hold.limits();
+    MergedBudget[] held = new MergedBudget[limits.length];
+    Arrays.setAll(held, i -> budgets.at(limits[i], hold.periods().get(i), hold.decidedAtMs()));
+    return held;
   }
 
   private static RestoreItem expired(Hold hold, long timeMs) {

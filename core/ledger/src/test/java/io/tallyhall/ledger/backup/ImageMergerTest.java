@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -19,6 +20,7 @@ import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ImageMergerTest {
@@ -46,10 +48,37 @@ class ImageMergerTest {
         .anyMatch(item -> item instanceof RestoreItem.OfPeriod day && day.counters().used() == 60);
   }
 
+  @Test
+  void aNewPeriodIsFittedToThoseThatHomeLacks() {
+    long dayMs = 86_400_000;
+    Ledger home = new Ledger(Bounds.ALL, (_, _, _) -> {});
+    home.advanceTo(NOW_MS);
+    var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
+    home.apply(new Command.Change(HOME, put, new Period(0, dayMs), false));
+    List<WorkLine> work =
+        Stream.of(dayMs + 5, 2 * dayMs + 5)
+            .map(at -> new WorkLine("", "w", "k" + at, Amounts.of("t", 1), at, Op.CHARGE))
+            .toList();
+    List<Long> gapStarts = new ArrayList<>();
+    MergeInput.Calendar secondEarly =
+        (_, gap, timeMs) -> {
+          gapStarts.add(gap.startMs());
+          return new Period(gap.startMs(), timeMs - 5 + dayMs - 1_000);
+        };
+
+    merge(work, 3 * dayMs, secondEarly, home);
+
+    assertThat(gapStarts).containsExactly(dayMs, 2 * dayMs - 1_000);
+  }
+
   private static List<RestoreItem> merge(Ledger... ranges) {
-    WorkLog noWork = new WorkLog(List.of(), key -> key);
-    var merger =
-        new ImageMerger(new MergeInput(noWork, List.of(), List.of(), 0, NOW_MS, (_, _, _) -> null));
+    return merge(List.of(), NOW_MS, (_, _, _) -> null, ranges);
+  }
+
+  private static List<RestoreItem> merge(
+      List<WorkLine> lines, long nowMs, MergeInput.Calendar calendar, Ledger... ranges) {
+    WorkLog work = new WorkLog(lines, key -> key);
+    var merger = new ImageMerger(new MergeInput(work, List.of(), List.of(), 0, nowMs, calendar));
     List<RestoreItem> items = new ArrayList<>();
     for (Ledger range : ranges) {
       List<byte[]> pieces = new ArrayList<>();

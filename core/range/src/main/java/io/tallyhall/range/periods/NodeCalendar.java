@@ -24,14 +24,15 @@ public final class NodeCalendar implements Version1.LocalCalendar {
   @Override
   public @Nullable Period periodAt(LimitSpec spec, Periods stored, long timeMs) {
     Allotment known = stored.find(timeMs);
-    if (known != null) {
-      return known.period();
-    }
+    return known != null ? known.period() : periodWithin(spec, stored.gapAround(timeMs), timeMs);
+  }
+
+  /** Null if the zone is unknown here. */
+  public @Nullable Period periodWithin(LimitSpec spec, Period gap, long timeMs) {
     ZoneId zone = zones.find(spec.timeZone());
     if (zone == null) {
       return null;
     }
-    Period gap = stored.gapAround(timeMs);
     long first =
         gap.startMs() == Period.ALL_TIME.startMs()
             ? gap.startMs()
