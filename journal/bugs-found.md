@@ -317,6 +317,12 @@ Seed 46770343 at `e39b02b`. Beside a dead node and one 3 s away, no grant of a s
 and confirming the time had added a round trip at each end. It may now take 32 s. The simulation demands decisions during a lasting fault but not
 changes, and saw this only because the grants filled a tiny limiter.
 
+## A best log that nobody had
+
+Seed 48191283 at `d7fd457`, beside a node that was lost for good. Restarted replicas waited for the best log, whose owner then came back on an old disk.
+To settle for the next best they needed the lost node's answer, but named only the owner, so `vouch` was neither advised nor accepted. They now name
+those that they have not heard. It was missed because tests lost the best log's owner, but never its log alone.
+
 ## An upgrade gave every new range a time
 
 The entry that turns on the rules of format 3 was stamped, so a cluster that had never been used no longer believed clocks that were set after its

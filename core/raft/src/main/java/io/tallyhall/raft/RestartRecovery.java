@@ -182,13 +182,20 @@ final class RestartRecovery {
 
   @Nullable RecoveryWait waitingFor() {
     if (log.isEmpty()) {
-      return new RecoveryWait(Reason.SNAPSHOT, isAsking() ? unheard() : bestLogOwners);
+      return new RecoveryWait(Reason.SNAPSHOT, needsAnswers() ? unheard() : bestLogOwners);
     }
-    return switch (phase) {
-      case ASKING -> new RecoveryWait(Reason.UNHEARD_VOTERS, unheard());
-      case BEHIND -> new RecoveryWait(Reason.BETTER_LOG, bestLogOwners);
-      case DONE -> null;
-    };
+    if (needsAnswers()) {
+      return new RecoveryWait(Reason.UNHEARD_VOTERS, unheard());
+    }
+    return isDone() ? null : new RecoveryWait(Reason.BETTER_LOG, bestLogOwners);
+  }
+
+  /** If the best log's owners have lost it, only everyone's answers can name the next best. */
+  private boolean needsAnswers() {
+    return isAsking()
+        || (!isDone()
+            && !unheard().isEmpty()
+            && bestLogOwners.stream().allMatch(node -> logOf(node).isBefore(bestLog)));
   }
 
   private void conclude() {

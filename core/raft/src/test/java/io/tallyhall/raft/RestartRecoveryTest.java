@@ -83,6 +83,35 @@ class RestartRecoveryTest {
   }
 
   @Test
+  void whenTheBestLogIsLostItNamesTheDeadVoterWhoseAnswerItNeeds() {
+    TestGroup five = new TestGroup(5);
+    TestDisk oldCopyOf1 = five.node(1).disk.copy();
+    five.isolate(1);
+    five.node(1).propose("never acknowledged");
+    five.run(10);
+    five.blocked =
+        envelope ->
+            envelope.message() instanceof Append || envelope.message() instanceof VoteRequest;
+    for (long node = 2; node <= 4; node++) {
+      five.node(node).restartFrom(five.node(node).disk.copy());
+      five.run(500);
+    }
+    assertWaits(five, 2, Reason.BETTER_LOG, 1L);
+    five.node(5).crash();
+    five.node(1).restartFrom(oldCopyOf1);
+    five.run(500);
+    five.heal();
+    five.run(5_000);
+    assertThat(five.leader()).isEmpty();
+
+    for (long node = 2; node <= 4; node++) {
+      assertWaits(five, node, Reason.UNHEARD_VOTERS, 5L);
+      giveUp(five, node, VouchOutcome.ACCEPTED, 5L);
+    }
+    five.commit(five.awaitLeader().id, "a");
+  }
+
+  @Test
   void itWaitsForTheBestLogHeardEvenIfThatNodeDies() {
     group.isolate(1);
     group.node(1).propose("never acknowledged");
