@@ -343,6 +343,12 @@ Seed 47013895 at `8690908`. A restore with `--work` fitted a new period to those
 made under other zone rules, and the two were a second apart. New periods are now fitted to the merged ones. It needs two sets of zone rules, a period's
 end between two images and logged work after both.
 
+## Slow changes took the decisions' room
+
+Seed 49270235 at `d00837f`. With a round trip of 5 s, two grants and a deletion each kept a tiny limiter full for that long, and were resent. A charge of the
+same workspace lost the race for the room twelve times running. The same had shown in seed 46770343, where only the slow grants were mended. A real node
+needs 32 such calls at the least. Decisions now have a room of their own.
+
 ## Runs of 100,000 new seeds
 
 Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. None has yet been wholly clean.
@@ -360,6 +366,7 @@ Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. None has ye
 | `cf19092` | 101,500, from 45,000,000 | Nine mistakes of the check of restores, and one of the product |
 | `e39b02b` | 100,800, from 46,000,000 | Two leaders in a term, a commit billed twice after a salvage, and two stalls |
 | `d7fd457` | About 99,000, from 48,000,000 | Two stalls |
+| `d00837f` | About 100,000, from 49,000,000 | One stall |
 
 - 40443524 was the checker's mistake. A read of an instant 25 hours back left out a limit by the minute, as it should, and the checker called
   the limit missing. It now allows that exactly where it already allowed the refusal of such a read.

@@ -74,7 +74,7 @@ public final class DecisionBridge implements LocalNode {
   public void attempt(Request request, Position position, long timeoutMs, Consumer<Answer> answer) {
     beginRound();
     BridgedAttempt attempt = new BridgedAttempt(request, position, askedNanos, timeoutMs, answer);
-    if (limiter.admits(attempt.workspace, timeoutMs, request.settles())) {
+    if (limiter.admits(attempt.workspace, attempt.weight, timeoutMs, request.settles())) {
       limiter.enter(attempt.workspace, attempt.weight);
       admitted.add(attempt);
       if (admitted.size() == MAX_BATCH) {
@@ -95,7 +95,8 @@ public final class DecisionBridge implements LocalNode {
 
   /** On the I/O thread: the answer to a decision that there is no room for, or else null. */
   public @Nullable Answer refuseUnread(Op op, String workspace, long timeoutMs) {
-    if (limiter.admits(ConcurrencyLimiter.hashOf(workspace), timeoutMs, op.settles())) {
+    int hash = ConcurrencyLimiter.hashOf(workspace);
+    if (limiter.admits(hash, ConcurrencyLimiter.DECISION_WEIGHT, timeoutMs, op.settles())) {
       return null;
     }
     beginRound();

@@ -34,12 +34,18 @@ public final class ConcurrencyLimiter {
   private static final double PEAK_MEMORY_NANOS = 10e9;
   private static final int COUNTER_BITS = 14;
 
+  public static final int DECISION_WEIGHT = 1;
+
   /** For an answer with a row for each limit, or a page of routes. */
   private static final int LIST_WEIGHT = 8;
 
   private final int mostRoom;
   private final LongSupplier cpuNanos;
-  private final FairShares shares = new FairShares(COUNTER_BITS);
+  private final FairShares decisions = new FairShares(COUNTER_BITS);
+
+  /** Reads and changes may wait seconds for other ranges, so they have a room of their own. */
+  private final FairShares otherCalls = new FairShares(COUNTER_BITS);
+
   private final RetrySchedule retrySchedule = new RetrySchedule();
   private final FlowController flow = new FlowController(this::room);
   private double peakAnswersPerMs = LEAST_ANSWERS_PER_MS;
@@ -74,9 +80,9 @@ public final class ConcurrencyLimiter {
   /** A request with a large answer counts as many, which bounds the answers' memory too. */
   public static int weightOf(Request request) {
     return switch (request) {
-      case Request.Decide _ -> 1;
-      case Request.ListHolds page -> page.max();
-      case Request.ListWorkspaces page -> page.max();
+      case Request.Decide _ -> DECISION_WEIGHT;
+      case Request.ListHolds page -> Math.max(LIST_WEIGHT, page.max());
+      case Request.ListWorkspaces page -> Math.max(LIST_WEIGHT, page.max());
       default -> LIST_WEIGHT;
     };
   }
@@ -103,13 +109,14 @@ public final class ConcurrencyLimiter {
     }
   }
 
-  /** Whether it matters which workspace a caller with that much patience asks about. */
+  /** Whether it matters which workspace a decision with that much patience is for. */
   public boolean isCrowded(long timeoutMs) {
-    return shares.total() >= room(timeoutMs);
+    return decisions.total() >= room(timeoutMs);
   }
 
   /** Settlements free budget and memory, so they are the last to be refused. */
-  public boolean admits(int workspace, long timeoutMs, boolean settles) {
+  public boolean admits(int workspace, int weight, long timeoutMs, boolean settles) {
+    FairShares shares = sharesFor(weight);
     int room = room(timeoutMs);
     boolean admits =
         shares.total() < 2 * mostRoom && shares.admits(workspace, settles ? 2 * room : room);
@@ -125,12 +132,16 @@ public final class ConcurrencyLimiter {
   }
 
   public void enter(int workspace, int weight) {
-    shares.enter(workspace, weight);
+    sharesFor(weight).enter(workspace, weight);
   }
 
   public void leave(int workspace, int weight, Answer answer) {
-    shares.leave(workspace, weight);
+    sharesFor(weight).leave(workspace, weight);
     served += answer instanceof Answer.Retry ? 0 : 1;
+  }
+
+  private FairShares sharesFor(int weight) {
+    return weight == DECISION_WEIGHT ? decisions : otherCalls;
   }
 
   private int room(long timeoutMs) {

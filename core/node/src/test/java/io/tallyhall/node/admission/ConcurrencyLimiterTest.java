@@ -29,11 +29,22 @@ class ConcurrencyLimiterTest {
     assertThat(limiter.isCrowded(PATIENT_MS)).isTrue();
     assertThat(enter("quiet", 20)).isTrue();
     assertThat(enter("hot", PATIENT_MS)).isFalse();
-    assertThat(limiter.admits(ConcurrencyLimiter.hashOf("hot"), PATIENT_MS, true))
+    assertThat(limiter.admits(ConcurrencyLimiter.hashOf("hot"), 1, PATIENT_MS, true))
         .as("a commit")
         .isTrue();
     serve("hot", 2);
     assertThat(enter("hot", PATIENT_MS)).isTrue();
+  }
+
+  @Test
+  void changesThatWaitLeaveRoomForTheirWorkspacesDecisions() {
+    showGreatSpeed();
+    int hot = ConcurrencyLimiter.hashOf("hot");
+    int weight = ConcurrencyLimiter.weightOf(new Request.Grant("hot", "tokens", "bonus", 1));
+    while (limiter.admits(hot, weight, PATIENT_MS, false)) {
+      limiter.enter(hot, weight);
+    }
+    assertThat(flood("hot", PATIENT_MS)).isEqualTo(32_768);
   }
 
   @Test
@@ -44,13 +55,13 @@ class ConcurrencyLimiterTest {
         ConcurrencyLimiter.weightOf(
             new Request.ListHolds("lister", Position.home("lister"), 1_000));
     int pages = 0;
-    for (; limiter.admits(lister, PATIENT_MS, false); pages++) {
+    for (; limiter.admits(lister, weight, PATIENT_MS, false); pages++) {
       limiter.enter(lister, weight);
     }
     assertThat(pages).isEqualTo(33);
     assertThat(enter("quiet", PATIENT_MS)).isTrue();
     limiter.leave(lister, weight, ALLOWED);
-    assertThat(limiter.admits(lister, PATIENT_MS, false)).isTrue();
+    assertThat(limiter.admits(lister, weight, PATIENT_MS, false)).isTrue();
   }
 
   @Test
@@ -170,7 +181,7 @@ class ConcurrencyLimiterTest {
   }
 
   private boolean enter(String workspace, long timeoutMs) {
-    boolean admitted = limiter.admits(ConcurrencyLimiter.hashOf(workspace), timeoutMs, false);
+    boolean admitted = limiter.admits(ConcurrencyLimiter.hashOf(workspace), 1, timeoutMs, false);
     if (admitted) {
       limiter.enter(ConcurrencyLimiter.hashOf(workspace), 1);
     }

@@ -101,7 +101,7 @@ public final class SimulatedProcess implements Workers, Clock {
     int workspace = ConcurrencyLimiter.hashOf(request);
     int weight = ConcurrencyLimiter.weightOf(request);
     limiter.adapt(nanos());
-    if (!limiter.admits(workspace, timeoutMs, request.settles())) {
+    if (!limiter.admits(workspace, weight, timeoutMs, request.settles())) {
       if (request instanceof Request.OnWorkspace named && refusals.sample()) {
         node().noteRefusals(named.workspace());
       }
