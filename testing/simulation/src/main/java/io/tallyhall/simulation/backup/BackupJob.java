@@ -105,7 +105,13 @@ public final class BackupJob {
   public Optional<SavedBackup> save() {
     return holdsABackup()
         ? Optional.of(
-            new SavedBackup(folder.copy(), beganAt, earlierBeganAt, world.stamp(), salvaged))
+            new SavedBackup(
+                folder.copy(),
+                beganAt,
+                earlierBeganAt,
+                world.stamp(),
+                salvaged,
+                salvaged.isEmpty() ? List.of() : SavedPart.readAll(folder.copy())))
         : Optional.empty();
   }
 

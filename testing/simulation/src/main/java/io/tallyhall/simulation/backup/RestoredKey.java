@@ -59,7 +59,7 @@ final class RestoredKey {
     endMayBeLost =
         old.isHold()
             && old.possiblyOpenUntil() >= completeUntil
-            && (backup.isOlderThanALowerPart(admission.position())
+            && (backup.isFromBeforeASplit(admission.position())
                 || (backup.isFromADamagedSurvivor(position)
                     && old.surelyOpenUntil() < backup.copiedAt()));
   }

@@ -5,8 +5,6 @@ import io.tallyhall.api.Position;
 import io.tallyhall.cli.backup.BackupSummary;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.history.WorkspaceHistory;
-import java.math.BigInteger;
-import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -16,13 +14,15 @@ import java.util.stream.Stream;
  * @param beganAt what was acknowledged before this must be in it, unless it was salvaged
  * @param earlierBeganAt the same for what was salvaged: the start of the backup beneath it
  * @param copiedAt nothing that was sent after this can be in it
+ * @param parts empty unless something was salvaged
  */
 public record SavedBackup(
     MemoryDisk folder,
     long beganAt,
     long earlierBeganAt,
     long copiedAt,
-    List<BackupSummary.Salvaged> salvaged) {
+    List<BackupSummary.Salvaged> salvaged,
+    List<SavedPart> parts) {
   static final long NO_EARLIER_BACKUP = 0;
 
   boolean mustHave(WorkspaceHistory workspace, WorkspaceHistory.Limit limit) {
@@ -42,28 +42,14 @@ public record SavedBackup(
     return stretchesIn(bounds).anyMatch(stretch -> stretch.source().equals("damaged_survivor"));
   }
 
-  /** Whether it was salvaged from an older image than lower positions of its workspace were. */
-  boolean isOlderThanALowerPart(Position position) {
+  /** Whether it was salvaged from before a split, and lower positions of its workspace later. */
+  boolean isFromBeforeASplit(Position position) {
     Position home = Bounds.ofWorkspace(position).first();
-    List<BackupSummary.Salvaged> upToIt = stretchesIn(new Bounds(home, position)).toList();
-    if (!isSalvaged(new Bounds(position, position))) {
-      return false;
-    }
-    Instant own = timeOf(upToIt.getLast());
-    // What lies between the stretches was copied from a working range.
-    String next = home.toString();
-    for (BackupSummary.Salvaged stretch : upToIt) {
-      if (stretch.first().compareTo(next) > 0 || timeOf(stretch).isAfter(own)) {
-        return true;
-      }
-      next = "%048x".formatted(new BigInteger(stretch.last(), 16).add(BigInteger.ONE));
-    }
-    return false;
-  }
-
-  private static Instant timeOf(BackupSummary.Salvaged stretch) {
-    String lastEntry = stretch.lastEntry();
-    return lastEntry == null ? Instant.EPOCH : Instant.parse(lastEntry);
+    List<SavedPart> upToIt =
+        parts.stream().filter(part -> part.bounds().overlaps(new Bounds(home, position))).toList();
+    return isSalvaged(new Bounds(position, position))
+        && upToIt.getLast().wasSplitOffSince()
+        && upToIt.stream().anyMatch(part -> part.timeMs() > upToIt.getLast().timeMs());
   }
 
   /** Positions sort as their text does. */
