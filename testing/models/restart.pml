@@ -10,6 +10,8 @@
  * Three settings add the ways to lead, or to vote, that skip part of an election or of recovery.
  * HANDOVER: a leader tells a successor to stand, in a message that may arrive at any later time.
  * VOUCH: a node is lost for good, and an operator has a restarted one stop waiting for it.
+ * With VOUCH=2 node 0 restarts on its own disk. If it then waits for a better log, it asks again
+ * after the loss and settles for the best that is left, though another node's disk may be old.
  * ALONE: one of two voters is lost for good, and the other drops it. No disk is old.
  * With three voters at first, the removal that made the pair may be uncommitted.
  *
@@ -101,6 +103,13 @@ byte sealLast, sealTerm, sealHolder, keepers, restarts;
 /* A lost node takes no step and answers nothing, but its last requests may still arrive. */
 byte lost;
 #define ALIVE(n) (!HAS(lost, n))
+#define MAY_ASK_AGAIN(n) (VOUCH == 2 && node[n].bar != 0)
+#define ASKS(n) (node[n].role == ASKING || (MAY_ASK_AGAIN(n) && lost != 0))
+#ifndef BROKEN_VOUCH_BESIDE_TWO_OLD_DISKS
+#define KEEPS_ITS_DISK(n) (VOUCH == 2 && (n) == 0)
+#else
+#define KEEPS_ITS_DISK(n) false
+#endif
 
 hidden byte i, e, settled, needed, counted, answered, best, unchanged;
 
@@ -299,7 +308,7 @@ inline restart(n, oldLast) {
   handoverInFlight = handoverInFlight && n != handoverTo;
   node[n].role = ASKING;
   node[n].last = oldLast;
-  node[n].term = entry[oldLast].term;
+  node[n].term = (KEEPS_ITS_DISK(n) -> node[n].term : entry[oldLast].term);
   node[n].support = 0;
   node[n].bar = 0;
   forgetAnswers(n);
@@ -405,7 +414,7 @@ inline findBest(n) {
 
 inline endAsking(n) {
   forgetAnswers(n);
-  committedAtRestart[n] = 0;
+  committedAtRestart[n] = (MAY_ASK_AGAIN(n) -> committedAtRestart[n] : 0);
   runHasSeal = runHasSeal && n != 0;
   sealReturned = sealReturned && n != 0;
   node[n].role = FOLLOWER
@@ -478,7 +487,7 @@ inline finishAsking(n) {
   :: d_step { p < NODES && p != me && MAY_VOTE(me, p) -> vote(me, p) } \
   :: d_step { p < NODES && p != me && node[p].role == LEADER && RUNS(me) \
        && HAS(VOTERS_OF(p) | LEARNERS_OF(p), me) && node[p].term >= node[me].term -> replicate(me, p) } \
-  :: d_step { p < NODES && p != me && node[me].role == ASKING && heard[me].from[p] == 0 \
+  :: d_step { p < NODES && p != me && ASKS(me) && heard[me].from[p] == 0 \
        && ALIVE(p) && RUNS(p) -> hear(me, p) } \
   :: d_step { p < NODES && p != me && MAY_HAND_OVER(me, p) -> handOver(me, p) } \
   :: d_step { p < NODES && MAY_REMOVE(me, p) -> remove(me, p) } \
@@ -486,7 +495,7 @@ inline finishAsking(n) {
        -> append(me, VOTERS_OF(me) | LEARNERS_OF(me), 0, LEARNERS_OF(me) | BIT(p)) } \
   :: d_step { p < NODES && p != me && MAY_SEAL(me, p) -> stopCleanly(me, p) } \
   :: d_step { p <= ENTRIES && MAY_RESTART && HAS(entry[node[me].last].path, p) \
-       -> restart(me, p) }
+       && (!KEEPS_ITS_DISK(me) || p == node[me].last) -> restart(me, p) }
 
 proctype replica(byte me) {
   end: do
@@ -499,11 +508,11 @@ proctype replica(byte me) {
   :: d_step { MAY_TAKE_OVER(me) -> takeOver(me) }
   :: d_step { MAY_GO_ALONE(me) -> goAlone(me) }
   :: atomic { MAY_BE_LOST -> d_step { lose(me) }; break }
-  :: d_step { MAY_RESTART -> restart(me, 0); applySplit(me) }
+  :: d_step { MAY_RESTART && !KEEPS_ITS_DISK(me) -> restart(me, 0); applySplit(me) }
   :: d_step { SEAL && me == 0 && MAY_RESTART -> restartSealed(me) }
   :: d_step { me == 0 && depositInFlight -> keepers = BIT(sealHolder); depositInFlight = false }
   :: d_step { me == 0 && holderIsOwedAQuestion -> askSkippedHolder() }
-  :: d_step { node[me].role == ASKING -> finishAsking(me); skip }
+  :: d_step { ASKS(me) -> finishAsking(me); skip }
   WITH_PEER(0) WITH_PEER(1) WITH_PEER(2) WITH_PEER(3) WITH_PEER(4) WITH_PEER(5)
   od;
   endLost: false
@@ -520,6 +529,7 @@ init {
     if
     :: firstLeader = 0
     :: firstLeader = OLD_DISKS
+    :: VOUCH == 2 -> firstLeader = 1
     fi;
     for (n : 0 .. NODES - 1) {
       d_step { applySplit(n) };

@@ -112,6 +112,32 @@ class RestartRecoveryTest {
   }
 
   @Test
+  void whenTheBestLogIsLostAnEmptyVoterNamesTheDeadOneToo() {
+    TestGroup five = new TestGroup(5);
+    five.commit(1, "acknowledged");
+    five.run(10);
+    TestDisk oldCopyOf1 = five.node(1).disk.copy();
+    five.blocked =
+        envelope -> envelope.message() instanceof Append || envelope.message() instanceof VoteReply;
+    five.node(1).propose("never acknowledged");
+    five.node(2).restartFrom(new TestDisk());
+    five.run(5_000);
+    assertWaits(five, 2, Reason.SNAPSHOT, 1L, 3L, 4L, 5L);
+    five.node(5).crash();
+    five.node(1).restartFrom(oldCopyOf1);
+    five.run(5_000);
+    five.heal();
+    five.run(5_000);
+    assertThat(five.leader()).isEmpty();
+    assertWaits(five, 2, Reason.SNAPSHOT, 5L);
+
+    giveUp(five, 2, VouchOutcome.ACCEPTED, 5L);
+
+    five.commit(five.awaitLeader().id, "after");
+    five.await(() -> five.node(2).applied.equals(List.of("acknowledged", "after")));
+  }
+
+  @Test
   void itWaitsForTheBestLogHeardEvenIfThatNodeDies() {
     group.isolate(1);
     group.node(1).propose("never acknowledged");
