@@ -139,7 +139,7 @@ def visit_backup(tour: Tour) -> None:
     tour.call("backupScan", "ok", {"export": 1, "page": 1} | times)
     tour.call("backupClose", "ok", {"export": 1})
     tour.call("backupRestore", "invalid", {"command": ""})
-    tour.call("backupMark", "invalid", {"restore": 1, "step": ""})
+    tour.call("backupMark", "ok", {"restore": 1, "step": "CANCELLED"})
     tour.call("backupToken", "invalid", {"name": "daily", "stored": "1"})
 
 
