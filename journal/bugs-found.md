@@ -349,6 +349,13 @@ Seed 49270235 at `d00837f`. With a round trip of 5 s, two grants and a deletion 
 same workspace lost the race for the room twelve times running. The same had shown in seed 46770343, where only the slow grants were mended. A real node
 needs 32 such calls at the least. Decisions now have a room of their own.
 
+## Two allowances that added up
+
+Seed 50030908 at `6a80986`. A leader was suspended for 537 ms, which its witnesses allow: they refuse a time only when it lags by 700 ms. A hold could count
+for 500 ms after its expiry, by that same time. So a read showed a hold 1,012 ms after its end, and a charge could have been denied for it. Each allowance
+had been checked against the promised second alone. The grace is now 250 ms, which leaves 50 ms for the witness's own error. Lowering the 700 ms was the
+other choice, but nodes that agree on the time may differ by 500 ms. A large table of holds is swept twice as often, to keep within the grace.
+
 ## Runs of 100,000 new seeds
 
 Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. None has yet been wholly clean.
@@ -367,6 +374,7 @@ Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. None has ye
 | `e39b02b` | 100,800, from 46,000,000 | Two leaders in a term, a commit billed twice after a salvage, and two stalls |
 | `d7fd457` | About 99,000, from 48,000,000 | Two stalls |
 | `d00837f` | About 100,000, from 49,000,000 | One stall |
+| `6a80986` | About 97,000, from 50,000,000 | A hold that counted 12 ms too long, and one stall |
 
 - 40443524 was the checker's mistake. A read of an instant 25 hours back left out a limit by the minute, as it should, and the checker called
   the limit missing. It now allows that exactly where it already allowed the refusal of such a read.

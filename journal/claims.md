@@ -61,7 +61,7 @@ on two ranges, so a node that is barely keeping up is tipped over when gathering
   only as far as the last second, or the amount before it, bears it out. Discounting every amount left holders unfunded after their first charge, and failed three tests.
   A budget that was gathered for the huge charge is scattered once a later claim shows that the rest is ample. Scattering as soon as the charge was paid
   would also have scattered a last 100 units.
-- **Exactness ends 500 ms after an expiry,** not 400: it is the grace that one range already gives its own holds, and the simulation's clocks pass with it.
+- **Exactness ends 500 ms after an expiry,** not 400: it is the grace that one range already gives its own holds, and the simulation's clocks passed with it. Both are [now 250 ms](bugs-found.md#two-allowances-that-added-up).
 - **A claim in a period that home has differently gets `AGAIN`,** even a commit. The first version paid it from the nearest period, and a
   test of version 1 data under other zone rules found the usage on the wrong day.
 - **An overdue reservation holds a census back even before it is copied.** Home had paid for one whose verdict was lost until long after its expiry,

@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * work and of the decision thread's cache misses.
  */
 public final class Holds {
-  /** How long after its expiry a hold may still count: half of the second that is promised. */
-  public static final long GRACE_MS = 500;
+  /**
+   * How long after its expiry a hold may still count. A leader's time may lag by 700 ms unnoticed,
+   * and the two together must stay within the second that is promised.
+   */
+  public static final long GRACE_MS = 250;
 
   /** Encoded, without the key, the owner and the limits. */
   private static final int BYTES_PER_HOLD = 48;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Hold;
+import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.range.escrow.Claimant;
@@ -23,7 +24,7 @@ public final class HoldSweeper {
    */
   private static final int HOLDS_PER_MS_OF_REST = 2_000;
 
-  private static final long LONGEST_REST_MS = 200;
+  private static final long LONGEST_REST_MS = Holds.GRACE_MS * 2 / 5;
 
   private final ProposalPipeline pipeline;
   private final Escrow escrow;
