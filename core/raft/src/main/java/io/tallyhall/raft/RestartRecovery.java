@@ -182,12 +182,17 @@ final class RestartRecovery {
 
   @Nullable RecoveryWait waitingFor() {
     if (log.isEmpty()) {
-      return new RecoveryWait(Reason.SNAPSHOT, needsAnswers() ? unheard() : bestLogOwners);
+      return new RecoveryWait(Reason.SNAPSHOT, needsAnswers() ? unheard() : awaitedOwners());
     }
     if (needsAnswers()) {
       return new RecoveryWait(Reason.UNHEARD_VOTERS, unheard());
     }
-    return isDone() ? null : new RecoveryWait(Reason.BETTER_LOG, bestLogOwners);
+    return isDone() ? null : new RecoveryWait(Reason.BETTER_LOG, awaitedOwners());
+  }
+
+  /** Owners are found anew only once all have answered. A wait must not ask for a vouch twice. */
+  private List<Long> awaitedOwners() {
+    return bestLogOwners.stream().filter(node -> !givenUp.contains(node)).toList();
   }
 
   /** If the best log's owners have lost it, only everyone's answers can name the next best. */

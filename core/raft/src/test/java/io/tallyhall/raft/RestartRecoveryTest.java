@@ -138,6 +138,34 @@ class RestartRecoveryTest {
   }
 
   @Test
+  void itNoLongerNamesALostOwnerOfTheBestLogThoughALearnerIsSilent() {
+    TestGroup five = new TestGroup(5);
+    five.blocked = envelope -> envelope.message() instanceof Append && envelope.to() == 2;
+    five.commit(1, "acknowledged");
+    five.node(2).restartFrom(five.node(2).disk.copy());
+    five.run(500);
+    five.node(6).crash();
+    five.change(1, ADD_LEARNER, 6);
+    five.run(500);
+    five.node(1).crash();
+    five.node(5).crash();
+    five.node(3).restartFrom(five.node(3).disk.copy());
+    five.heal();
+    five.run(5_000);
+    assertWaits(five, 2, Reason.BETTER_LOG, 1L, 3L, 4L, 5L);
+
+    giveUp(five, 2, VouchOutcome.ACCEPTED, 1L, 5L);
+    five.run(5_000);
+
+    assertThat(five.leader()).isEmpty();
+    assertWaits(five, 2, Reason.BETTER_LOG, 3L, 4L);
+    giveUp(five, 2, VouchOutcome.PEER_ANSWERS, 1L, 5L);
+    giveUp(five, 3, VouchOutcome.ACCEPTED, 1L, 5L, 6L);
+    five.commit(five.awaitLeader().id, "after");
+    five.await(() -> five.node(2).applied.equals(List.of("acknowledged", "after")));
+  }
+
+  @Test
   void itWaitsForTheBestLogHeardEvenIfThatNodeDies() {
     group.isolate(1);
     group.node(1).propose("never acknowledged");
