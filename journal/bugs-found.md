@@ -356,6 +356,13 @@ for 500 ms after its expiry, by that same time. So a read showed a hold 1,012 ms
 had been checked against the promised second alone. The grace is now 250 ms, which leaves 50 ms for the witness's own error. Lowering the 700 ms was the
 other choice, but nodes that agree on the time may differ by 500 ms. A large table of holds is swept twice as often, to keep within the grace.
 
+## A vouch that was advised for ever
+
+Seed 50271099 at `6a80986`. A restarted replica waited for the best log, and one of its owners was lost. Owners are found anew only once all have answered,
+and a lost learner, which this replica had not logged, was not in the vouch. So it kept naming the lost owner, and `status`, which advises one replica at a
+time, never came to the one that held up the election. A wait now names nobody that was given up on, so each accepted vouch shortens it. It was missed
+because every test's vouch covered all the silent members.
+
 ## Runs of 100,000 new seeds
 
 Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. None has yet been wholly clean.
