@@ -1424,11 +1424,12 @@ components:
     BackupReplica:
       type: object
       additionalProperties: false
-      required: [range, bounds, leads, last_term, last_index]
+      required: [range, bounds, leads, last_term, last_index, damaged]
       properties:
         range: { $ref: "#/components/schemas/Long" }
         bounds: { $ref: "#/components/schemas/RawBounds" }
         leads: { type: boolean }
+        damaged: { type: boolean }
         last_term: { $ref: "#/components/schemas/Long" }
         last_index: { $ref: "#/components/schemas/Long" }
     BackupInventory:

@@ -363,6 +363,13 @@ and a lost learner, which this replica had not logged, was not in the vouch. So 
 time, never came to the one that held up the election. A wait now names nobody that was given up on, so each accepted vouch shortens it. It was missed
 because every test's vouch covered all the silent members.
 
+## Keys that were ahead of their log
+
+Seed 52291083 at `58d9b0f`. Rot cut a survivor's log, and its files of keys had been written from later entries. A salvage leaves out keys that are newer than
+its image, but a claim's key is stored under the time of the claim, so two charges came back without their usage, and `restore` said nothing. Leaving out
+the keys of pending claims would have mended this seed, but not entries that share the image's last millisecond. So the manifest now marks each part from a
+damaged disk, and `restore` treats its periods as unsure.
+
 ## Runs of 100,000 new seeds
 
 Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. None has yet been wholly clean.
@@ -382,6 +389,7 @@ Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. None has ye
 | `d7fd457` | About 99,000, from 48,000,000 | Two stalls |
 | `d00837f` | About 100,000, from 49,000,000 | One stall |
 | `6a80986` | About 97,000, from 50,000,000 | A hold that counted 12 ms too long, and one stall |
+| `58d9b0f` | About 90,000, from 52,000,000 | Two wrong totals after a salvage |
 
 - 40443524 was the checker's mistake. A read of an instant 25 hours back left out a limit by the minute, as it should, and the checker called
   the limit missing. It now allows that exactly where it already allowed the refusal of such a read.

@@ -245,7 +245,8 @@ public final class Backup {
     return keep(
         copy,
         Source.WHOLE,
-        knowsTerm ? new LogEntry(leader.info().lastTerm(), barrier.index()) : null);
+        knowsTerm ? new LogEntry(leader.info().lastTerm(), barrier.index()) : null,
+ false);
   }
 
   private BackupReply.Barrier barrierAt(String leader, Position first) throws IOException {
@@ -290,7 +291,7 @@ public final class Backup {
         boolean behind = copy.sourceLacksKeys() && !copy.sourceIsDamaged();
         return old != null && (behind || old.timeMs() > copy.timeMs())
             ? old.asEarlierBackupOf(wanted)
-            : keep(copy, copy.sourceIsDamaged() ? Source.DAMAGED_SURVIVOR : Source.SURVIVOR, null);
+            : keep(copy, copy.sourceIsDamaged() ? Source.DAMAGED_SURVIVOR : Source.SURVIVOR, null, survivor.info().damaged());
       } catch (ClusterAccess.Unavailable e) {
         failure = e;
       }
@@ -299,15 +300,15 @@ public final class Backup {
       throw failure;
     }
     return old == null
-        ? new Part(wanted, Source.LOST, 0, 0, null, null)
+        ? new Part(wanted, Source.LOST, 0, 0, null, null, false)
         : old.asEarlierBackupOf(wanted);
   }
 
-  private Part keep(ReplicaCopier.Copy copy, Source source, @Nullable LogEntry reached) {
+  private Part keep(ReplicaCopier.Copy copy, Source source, @Nullable LogEntry reached, boolean cutLog) {
     records.addAll(copy.records());
     forgottenThroughMs = Math.max(forgottenThroughMs, copy.forgottenThroughMs());
     return new Part(
-        copy.bounds(), source, copy.timeMs(), copy.nextSinceMs(), copy.image(), reached);
+        copy.bounds(), source, copy.timeMs(), copy.nextSinceMs(), copy.image(), reached, cutLog);
   }
 
   private void showProgress() {

@@ -58,6 +58,7 @@ record BackupManifest(
    * @param image null if it is lost
    * @param reached an entry of its range's log that it has; null unless it is {@code WHOLE}, and in
    *     format 1
+   * @param cutLog its replica may have kept keys of entries that its log, and so its image, lost
    */
   record Part(
       Bounds bounds,
@@ -65,10 +66,11 @@ record BackupManifest(
       long timeMs,
       long nextSinceMs,
       @Nullable Image image,
-      @Nullable LogEntry reached) {
+      @Nullable LogEntry reached,
+      boolean cutLog) {
     /** The same state, for some of its positions in a salvage. */
     Part asEarlierBackupOf(Bounds some) {
-      return new Part(some, Source.EARLIER_BACKUP, timeMs, nextSinceMs, image, null);
+      return new Part(some, Source.EARLIER_BACKUP, timeMs, nextSinceMs, image, null, false);
     }
 
     /** Times cannot tell, since a deposed leader goes on stamping entries that never commit. */

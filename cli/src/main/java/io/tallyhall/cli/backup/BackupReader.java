@@ -60,6 +60,9 @@ final class BackupReader {
     for (int i = 0; i < parts.size(); i++) {
       Part part = parts.get(i);
       BackupManifest.Image image = part.image();
+      if (part.cutLog()) {
+        merger.noteCutLog(part.bounds(), part.nextSinceMs());
+      }
       items.run(
           image == null
               ? merger.addLost(part.bounds())

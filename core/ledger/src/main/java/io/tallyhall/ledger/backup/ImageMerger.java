@@ -29,11 +29,14 @@ public final class ImageMerger {
   /** The shortest retention, and the hour by which records outlive it. */
   private static final long ALWAYS_KEPT_MS = 25 * 3_600_000L;
 
-  /** Positions whose image is from before a split, or lost and so from time 0. */
-  private record Behind(Bounds bounds, long timeMs) {
-    /** Within one image, keys and usage agree however old it is. */
+  /**
+   * Positions whose image is from before a split, or older than their keys, or lost.
+   *
+   * @param matchesItsKeys so a workspace that lies wholly there is right, however old the image
+   */
+  private record Behind(Bounds bounds, long timeMs, boolean matchesItsKeys) {
     boolean misleadsAbout(Bounds workspace) {
-      return bounds.overlaps(workspace) && (timeMs == 0 || !bounds.covers(workspace));
+      return bounds.overlaps(workspace) && !(matchesItsKeys && bounds.covers(workspace));
     }
   }
 
@@ -76,7 +79,7 @@ public final class ImageMerger {
     Ledger image = LedgerImage.restore(bounds, sink, NO_CALENDAR, pieces.iterator());
     imageTimes.put(used.first(), image.timeMs());
     if (!bounds.equals(used)) {
-      behind.add(new Behind(used, image.timeMs()));
+      behind.add(new Behind(used, image.timeMs(), image.timeMs() != 0));
     }
     boolean handedOver = !bounds.first().equals(used.first());
     if (handedOver) {
@@ -88,10 +91,15 @@ public final class ImageMerger {
     return finishUpTo(used);
   }
 
-  /** The same for positions of which nothing is left. */
+  /** Before the image of those positions is added: it may lack the usage of keys since then. */
+  public void noteCutLog(Bounds bounds, long sinceMs) {
+    behind.add(new Behind(bounds, sinceMs, false));
+  }
+
+  /** As {@link #add}, for positions of which nothing is left. */
   public List<RestoreItem> addLost(Bounds bounds) {
     imageTimes.put(bounds.first(), 0L);
-    behind.add(new Behind(bounds, 0));
+    behind.add(new Behind(bounds, 0, false));
     noteKeysCountedEarlier(bounds, 0);
     return finishUpTo(bounds);
   }

@@ -71,6 +71,31 @@ class ImageMergerTest {
     assertThat(gapStarts).containsExactly(dayMs, 2 * dayMs - 1_000);
   }
 
+  @Test
+  void loggedWorkMakesUpForUsageThatACutLogLost() {
+    Ledger image = new Ledger(Bounds.ALL, (_, _, _) -> {});
+    image.advanceTo(NOW_MS);
+    var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
+    image.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
+    Cost cost = image.accounts().find(HOME, "w").limitSet().costOf(Amounts.of("t", 60));
+    var line = new WorkLine("", "w", "k", Amounts.of("t", 60), NOW_MS, Op.CHARGE);
+    WorkLog work = new WorkLog(List.of(line), key -> "record of " + key);
+    work.note(
+        new RestoreItem.OfRecord(line.position(), NOW_MS, new KeyRecord.Charged(NOW_MS, cost)));
+    var merger =
+        new ImageMerger(new MergeInput(work, List.of(), List.of(), 0, NOW_MS, (_, _, _) -> null));
+    List<byte[]> pieces = new ArrayList<>();
+    image.freeze().encode(pieces::add);
+
+    merger.noteCutLog(Bounds.ALL, NOW_MS);
+
+    // The ledger turns what fits of it into usage, as the restore ends.
+    assertThat(merger.add(Bounds.ALL, pieces, Bounds.ALL))
+        .anyMatch(
+            item -> item instanceof RestoreItem.OfPeriod day && day.counters().overage() == 60);
+    assertThat(merger.report().unsure).hasSize(1);
+  }
+
   private static List<RestoreItem> merge(Ledger... ranges) {
     return merge(List.of(), NOW_MS, (_, _, _) -> null, ranges);
   }

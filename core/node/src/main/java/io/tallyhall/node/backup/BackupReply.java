@@ -28,7 +28,11 @@ public sealed interface BackupReply {
       List<ReplicaInfo> replicas)
       implements BackupReply {}
 
-  record ReplicaInfo(long range, Bounds bounds, boolean leads, long lastTerm, long lastIndex) {}
+  /**
+   * @param damaged its disk was found damaged, so its log may end before its records do
+   */
+  record ReplicaInfo(
+      long range, Bounds bounds, boolean leads, long lastTerm, long lastIndex, boolean damaged) {}
 
   /** The range's entries up to {@code index} hold all that it acknowledged before the call. */
   record Barrier(long range, long index) implements BackupReply {}
