@@ -246,7 +246,7 @@ public final class Backup {
         copy,
         Source.WHOLE,
         knowsTerm ? new LogEntry(leader.info().lastTerm(), barrier.index()) : null,
- false);
+        false);
   }
 
   private BackupReply.Barrier barrierAt(String leader, Position first) throws IOException {
@@ -291,7 +291,11 @@ public final class Backup {
         boolean behind = copy.sourceLacksKeys() && !copy.sourceIsDamaged();
         return old != null && (behind || old.timeMs() > copy.timeMs())
             ? old.asEarlierBackupOf(wanted)
-            : keep(copy, copy.sourceIsDamaged() ? Source.DAMAGED_SURVIVOR : Source.SURVIVOR, null, survivor.info().damaged());
+            : keep(
+                copy,
+                copy.sourceIsDamaged() ? Source.DAMAGED_SURVIVOR : Source.SURVIVOR,
+                null,
+                survivor.info().damaged());
       } catch (ClusterAccess.Unavailable e) {
         failure = e;
       }
@@ -304,7 +308,8 @@ public final class Backup {
         : old.asEarlierBackupOf(wanted);
   }
 
-  private Part keep(ReplicaCopier.Copy copy, Source source, @Nullable LogEntry reached, boolean cutLog) {
+  private Part keep(
+      ReplicaCopier.Copy copy, Source source, @Nullable LogEntry reached, boolean cutLog) {
     records.addAll(copy.records());
     forgottenThroughMs = Math.max(forgottenThroughMs, copy.forgottenThroughMs());
     return new Part(
