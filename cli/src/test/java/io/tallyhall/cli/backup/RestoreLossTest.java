@@ -11,7 +11,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.Request.Decide;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.admin.AdminReply;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +87,28 @@ class RestoreLossTest {
     MemoryAccess part = rig.newCluster(0);
     assertThat(rig.restore(part, skipping(work.subList(0, 100))).work().inDoubt()).isEqualTo(100);
     assertThat(figures(part, "w", startMs)).containsExactly(150L, 0L, 0L);
+  }
+
+  @Test
+  void workFromWhileALimitWasDeletedIsNotBilledToIt() throws IOException {
+    var other = (Request.PutLimit) put("w", "other", PeriodKind.MONTH, 1_000);
+    source.ask(other);
+    List<WorkLine> logged = new ArrayList<>();
+    chargeAndLog("before", 1, logged);
+    source.ask(new Request.DeleteLimit("w", "other", null, 0));
+    chargeAndLog("between", 20, logged);
+    source.ask(new Request.PutLimit("w", "other", other.spec(), 1_000, null, 0));
+    chargeAndLog("after", 300, logged);
+    rig.backUp(false);
+    logged.add(line("w", "since the backup", 4, rig.nowMs()));
+    rig.folder.list().stream().filter(it -> it.endsWith(".records")).forEach(rig.folder::rot);
+
+    MemoryAccess copy = rig.newCluster(0);
+    rig.restore(copy, skipping(logged));
+
+    assertThat(((Answer.Usage) copy.ask(new Request.ReadUsage("w", startMs))).limits())
+        .extracting(LimitUsage::name, LimitUsage::used, LimitUsage::overage)
+        .containsExactlyInAnyOrder(tuple(METER, 325L, 0L), tuple("other", 305L, 0L));
   }
 
   @ParameterizedTest
@@ -199,6 +224,13 @@ class RestoreLossTest {
         .filter(charge -> charge.position().keyHigh() < 0)
         .findFirst()
         .orElseThrow();
+  }
+
+  private void chargeAndLog(String key, long amount, List<WorkLine> logged) {
+    source.pause(1_000);
+    var allowed = (Answer.Allowed) source.ask(Decide.charge("w", key, tokens(amount)));
+    logged.add(line("w", key, amount, allowed.decidedAtMs()));
+    source.pause(1_000);
   }
 
   private void splitOnto(List<String> lower, List<String> upper) {

@@ -410,7 +410,7 @@ public final class Ledger {
     Account account = found == null ? accounts.blank(home, command.workspace(), bounds) : found;
     switch (command) {
       case Command.Change change -> {
-        return new LimitChanges(accounts, account, records, change, timeMs).apply();
+        return new LimitChanges(accounts, account, records, change, timeMs, upgraded).apply();
       }
       case Command.Open open -> accounts.edit(account).open(open.limit(), open.period(), timeMs);
       case Command.Adopt adopt -> accounts.edit(account).adopt(adopt.limitSet());

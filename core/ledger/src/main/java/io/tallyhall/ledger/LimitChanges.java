@@ -21,6 +21,7 @@ final class LimitChanges {
   private final Ledger.RecordSink records;
   private final Command.Change change;
   private final long nowMs;
+  private final boolean upgraded;
   private Account account;
 
   LimitChanges(
@@ -28,12 +29,14 @@ final class LimitChanges {
       Account account,
       Ledger.RecordSink records,
       Command.Change change,
-      long nowMs) {
+      long nowMs,
+      boolean upgraded) {
     this.accounts = accounts;
     this.account = account;
     this.records = records;
     this.change = change;
     this.nowMs = nowMs;
+    this.upgraded = upgraded;
   }
 
   /**
@@ -140,18 +143,13 @@ final class LimitChanges {
   private Limit successor(Request.PutLimit put) {
     LimitSet limitSet = account.limitSet();
     Limit same = limitSet.find(put.name(), put.spec());
-    int id = same == null ? limitSet.limits().size() : same.id();
-    long createdAtMs = same == null ? nowMs : same.createdAtMs();
-    long version = namesakes(put.name()).stream().mapToLong(Limit::version).max().orElse(0);
-    return new Limit(
-        id,
-        put.name(),
-        limitSet.indexOf(put.spec().meter()),
-        put.spec(),
-        createdAtMs,
-        put.size(),
-        version + 1,
-        true);
+    long version = namesakes(put.name()).stream().mapToLong(Limit::version).max().orElse(0) + 1;
+    if (same != null) {
+      return same.changed(put.size(), true, version);
+    }
+    int meter = limitSet.indexOf(put.spec().meter());
+    return Limit.first(
+        limitSet.limits().size(), put.name(), meter, put.spec(), nowMs, put.size(), version);
   }
 
   private Answer delete(Request.DeleteLimit delete) {
@@ -206,8 +204,10 @@ final class LimitChanges {
   }
 
   private void define(Limit limit) {
+    Limit before = account.limitSet().find(limit.name(), limit.spec());
+    boolean switched = upgraded && before != null && before.live() != limit.live();
     account = accounts.edit(account);
-    account.adopt(account.limitSet().with(limit));
+    account.adopt(account.limitSet().with(switched ? limit.switchedAt(nowMs) : limit));
   }
 
   private void settleIfAlone() {

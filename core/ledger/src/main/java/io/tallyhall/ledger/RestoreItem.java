@@ -21,6 +21,8 @@ public sealed interface RestoreItem {
   /** Whether nodes of cluster format 2 cannot read it. */
   default boolean needsFormat3() {
     return this instanceof OfLostKeys
+        || (this instanceof OfAccount account
+            && account.limitSet.limits().stream().anyMatch(limit -> !limit.pauses().isEmpty()))
         || (this instanceof OfRecord item && !item.record.equals(item.record.asFormat2()));
   }
 

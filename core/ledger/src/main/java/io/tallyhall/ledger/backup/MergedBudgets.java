@@ -34,6 +34,7 @@ final class MergedBudgets {
   private LimitSet limitSet = LimitSet.EMPTY;
   private @Nullable Account home;
   private long homeTimeMs = Long.MIN_VALUE;
+  private long latestTimeMs;
 
   MergedBudgets(String workspace, MergeInput.Calendar calendar) {
     this.workspace = workspace;
@@ -46,6 +47,7 @@ final class MergedBudgets {
 
   /** Home must come first, since its periods decide where holders' differ. */
   void add(Account account, boolean withCounters, long imageTimeMs) {
+    latestTimeMs = Math.max(latestTimeMs, imageTimeMs);
     if (account.limitSet().version() > limitSet.version()) {
       limitSet = account.limitSet();
     }
@@ -78,9 +80,9 @@ final class MergedBudgets {
     limitSet =
         limitSet.with(
             deleted == null
-                ? new Limit(
-                    id, wanted.name(), meter, wanted.spec(), createdAtMs, wanted.size(), 1, true)
-                : deleted.changed(wanted.size(), true));
+                ? Limit.first(
+                    id, wanted.name(), meter, wanted.spec(), createdAtMs, wanted.size(), 1)
+                : deleted.changed(wanted.size(), true).switchedAt(latestTimeMs));
   }
 
   /** Throws {@link InvalidRequestException} if the period's zone is unknown here. */

@@ -82,7 +82,7 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
           billed == null
               ? line.amounts().get(limit.spec().meter())
               : costOf(billed).on(limit.meter());
-      if (amount > 0 && limit.createdAtMs() <= timeMs) {
+      if (amount > 0 && limit.wasLiveAt(timeMs)) {
         budgets.at(limit.id(), timeMs).noteLogged(amount);
       }
     }

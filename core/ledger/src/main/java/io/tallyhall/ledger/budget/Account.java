@@ -112,6 +112,7 @@ public final class Account {
     footprint = Footprint.ofAccount(name, changes.size());
     for (Limit limit : limitSet.limits()) {
       footprint = footprint.plus(periods(limit.id()).footprint(historyBytes(limit, shared)));
+      footprint = footprint.plus(Footprint.ofPauses(limit.pauses()));
     }
     return footprint;
   }
@@ -121,6 +122,7 @@ public final class Account {
     long bytes = Footprint.ofAccount(name, 0).bytes();
     for (Limit limit : limitSet.limits()) {
       bytes += Footprint.LIMIT_BYTES + historyBytes(limit, true);
+      bytes += Footprint.ofPauses(limit.pauses()).bytes();
     }
     return bytes;
   }

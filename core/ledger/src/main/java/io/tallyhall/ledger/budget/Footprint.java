@@ -1,6 +1,7 @@
 package io.tallyhall.ledger.budget;
 
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.ledger.limits.Pauses;
 
 /**
  * What accounts hold, and an estimate from above of the heap that it takes. No command's outcome
@@ -20,6 +21,7 @@ public record Footprint(
 
   private static final int ACCOUNT_BYTES = 560;
   static final int LIMIT_BYTES = 640;
+  private static final int PAUSE_BYTES = 48;
   private static final int PERIOD_BYTES = 300;
   private static final int LINK_BYTES = 260;
   private static final int PACKED_PERIOD_BYTES = 44;
@@ -47,6 +49,10 @@ public record Footprint(
   public static Footprint ofAccount(String name, int changes) {
     long bytes = ACCOUNT_BYTES + 2L * name.length() + (long) changes * CHANGE_BYTES;
     return new Footprint(bytes, 1, 0, 0, 0, changes);
+  }
+
+  static Footprint ofPauses(Pauses pauses) {
+    return new Footprint((long) pauses.spans().size() * PAUSE_BYTES, 0, 0, 0, 0, 0);
   }
 
   static Footprint ofLimit(

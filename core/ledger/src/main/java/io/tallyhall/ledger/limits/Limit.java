@@ -21,7 +21,17 @@ public record Limit(
     long createdAtMs,
     long size,
     long version,
-    boolean live) {
+    boolean live,
+    Pauses pauses) {
+  private static final int LIVE = 1;
+  private static final int HAS_PAUSES = 2;
+
+  /** One that is live, and has never been deleted. */
+  public static Limit first(
+      int id, String name, int meter, LimitSpec spec, long createdAtMs, long size, long version) {
+    return new Limit(id, name, meter, spec, createdAtMs, size, version, true, Pauses.NONE);
+  }
+
   /** The one period of a lifetime limit; null for every other kind. */
   public @Nullable Period lifetime() {
     Long anchorMs = spec.anchorMs();
@@ -35,9 +45,24 @@ public record Limit(
     return live && createdAtMs < period.endMs();
   }
 
+  /** Whether work that was decided at that instant was counted here. */
+  public boolean wasLiveAt(long timeMs) {
+    return createdAtMs <= timeMs && !pauses.contains(timeMs);
+  }
+
   /** The next version. */
   public Limit changed(long newSize, boolean nowLive) {
-    return new Limit(id, name, meter, spec, createdAtMs, newSize, version + 1, nowLive);
+    return changed(newSize, nowLive, version + 1);
+  }
+
+  public Limit changed(long newSize, boolean nowLive, long newVersion) {
+    return new Limit(id, name, meter, spec, createdAtMs, newSize, newVersion, nowLive, pauses);
+  }
+
+  /** Notes that it was deleted, or put again, at that instant. Only format 3 can store this. */
+  public Limit switchedAt(long nowMs) {
+    Pauses next = live ? pauses.ended(createdAtMs, nowMs) : pauses.begun(nowMs);
+    return new Limit(id, name, meter, spec, createdAtMs, size, version, live, next);
   }
 
   public Answer.Limit view() {
@@ -47,18 +72,24 @@ public record Limit(
   public void write(ByteWriter out) {
     out.varint(id).string(name).varint(meter);
     spec.write(out);
-    out.varint(createdAtMs).varint(size).varint(version).bool(live);
+    out.varint(createdAtMs).varint(size).varint(version);
+    out.u8((live ? LIVE : 0) | (pauses.isEmpty() ? 0 : HAS_PAUSES));
+    if (!pauses.isEmpty()) {
+      pauses.write(out);
+    }
   }
 
   public static Limit read(ByteReader in) {
+    int id = in.upTo(LimitSet.MAX_LIMITS_EVER);
+    String name = in.string();
+    int meter = in.upTo(LimitSet.MAX_LIMITS_EVER);
+    LimitSpec spec = LimitSpec.read(in);
+    long createdAtMs = in.varint();
+    long size = in.varint();
+    long version = in.varint();
+    int flags = in.u8();
+    Pauses pauses = (flags & HAS_PAUSES) == 0 ? Pauses.NONE : Pauses.read(in);
     return new Limit(
-        in.upTo(LimitSet.MAX_LIMITS_EVER),
-        in.string(),
-        in.upTo(LimitSet.MAX_LIMITS_EVER),
-        LimitSpec.read(in),
-        in.varint(),
-        in.varint(),
-        in.varint(),
-        in.bool());
+        id, name, meter, spec, createdAtMs, size, version, (flags & LIVE) != 0, pauses);
   }
 }

@@ -24,8 +24,7 @@ class HolderPeriodsTest {
   void itKeepsItsCounters(long ownStart, long ownEnd, long start, long end) {
     Account holder = new Account("w", Position.MIN, new Position(0, 1, 0), true);
     holder.adopt(
-        LimitSet.EMPTY.with(
-            new Limit(0, "t", 0, LimitSpec.of("t", PeriodKind.DAY), 0, 1, 1, true)));
+        LimitSet.EMPTY.with(Limit.first(0, "t", 0, LimitSpec.of("t", PeriodKind.DAY), 0, 1, 1)));
     holder.open(0, new Period(ownStart, ownEnd), 0);
     holder.touch(0, ownStart).hold(0);
 
