@@ -370,6 +370,14 @@ its image, but a claim's key is stored under the time of the claim, so two charg
 the keys of pending claims would have mended this seed, but not entries that share the image's last millisecond. So the manifest now marks each part from a
 damaged disk, and `restore` treats its periods as unsure.
 
+## Work billed to a limit that was deleted at the time
+
+Seed 52090387 at `58d9b0f`. Where keys are lost, a period gets the total of its logged work if that is greater. The total began at the limit's first PUT, so
+a limit that was deleted and put again also got the work of the gap, which another limit on its meter had let through: 10,810 for at most 4,619.
+It looked like work billed twice. Nothing in a backup said when a limit had been deleted: the records of changes expire, and can be among the lost keys.
+From format 3 a limit carries those spans, so every holder has them. They are in home's time, so work within the clocks' difference of a change can
+still fall on the wrong side. It was missed because no test of lost keys deleted a limit.
+
 ## Runs of 100,000 new seeds
 
 Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. None has yet been wholly clean.
