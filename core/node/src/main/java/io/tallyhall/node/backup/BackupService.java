@@ -102,7 +102,12 @@ public final class BackupService {
         ReplicaProgress log = host.progress(view.group());
         replicas.add(
             new BackupReply.ReplicaInfo(
-                view.group(), bounds, view.serving(), log.lastTerm(), log.lastIndex(), view.damaged()));
+                view.group(),
+                bounds,
+                view.serving(),
+                log.lastTerm(),
+                log.lastIndex(),
+                view.damaged()));
       }
     }
     AgreedClock clock = cluster.agreedClock();
