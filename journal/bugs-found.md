@@ -380,7 +380,8 @@ still fall on the wrong side. It was missed because no test of lost keys deleted
 
 ## Runs of 100,000 new seeds
 
-Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. None has yet been wholly clean.
+Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. Only the last was clean. The four before it each had one or two failures, all of different causes,
+so more faults of about one seed in 100,000 are likely to remain.
 
 | Commit | Seeds, from | Failures |
 |---|---|---|
@@ -389,7 +390,7 @@ Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. None has ye
 | `52b6da1` | About 120,000, from 35,020,000 | One stale `decided_at`, and two stalls |
 | `25a8fc0` | 100,800, from 37,000,000 | One stall |
 | `6b0f0e9` | 100,320, from 38,420,000 | Ten stalls, all under the new demand for progress during lasting faults |
-| `bad7610` | 100,800, from 40,000,000 | The two below |
+| `bad7610` | 100,800, from 40,000,000 | The two below the table |
 | `d902f5d` | About 30,000, from 43,000,000 | Eight in restore and salvage, which were new to the simulation, and one stall |
 | `0a68439` | About 80,000, from 44,000,000 | A crash of restore in many seeds, stalls of salvage, two stalled elections |
 | `cf19092` | 101,500, from 45,000,000 | Nine mistakes of the check of restores, and one of the product |
@@ -398,6 +399,7 @@ Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. None has ye
 | `d00837f` | About 100,000, from 49,000,000 | One stall |
 | `6a80986` | About 97,000, from 50,000,000 | A hold that counted 12 ms too long, and one stall |
 | `58d9b0f` | About 90,000, from 52,000,000 | Two wrong totals after a salvage |
+| `fd974e4` | 100,000, from 54,000,000 | None |
 
 - 40443524 was the checker's mistake. A read of an instant 25 hours back left out a limit by the minute, as it should, and the checker called
   the limit missing. It now allows that exactly where it already allowed the refusal of such a read.
