@@ -378,6 +378,11 @@ It looked like work billed twice. Nothing in a backup said when a limit had been
 From format 3 a limit carries those spans, so every holder has them. They are in home's time, so work within the clocks' difference of a change can
 still fall on the wrong side. It was missed because no test of lost keys deleted a limit.
 
+## A deleted limit got no logged work
+
+Found by a model that checked restores as a user. After a salvage that lost a range, a limit that was by then deleted or replaced read 516 for 600: only live limits
+were given the total of the logged work. The simulation demands that total only of limits that the backup must have.
+
 ## Runs of 100,000 new seeds
 
 Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. Only the last was clean. The four before it each had one or two failures, all of different causes,

@@ -77,7 +77,7 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
   void noteLogged(WorkLine line, @Nullable Hold hold) {
     KeyRecord billed = billedAs(line, hold);
     long timeMs = billed == null ? line.timeMs() : billed.decidedAtMs();
-    for (Limit limit : budgets.limitSet().live()) {
+    for (Limit limit : budgets.limitSet().limits()) {
       long amount =
           billed == null
               ? line.amounts().get(limit.spec().meter())

@@ -45,9 +45,9 @@ public record Limit(
     return live && createdAtMs < period.endMs();
   }
 
-  /** Whether work that was decided at that instant was counted here. */
+  /** Whether work that was decided at that instant was counted here; false if that is unknown. */
   public boolean wasLiveAt(long timeMs) {
-    return createdAtMs <= timeMs && !pauses.contains(timeMs);
+    return (live || pauses.isOngoing()) && createdAtMs <= timeMs && !pauses.contains(timeMs);
   }
 
   /** The next version. */

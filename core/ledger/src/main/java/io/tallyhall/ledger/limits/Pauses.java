@@ -22,6 +22,10 @@ public record Pauses(List<Period> spans) {
     return spans.isEmpty();
   }
 
+  boolean isOngoing() {
+    return !isEmpty() && spans.getLast().isEndless();
+  }
+
   boolean contains(long timeMs) {
     return spans.stream().anyMatch(span -> span.startMs() <= timeMs && timeMs < span.endMs());
   }
@@ -38,8 +42,7 @@ public record Pauses(List<Period> spans) {
 
   /** A deletion before format 3 has no time, so it is taken to be at {@code earliestMs}. */
   Pauses ended(long earliestMs, long nowMs) {
-    boolean timed = !isEmpty() && spans.getLast().isEndless();
-    List<Period> next = new ArrayList<>(timed ? spans : begun(earliestMs).spans);
+    List<Period> next = new ArrayList<>(isOngoing() ? spans : begun(earliestMs).spans);
     next.add(new Period(next.removeLast().startMs(), nowMs));
     return new Pauses(List.copyOf(next));
   }

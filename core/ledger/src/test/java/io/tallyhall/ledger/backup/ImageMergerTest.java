@@ -22,6 +22,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImageMergerTest {
   private static final long NOW_MS = 1_000;
@@ -71,13 +73,20 @@ class ImageMergerTest {
     assertThat(gapStarts).containsExactly(dayMs, 2 * dayMs - 1_000);
   }
 
-  @Test
-  void loggedWorkMakesUpForUsageThatACutLogLost() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void loggedWorkMakesUpForUsageThatACutLogLost(boolean deletedSince) {
     Ledger image = new Ledger(Bounds.ALL, (_, _, _) -> {});
     image.advanceTo(NOW_MS);
     var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
+    image.apply(new Command.Upgrade());
     image.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
     Cost cost = image.accounts().find(HOME, "w").limitSet().costOf(Amounts.of("t", 60));
+    if (deletedSince) {
+      image.advanceTo(NOW_MS + 1);
+      var delete = new Request.DeleteLimit("w", "t", null, 0);
+      image.apply(new Command.Change(HOME, delete, new Period(0, 86_400_000), false));
+    }
     var line = new WorkLine("", "w", "k", Amounts.of("t", 60), NOW_MS, Op.CHARGE);
     WorkLog work = new WorkLog(List.of(line), key -> "record of " + key);
     work.note(
