@@ -67,6 +67,8 @@ class BenchTest {
           "--cluster=" + cluster.url(0),
           "--part=" + part + "/2",
           startAt,
+          // A busy machine may take this long to show a part the time.
+          "--clock-error-ms=500",
           "--report=" + folder.resolve("part" + part)
         };
         parts.add(() -> Main.commandLine().execute(arguments));
