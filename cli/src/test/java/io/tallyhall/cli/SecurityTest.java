@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Status;
 import io.tallyhall.client.ClientSettings;
@@ -46,7 +47,11 @@ class SecurityTest {
     cluster =
         ProcessCluster.start(
             dir.resolve("cluster"), 3, "--credentials=" + dir.resolve("ours/node"));
-    trust = SslContextBuilder.forClient().trustManager(dir.resolve("ours/ca.pem").toFile()).build();
+    trust =
+        SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
+            .trustManager(dir.resolve("ours/ca.pem").toFile())
+            .build();
     https = Http.builder().sslContext(((JdkSslContext) trust).context()).build();
     admin = caller(0, Files.readString(dir.resolve("ours/admin.token")).strip());
     admin.putLimit("a", "tokens", 100);
@@ -142,6 +147,7 @@ class SecurityTest {
     CertificateAuthority.issue(dir.resolve("theirs"), List.of(), List.of());
     SslContext stranger =
         SslContextBuilder.forClient()
+            .sslProvider(SslProvider.JDK)
             .trustManager(dir.resolve("ours/ca.pem").toFile())
             .keyManager(
                 dir.resolve("theirs/node/node.pem").toFile(),

@@ -94,7 +94,10 @@ public final class Server {
 
   private Server(ServerSettings settings) throws IOException {
     this.settings = settings;
-    credentials = settings.credentials() == null ? null : Credentials.read(settings.credentials());
+    credentials =
+        settings.credentials() == null
+            ? null
+            : Credentials.read(settings.credentials(), SslContext.defaultServerProvider());
     checkExposure(settings);
     tokens = new Tokens(credentials);
     paths = settings.node().testing() ? new FaultyPaths(clock, tokens) : TrafficPaths.DIRECT;
@@ -196,7 +199,7 @@ public final class Server {
         clientSockets,
         "binary",
         self.binary(),
-        Credentials::forClients,
+        Credentials::forBinary,
         (channel, admitted) -> {
           var connection =
               BinaryConnection.serve(
@@ -212,7 +215,7 @@ public final class Server {
         clientSockets,
         "http",
         self.http(),
-        Credentials::forClients,
+        Credentials::forHttp,
         (channel, admitted) -> {
           http.serve(
               channel,

@@ -2,6 +2,7 @@ package io.tallyhall.client;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -54,6 +55,7 @@ public record ClientSettings(
   public static SslContext trusting(Path caFile) throws IOException {
     try (InputStream pem = Files.newInputStream(caFile)) {
       return SslContextBuilder.forClient()
+          .sslProvider(SslProvider.JDK)
           .trustManager(pem)
           .endpointIdentificationAlgorithm("HTTPS")
           .build();

@@ -11,10 +11,17 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.DuplexChannel;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
@@ -33,7 +40,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A set of I/O threads, and the one place that names the transport. */
 public final class Sockets {
-  public static final Class<NioSocketChannel> CHANNEL_TYPE = NioSocketChannel.class;
+  private static final boolean EPOLL = Epoll.isAvailable();
+
+  public static final Class<? extends SocketChannel> CHANNEL_TYPE =
+      EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+  private static final Class<? extends ServerSocketChannel> LISTENER_TYPE =
+      EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  private static final IoHandlerFactory POLLERS =
+      EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
 
   /** Allows a round trip of 3 s. The kernel repeats its first packet meanwhile. */
   private static final int CONNECT_TIMEOUT_MS = 4_000;
@@ -55,14 +69,13 @@ public final class Sockets {
 
   public static Sockets onThreads(String name, int threads) {
     EventLoopGroup loops =
-        new MultiThreadIoEventLoopGroup(
-            threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+        new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), POLLERS);
     return new Sockets(loops, loops);
   }
 
   /** A loop for a thread that has other work too, and so runs it by hand. */
   public static ManualIoEventLoop manualLoop() {
-    return new ManualIoEventLoop(null, NioIoHandler.newFactory());
+    return new ManualIoEventLoop(null, POLLERS);
   }
 
   /** Sockets that these threads only accept, so that ports can open before that loop runs. */
@@ -82,7 +95,7 @@ public final class Sockets {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(acceptors, loops)
-            .channel(NioServerSocketChannel.class)
+            .channel(LISTENER_TYPE)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(initializer(tls, accept))
             .bind(address)

@@ -3,6 +3,7 @@ package io.tallyhall.server.security;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.tallyhall.client.TextFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,13 +14,15 @@ import java.util.List;
 /**
  * A node's copy of its cluster's credentials, as {@link CertificateAuthority} wrote them.
  *
- * @param forClients serves HTTP and the binary protocol
+ * @param forHttp always the JDK's, since BoringSSL cannot answer a caller that has half closed
+ * @param forBinary serves the binary protocol
  * @param forPeers serves the peer port, to holders of a node certificate only
  * @param toNodes dials other nodes
  * @param expiry when the node certificate ends
  */
 public record Credentials(
-    SslContext forClients,
+    SslContext forHttp,
+    SslContext forBinary,
     SslContext forPeers,
     SslContext toNodes,
     String adminTokenHash,
@@ -33,7 +36,12 @@ public record Credentials(
 
   private static final String PROTOCOL = "TLSv1.3";
 
+  /** With the JDK's own TLS, for use with its sockets. */
   public static Credentials read(Path folder) throws IOException {
+    return read(folder, SslProvider.JDK);
+  }
+
+  public static Credentials read(Path folder, SslProvider provider) throws IOException {
     for (String name : List.of(KEY, CERTIFICATE, AUTHORITY, ADMIN_TOKEN_HASH, FORWARDING_TOKEN)) {
       if (!Files.isReadable(folder.resolve(name))) {
         throw new IOException(
@@ -42,27 +50,31 @@ public record Credentials(
       }
     }
     try {
-      return load(folder);
+      return load(folder, provider);
     } catch (IllegalArgumentException e) {
       throw new IOException(e.getMessage(), e);
     }
   }
 
-  private static Credentials load(Path folder) throws IOException {
+  private static Credentials load(Path folder, SslProvider provider) throws IOException {
     // A key of another run would only show later, as handshakes that fail.
     var _ = Pem.keyOf(folder.resolve(CERTIFICATE), folder.resolve(KEY));
     var authority = folder.resolve(AUTHORITY).toFile();
     var certificate = folder.resolve(CERTIFICATE).toFile();
     var key = folder.resolve(KEY).toFile();
+    var forCallers = SslContextBuilder.forServer(certificate, key).protocols(PROTOCOL, "TLSv1.2");
     return new Credentials(
-        SslContextBuilder.forServer(certificate, key).protocols(PROTOCOL, "TLSv1.2").build(),
+        forCallers.sslProvider(SslProvider.JDK).build(),
+        forCallers.sslProvider(provider).build(),
         SslContextBuilder.forServer(certificate, key)
+            .sslProvider(provider)
             .trustManager(authority)
             .clientAuth(ClientAuth.REQUIRE)
             .protocols(PROTOCOL)
             .build(),
         // The authority signs only this cluster's nodes, so its signature is the whole identity.
         SslContextBuilder.forClient()
+            .sslProvider(provider)
             .keyManager(certificate, key)
             .trustManager(authority)
             .endpointIdentificationAlgorithm(null)

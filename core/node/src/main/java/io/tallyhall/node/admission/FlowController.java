@@ -24,6 +24,13 @@ public final class FlowController {
   private static final int PACE_STEP_MICROS = 1_000;
 
   private static final int MOST_PACE_MICROS = 16_000;
+
+  /** In a stall few frames come, and the pace must still be there when the backlog does. */
+  private static final double PACE_HALF_LIFE_NANOS = 2.8e9;
+
+  /** A connection that would gather fewer is not paced: that adds delay and saves little. */
+  private static final int LEAST_CALLS_PER_FRAME = 2;
+
   private static final double FULLEST = 0.5;
   private static final int LEAST_WINDOW = 8;
 
@@ -35,6 +42,7 @@ public final class FlowController {
   private double share = FULLEST;
 
   private long interval;
+  private long ageNanos;
   private int frames;
   private int requests;
   private int activeConnections;
@@ -58,8 +66,9 @@ public final class FlowController {
     double affordable = FRAMES_PER_SECOND / Math.max(1, busyShare / EASY_BUSY_SHARE);
     double excess = Math.min(2, frames * 1e9 / elapsedNanos / affordable);
     boolean busy = requests * 1e9 / elapsedNanos > BUSY_REQUESTS_PER_SECOND;
+    double change = Math.max(excess, Math.pow(0.5, elapsedNanos / PACE_HALF_LIFE_NANOS));
     paceMicros =
-        Math.clamp(paceMicros * excess, PACE_STEP_MICROS * (busy ? 1 : 0.5), MOST_PACE_MICROS);
+        Math.clamp(paceMicros * change, PACE_STEP_MICROS * (busy ? 1 : 0.5), MOST_PACE_MICROS);
     announcedPaceMicros = ((int) (paceMicros / PACE_STEP_MICROS)) * PACE_STEP_MICROS;
 
     // About half of a window is on its way or waits for the pace, and takes no room here.
@@ -68,6 +77,7 @@ public final class FlowController {
     share = overrun ? equalShare : Math.clamp(share * growth, equalShare, FULLEST);
 
     interval++;
+    ageNanos += elapsedNanos;
     frames = 0;
     requests = 0;
     activeConnections = 0;
@@ -76,10 +86,14 @@ public final class FlowController {
   /** What one connection has sent, and has been told. */
   public final class Connection {
     private static final double SMOOTHING = 1.0 / 16;
+    private static final long RATE_WINDOW_NANOS = 200_000_000;
 
     private FlowControl told = FlowControl.INITIAL;
     private long lastActiveInterval = -1;
     private double usualTimeoutMs = Double.NaN;
+    private long countingSinceNanos = ageNanos;
+    private int counted;
+    private double callsPerMicro;
 
     private Connection() {}
 
@@ -91,6 +105,12 @@ public final class FlowController {
 
     public void requestRead(long timeoutMs) {
       requests++;
+      counted++;
+      if (ageNanos - countingSinceNanos >= RATE_WINDOW_NANOS) {
+        callsPerMicro = counted * 1e3 / (ageNanos - countingSinceNanos);
+        counted = 0;
+        countingSinceNanos = ageNanos;
+      }
       usualTimeoutMs =
           Double.isNaN(usualTimeoutMs)
               ? timeoutMs
@@ -101,11 +121,12 @@ public final class FlowController {
     public @Nullable FlowControl update() {
       int room = roomForTimeout.applyAsInt((long) usualTimeoutMs);
       int window = Math.max(Math.min(LEAST_WINDOW, room), (int) (share * room));
-      if (announcedPaceMicros == told.paceMicros()
-          && Math.abs(window - told.window()) <= told.window() / 8) {
+      int pace =
+          callsPerMicro * announcedPaceMicros >= LEAST_CALLS_PER_FRAME ? announcedPaceMicros : 0;
+      if (pace == told.paceMicros() && Math.abs(window - told.window()) <= told.window() / 8) {
         return null;
       }
-      told = new FlowControl(window, announcedPaceMicros);
+      told = new FlowControl(window, pace);
       return told;
     }
   }
