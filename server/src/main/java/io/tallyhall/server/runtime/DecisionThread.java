@@ -157,7 +157,8 @@ public final class DecisionThread implements Executor {
 
   private void wake() {
     if (asleep.get() && asleep.getAndSet(false)) {
-      sockets.wakeup();
+      // Not wakeup(), which epoll forgets if it comes just before the wait.
+      sockets.execute(() -> {});
     }
   }
 }

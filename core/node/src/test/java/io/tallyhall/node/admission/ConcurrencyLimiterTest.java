@@ -6,7 +6,6 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -21,6 +20,7 @@ class ConcurrencyLimiterTest {
   private final ConcurrencyLimiter limiter =
       new ConcurrencyLimiter(0, ConcurrencyLimiter.MOST_ROOM, () -> cpuNanos);
   private long now;
+  private int paceMicros;
 
   @Test
   void aFloodIsBoundedAndLeavesRoomForOtherWorkspaces() {
@@ -88,39 +88,49 @@ class ConcurrencyLimiterTest {
   @Test
   void aQuietNodeSetsNoPaceAndABusyOneKeepsItsFramesNearTheBudget() {
     List<FlowController.Connection> callers = open(200);
-    List<Integer> paces = new ArrayList<>();
-    int paceMicros = 0;
-    for (int framesWanted : new int[] {1, 1, 24, 24, 24, 24, 24, 24, 24, 24, 1, 1, 1}) {
-      int frames = Math.min(framesWanted, paceMicros == 0 ? 40 : 40_000 / paceMicros);
-      callers.forEach(caller -> IntStream.range(0, frames).forEach(_ -> caller.frameRead()));
-      nextInterval();
-      FlowControl update = callers.getFirst().update();
-      paceMicros = update == null ? paceMicros : update.paceMicros();
-      paces.add(paceMicros);
-    }
-    assertThat(paces).startsWith(0, 0, 1_000, 2_000, 4_000).contains(8_000).endsWith(0);
+    assertThat(paceAfter(25, callers, 1)).isZero();
+    assertThat(paceAfter(200, callers, 24)).isBetween(7_000, 9_000);
+    assertThat(paceAfter(25, callers, 1)).isZero();
+  }
+
+  @Test
+  void aConnectionThatWouldGatherLittleIsNotPaced() {
+    FlowController.Connection rare = open(1).getFirst();
+    assertThat(paceAfter(25, open(200), 24)).isPositive();
+    rare.requestRead(100);
+    assertThat(rare.update().paceMicros()).isZero();
+  }
+
+  @Test
+  void thePaceOutlastsAStall() {
+    List<FlowController.Connection> callers = open(200);
+    paceAfter(25, callers, 24);
+    IntStream.range(0, 10).forEach(_ -> nextInterval());
+    FlowControl update = callers.getFirst().update();
+    assertThat(update == null ? paceMicros : update.paceMicros()).isGreaterThanOrEqualTo(6_000);
   }
 
   @Test
   void oneBusyCallerGetsTheLeastPace() {
     FlowController.Connection caller = open(1).getFirst();
     for (int requests : new int[] {4_000, 400}) {
-      caller.frameRead();
-      IntStream.range(0, requests).forEach(_ -> caller.requestRead(100));
-      nextInterval();
+      for (int i = 0; i < 10; i++) {
+        caller.frameRead();
+        IntStream.range(0, requests).forEach(_ -> caller.requestRead(100));
+        nextInterval();
+      }
       assertThat(caller.update().paceMicros()).isEqualTo(requests == 4_000 ? 1_000 : 0);
     }
   }
 
   @Test
   void aBusyThreadSetsAPaceForFramesThatAnIdleOneWouldTake() {
-    FlowController.Connection caller = open(1).getFirst();
-    for (long busyNanos : new long[] {0, INTERVAL_NANOS * 9 / 10}) {
-      IntStream.range(0, 800).forEach(_ -> caller.frameRead());
-      cpuNanos += busyNanos;
-      nextInterval();
-      assertThat(caller.update()).isEqualTo(new FlowControl(1_500, busyNanos == 0 ? 0 : 1_000));
-    }
+    List<FlowController.Connection> callers = open(1);
+    assertThat(paceAfter(10, callers, 800)).isZero();
+    IntStream.range(0, 800).forEach(_ -> callers.getFirst().frameRead());
+    cpuNanos += INTERVAL_NANOS * 9 / 10;
+    nextInterval();
+    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(1_500, 1_000));
   }
 
   @Test
@@ -162,6 +172,21 @@ class ConcurrencyLimiterTest {
         Stream.generate(limiter.flow()::open).limit(count).toList();
     callers.forEach(caller -> caller.requestRead(100));
     return callers;
+  }
+
+  /** Each caller makes so many calls an interval, in as many frames as its pace allows. */
+  private int paceAfter(int intervals, List<FlowController.Connection> callers, int calls) {
+    for (int i = 0; i < intervals; i++) {
+      int frames = paceMicros == 0 ? calls : Math.min(calls, 40_000 / paceMicros);
+      for (FlowController.Connection caller : callers) {
+        IntStream.range(0, frames).forEach(_ -> caller.frameRead());
+        IntStream.range(0, calls).forEach(_ -> caller.requestRead(100));
+      }
+      nextInterval();
+      FlowControl update = callers.getFirst().update();
+      paceMicros = update == null ? paceMicros : update.paceMicros();
+    }
+    return paceMicros;
   }
 
   private void showGreatSpeed() {
