@@ -69,7 +69,7 @@ public final class Node {
             tuning.replication(),
             cluster.pastRuns(),
             new WitnessedClock(cluster.agreedClock(), environment.clock(), this::clusterFormat));
-    ranges.start(host.memory(), tuning.expiringAtOnce());
+    ranges.start(host.memory(), host::isAboutToLead, tuning.expiringAtOnce());
     backups = new BackupService(environment, cluster, host, ranges, records);
     host.listen(
         new ReplicaListener() {
@@ -126,8 +126,8 @@ public final class Node {
   }
 
   /**
-   * Serves the request if this node leads its position, and otherwise answers {@code moving} with
-   * no delay and the best route known. Any node answers {@link Request.FindRoutes}.
+   * Serves the request if this node leads its position or is about to, and otherwise answers {@code
+   * moving} with no delay and the best route known. Any node answers {@link Request.FindRoutes}.
    */
   public void attempt(RangeAttempt call) {
     resources.working();

@@ -31,7 +31,7 @@ import java.util.stream.IntStream;
 
 /** Whole nodes on one thread, with disks in memory and one workspace that is charged 1 a key. */
 final class MemoryCluster {
-  private static final String WORKSPACE = "quillbyte";
+  static final String WORKSPACE = "quillbyte";
   private static final long STEP_MS = 10;
   private static final long TIMEOUT_MS = 60_000;
   private static final Tuning SMALL =

@@ -225,6 +225,11 @@ final class Election {
     }
   }
 
+  /** It has asked for votes, and has not yet tired of waiting for them. */
+  boolean isCandidate() {
+    return !votes.isEmpty() && !isPreCandidate;
+  }
+
   boolean isWon() {
     return !votes.isEmpty()
         && durability.isVoteSynced()

@@ -197,7 +197,7 @@ final class LeaderState {
       committedAtBeatBefore = committedAtLastBeat;
       committedAtLastBeat = log.committed();
     }
-    if (successor != null && (++transferTicks == mostTransferTicks || !hears(successor.node()))) {
+    if (successor != null && !tickTransfer(successor)) {
       successor = null;
     }
     ticksLed = Math.min(ticksLed + 1, Timeouts.LONGEST);
@@ -206,6 +206,15 @@ final class LeaderState {
     return prompt
         || ticksLed < quorumTimeout.ticks()
         || hasQuorum(log.membership(), quorumTimeout.ticks());
+  }
+
+  /** False once the transfer is to be given up. The probe shows how long a round trip is. */
+  private boolean tickTransfer(Progress chosen) {
+    if (!chosen.hasAnsweredProbe()) {
+      mostTransferTicks =
+          Math.min(mostTransferTicks + Timeouts.TRANSFER_ROUND_TRIPS, Timeouts.LONGEST);
+    }
+    return ++transferTicks < mostTransferTicks && hears(chosen.node());
   }
 
   void requestHeartbeats() {

@@ -56,6 +56,9 @@ public interface Raft {
    */
   @Nullable Entry nextCommitted();
 
+  /** It has just asked for votes, or has won them and does not serve yet. */
+  boolean isAboutToLead();
+
   /** True while serving, unless leadership is being handed over. */
   boolean canPropose();
 
@@ -104,8 +107,8 @@ public interface Raft {
 
   /**
    * Checks that {@code node} still answers, then stops proposals and, once all are committed and
-   * applied, hands it leadership. Gives up after half a second. False, with nothing done, unless it
-   * is a voter that {@link #isCaughtUp}.
+   * applied, hands it leadership. Gives up after half a second and three round trips. False, with
+   * nothing done, unless it is a voter that {@link #isCaughtUp}.
    */
   boolean transferTo(long node);
 

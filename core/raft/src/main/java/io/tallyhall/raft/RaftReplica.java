@@ -302,6 +302,12 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public boolean isAboutToLead() {
+    LeaderState leadership = role.leadership();
+    return leadership == null ? election.isCandidate() : !leadership.isServing();
+  }
+
+  @Override
   public long servingTerm() {
     LeaderState leadership = role.leadership();
     return leadership != null && leadership.isServing() ? term() : 0;

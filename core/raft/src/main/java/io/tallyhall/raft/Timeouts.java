@@ -32,8 +32,11 @@ final class Timeouts {
   /** A grown timeout returns to its base once peers have been prompt for this long. */
   static final int PROMPT = 100;
 
-  /** How long a leader waits for a successor's answer and drains for the handover. */
+  /** How long a handover may take, beside its round trips. */
   static final int TRANSFER = 10;
+
+  /** Not in ticks: one for the probe, and two to drain entries whose time is witnessed first. */
+  static final int TRANSFER_ROUND_TRIPS = 3;
 
   /** How long a leader waits for a quorum to witness an entry before it steps down. */
   static final int WITNESS = 20;

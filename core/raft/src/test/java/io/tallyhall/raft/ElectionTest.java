@@ -130,6 +130,42 @@ class ElectionTest {
   }
 
   @Test
+  void aSuccessorKnowsThatItIsAboutToLead() {
+    var group = new TestGroup(3);
+    group.node(1).act(raft -> raft.transferTo(2));
+    assertThat(group.raft(2).isAboutToLead()).isFalse();
+
+    group.await(() -> group.raft(2).term() == 2);
+
+    while (!group.node(2).isServing()) {
+      assertThat(group.raft(2).isAboutToLead()).isTrue();
+      assertThat(group.raft(1).isAboutToLead() || group.raft(3).isAboutToLead()).isFalse();
+      group.run(1);
+    }
+    assertThat(group.raft(2).isAboutToLead()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 200, 260, 300})
+  void aBusyLeaderHandsOverAcrossSlowLinksAtTheFirstTry(int delayMillis) {
+    var group = new TestGroup(3);
+    while (group.delayMillis < delayMillis) {
+      group.delayMillis++;
+      group.run(10);
+    }
+    assertThat(group.raft(1).transferTo(2)).isTrue();
+
+    for (int step = 0; step < 500 && !group.node(2).isServing(); step++) {
+      if (group.raft(1).canPropose()) {
+        group.node(1).propose("at " + step);
+      }
+      group.run(10);
+    }
+
+    assertThat(group.raft(2).servingTerm()).isEqualTo(2);
+  }
+
+  @Test
   void aHandoverToAVanishedNodeIsGivenUp() {
     var group = new TestGroup(3);
     group.node(2).crash();

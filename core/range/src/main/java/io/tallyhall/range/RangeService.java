@@ -33,6 +33,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,7 @@ public final class RangeService {
   private long version1Uses;
   private boolean quickTickSet;
   private @Nullable MemoryGuard memory;
+  private @Nullable EarlyAttempts early;
   private int expiringAtOnce;
   private int claimTicksLeft;
 
@@ -83,10 +85,9 @@ public final class RangeService {
     environment.timers().every(IDLE_TICK_MS, this::tick);
   }
 
-  /**
-   * Before any range is led. The memory budget comes from the host, which needs {@link #machines}.
-   */
-  public void start(StateBudget budget, int mostExpiringAtOnce) {
+  /** Before any range is led. These come from the host, which needs {@link #machines}. */
+  public void start(StateBudget budget, LongPredicate isAboutToLead, int mostExpiringAtOnce) {
+    early = new EarlyAttempts(environment.timers(), isAboutToLead, this::giveUpWaiting);
     memory = new MemoryGuard(budget);
     expiringAtOnce = mostExpiringAtOnce;
   }
@@ -201,6 +202,7 @@ public final class RangeService {
     byFirstPosition.put(ledger.bounds().first(), leader);
     byRange.put(replica.group(), leader);
     leaderIndex = null;
+    requireNonNull(early).take(replica.group()).forEach(context::redispatch);
     tickQuickly();
     return leader;
   }
@@ -214,11 +216,22 @@ public final class RangeService {
 
   private void dispatch(RangeAttempt attempt) {
     RangeLeader leader = leaderOf(attempt.position());
-    if (leader == null) {
-      attempt.reply(new Answer.Retry(Status.MOVING, MOVING, 0, routes.apply(attempt.position())));
-    } else {
+    if (leader != null) {
       leader.accept(attempt);
+      return;
     }
+    Route route = routes.apply(attempt.position());
+    if (route == null || !requireNonNull(early).keep(route.range(), attempt)) {
+      redirect(attempt, route);
+    }
+  }
+
+  private void giveUpWaiting(RangeAttempt attempt) {
+    redirect(attempt, routes.apply(attempt.position()));
+  }
+
+  private static void redirect(RangeAttempt attempt, @Nullable Route route) {
+    attempt.reply(new Answer.Retry(Status.MOVING, MOVING, 0, route));
   }
 
   private @Nullable RangeLeader leaderOf(Position position) {

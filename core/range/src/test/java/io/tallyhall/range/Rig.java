@@ -134,7 +134,7 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
             (to, message) -> mail.add(new SentMessage(to, message)),
             _ -> null,
             () -> clusterFormat);
-    service.start(this, EXPIRING_AT_ONCE);
+    service.start(this, _ -> false, EXPIRING_AT_ONCE);
     new Range(
         Bounds.ALL, service.machines().empty(Bounds.ALL), service.machines().empty(Bounds.ALL));
   }

@@ -292,6 +292,12 @@ public final class ReplicaHost {
     return ifServing(group, replica -> replica.drive().transferTo(node));
   }
 
+  /** See {@link Raft#isAboutToLead}. */
+  public boolean isAboutToLead(long group) {
+    LocalReplica replica = replicas.get(group);
+    return replica != null && replica.raft().isAboutToLead();
+  }
+
   /** An operator states that these nodes are lost for good; see {@link Raft#giveUpOn}. */
   public VouchOutcome vouch(long group, Collection<Long> gone) {
     return vouches.giveUpOn(group, gone);
