@@ -1290,17 +1290,19 @@ components:
     Health:
       type: object
       additionalProperties: false
-      required: [status, state, stale, nodes, nodes_up, ranges, under_replicated, moving, unavailable_ranges, directory_leader, unavailable, recovering, slow]
+      required: [status, state, stale, partial, nodes, nodes_up, ranges, under_replicated, directory_under_replicated, moving, unavailable_ranges, directory_leader, unavailable, recovering, slow]
       properties:
         status: { enum: [ok] }
         state: { enum: [healthy, degraded, restoring, partly_unavailable, unavailable] }
-        stale: { type: boolean, description: "The directory has no leader, so only this node's peers were asked." }
+        stale: { type: boolean, description: "The directory has no leader, or a new one, so the nodes themselves were asked." }
+        partial: { type: boolean, description: "Not every node could be asked, so more may be down than is counted." }
         unavailable_ranges: { type: integer, description: "All of them; `unavailable` lists at most 100." }
         nodes: { type: integer }
         nodes_up: { type: integer }
         ranges: { type: integer }
-        under_replicated: { type: integer }
-        moving: { type: integer }
+        under_replicated: { type: integer, description: How many of the `ranges` are short of live replicas. }
+        directory_under_replicated: { type: boolean }
+        moving: { type: integer, description: "Ranges that are being copied to a node, and the directory if it is." }
         directory_leader: { type: [string, "null"] }
         unavailable: { type: array, items: { $ref: "#/components/schemas/Wait" } }
         recovering:

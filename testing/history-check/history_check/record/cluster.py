@@ -107,7 +107,8 @@ class Cluster:
             if caller.send("ready", {}, node=node.address).code != 200:
                 return f"{node.name} is not ready"
         status = caller.send("admin/status", {}).answer
-        if status.get("unavailable") != [] or status["under_replicated"]:
+        short = status.get("under_replicated") or status.get("directory_under_replicated")
+        if status.get("unavailable") != [] or short:
             return f"the status stays {status}"
         return None
 

@@ -51,16 +51,20 @@ public final class ClusterCommands {
             slow.path("node").asText(), slow.path("cause").asText());
       }
       out.printf(
-          "ranges:     %s and the directory (%s unavailable, %s short of replicas, %s moving)%n",
+          "ranges:     %s (%s unavailable, %s short of replicas, %s moving)%n",
           health.path("ranges"),
           health.path("unavailable_ranges"),
           health.path("under_replicated"),
           health.path("moving"));
       out.printf(
-          "directory:  %s%n",
+          "directory:  %s%s%n",
           health.hasNonNull("directory_leader")
               ? "led by " + health.path("directory_leader").asText()
-              : "no leader, so these figures may be out of date");
+              : "no leader, so these figures may be out of date",
+          health.path("directory_under_replicated").asBoolean() ? "; short of replicas" : "");
+      if (health.path("partial").asBoolean()) {
+        out.println("Only part of the cluster could be asked. More may be down than is counted.");
+      }
       if (!succeeded(health)) {
         showWaits(health.path("unavailable"), out);
         long listed =

@@ -23,6 +23,7 @@ import io.tallyhall.cluster.operations.DirectoryChanges;
 import io.tallyhall.cluster.operations.MoveCommand;
 import io.tallyhall.cluster.operations.SplitCommand;
 import io.tallyhall.cluster.operations.Stalls;
+import io.tallyhall.cluster.operations.SurveyedListings;
 import io.tallyhall.cluster.operations.VouchCommand;
 import io.tallyhall.cluster.operations.VouchService;
 import io.tallyhall.cluster.placement.Departure;
@@ -174,22 +175,16 @@ final class MemberServices {
             base, host, ranges, meter, peerLoads, settings.placement(), stalls, replicas);
     var listings =
         new ClusterListings(
-            base.book,
-            base.rpc,
-            base.replicas,
-            base.routes,
-            base.directory,
-            base.settings,
-            meter,
-            peerLoads);
-    admin = adminService(base, listings, placing.moveRequester);
+            base.book, base.replicas, base.routes, base.directory, base.settings, meter, peerLoads);
+    admin = adminService(base, listings, placing.moveRequester, replicas);
     new VouchService(base.random, base.book, base.rpc, base.routes, host).serve();
   }
 
   private static AdminService adminService(
-      BaseServices base, ClusterListings listings, MoveRequester moveRequester) {
+      BaseServices base, ClusterListings listings, MoveRequester moveRequester, int replicas) {
     return new AdminService(
         listings,
+        new SurveyedListings(base.book, base.rpc, base.replicas, base.routes, listings, replicas),
         new DirectoryChanges(base.timers, base.rpc, base.directory, base.settings),
         new SplitCommand(
             base.timers,

@@ -10,6 +10,8 @@ import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.replication.Groups;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An outage must not look healthy. */
 class OutageReportTest {
@@ -94,6 +96,94 @@ class OutageReportTest {
 
     assertThat(health.stale()).isTrue();
     assertThat(health.directoryLeader()).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 2", "5, 3", "9, 2", "9, 3", "20, 3"})
+  void everySurvivorCountsTheWholeOutageThoughTheDirectoryIsLostToo(int size, int lostOfDirectory) {
+    TestCluster cluster = TestCluster.ready(size);
+    cluster.run(15_000);
+    int ranges = health(cluster, cluster.node("n1")).ranges();
+    cluster.directoryReplicas().stream().limit(lostOfDirectory).forEach(TestNode::kill);
+    cluster.running().getLast().kill();
+    cluster.run(5_000);
+
+    List<Long> led = cluster.groups().stream().map(RangeDescriptor::group).toList();
+    for (TestNode asked : cluster.running()) {
+      AdminReply.Health health = health(cluster, asked);
+      assertThat(health.stale()).isTrue();
+      assertThat(health.partial()).isFalse();
+      assertThat(health.nodes()).isEqualTo(size);
+      assertThat(health.nodesUp()).isEqualTo(cluster.running().size());
+      assertThat(health.ranges()).isEqualTo(ranges);
+      assertThat(health.unavailableRanges()).isEqualTo(ranges - led.size()).isPositive();
+      assertThat(ranges(cluster, asked).ranges())
+          .hasSize(ranges)
+          .allMatch(
+              range ->
+                  led.contains(range.id())
+                      ? range.leader() != null && cluster.node(range.leader()).isUp()
+                      : range.leader() == null);
+      assertThat(nodes(cluster, asked))
+          .hasSize(size)
+          .allMatch(node -> node.state().equals(cluster.node(node.name()).isUp() ? "up" : "down"));
+    }
+  }
+
+  @Test
+  void aNodeThatKnowsOnlyPartOfTheClusterSaysSo() {
+    TestCluster cluster = TestCluster.ready(12);
+    List<TestNode> directory = cluster.directoryReplicas();
+    TestNode asked =
+        cluster.running().stream()
+            .filter(node -> !directory.contains(node))
+            .findFirst()
+            .orElseThrow();
+    directory.forEach(TestNode::kill);
+    asked.kill();
+    asked.start();
+    cluster.run(2_000);
+
+    AdminReply.Health health = health(cluster, asked);
+    assertThat(health.partial()).isTrue();
+    assertThat(health.state()).isIn("partly_unavailable", "unavailable");
+  }
+
+  @Test
+  void aNewDirectoryLeaderDoesNotBringADeadNodeBackToLife() {
+    TestCluster cluster = TestCluster.ready(9);
+    List<TestNode> directory = cluster.directoryReplicas();
+    TestNode dead =
+        cluster.running().stream()
+            .filter(node -> !directory.contains(node))
+            .findFirst()
+            .orElseThrow();
+    dead.kill();
+    cluster.run(4_000);
+    cluster.directoryLeader().kill();
+
+    TestNode asked = cluster.running().getLast();
+    for (int step = 0; step < 10; step++) {
+      assertThat(health(cluster, asked).nodesUp()).isEqualTo(7);
+      assertThat(nodes(cluster, asked)).filteredOn(node -> node.state().equals("down")).hasSize(2);
+      assertThat(ranges(cluster, asked).ranges())
+          .noneMatch(range -> dead.name.equals(range.leader()));
+    }
+  }
+
+  @Test
+  void theDirectoryIsNotCountedAmongTheRangesThatAreShortOfReplicas() {
+    TestCluster cluster = TestCluster.ready(3);
+    cluster.node("n2").kill();
+    cluster.run(5_000);
+
+    AdminReply.Health health = health(cluster, cluster.node("n1"));
+    assertThat(health.underReplicated()).isEqualTo(health.ranges());
+    assertThat(health.directoryUnderReplicated()).isTrue();
+  }
+
+  private static List<AdminReply.NodeInfo> nodes(TestCluster cluster, TestNode asked) {
+    return cluster.admin(asked, new AdminRequest.ListNodes(), AdminReply.Nodes.class).nodes();
   }
 
   private static AdminReply.Health health(TestCluster cluster, TestNode asked) {

@@ -41,6 +41,7 @@ final class Expectations {
           unlessStatus(
               it ->
                   it.required("under_replicated").asInt() == 0
+                      && !it.path("directory_under_replicated").asBoolean()
                       && it.required("moving").asInt() == 0
                       && it.required("unavailable").isEmpty());
       case UNDER_REPLICATED -> unlessStatus(it -> it.required("under_replicated").asInt() > 0);

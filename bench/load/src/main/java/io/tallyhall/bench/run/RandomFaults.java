@@ -190,6 +190,7 @@ public final class RandomFaults {
     JsonNode status = cluster.get("/v1/admin/status");
     boolean well =
         status.required("under_replicated").asInt() == 0
+            && !status.path("directory_under_replicated").asBoolean()
             && status.required("unavailable").isEmpty();
     return well ? Optional.empty() : Optional.of(status.toString());
   }

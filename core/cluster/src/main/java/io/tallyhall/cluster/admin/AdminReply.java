@@ -33,8 +33,10 @@ public sealed interface AdminReply {
    *
    * @param state {@code healthy}, {@code degraded}, {@code restoring}, {@code partly_unavailable}
    *     or {@code unavailable}
-   * @param stale the directory has no leader, so only this node's own peers are known for certain
-   * @param underReplicated ranges with fewer live replicas than they should have
+   * @param stale the directory has no leader, or a new one, so the nodes themselves were asked
+   * @param partial not all of them could be asked, so more may be wrong than is counted
+   * @param underReplicated how many of the {@code ranges} have fewer live replicas than they should
+   * @param moving ranges that are being copied to a node, and the directory if it is
    * @param unavailableRanges how many of the {@code ranges} cannot decide
    * @param unavailable the first hundred of them, and the directory (range 0)
    * @param recovering up to a hundred ranges that decide, but have a replica waiting for a dead
@@ -44,10 +46,12 @@ public sealed interface AdminReply {
   record Health(
       String state,
       boolean stale,
+      boolean partial,
       int nodes,
       int nodesUp,
       int ranges,
       int underReplicated,
+      boolean directoryUnderReplicated,
       int moving,
       int unavailableRanges,
       @Nullable String directoryLeader,
@@ -60,6 +64,7 @@ public sealed interface AdminReply {
         int nodesUp,
         int ranges,
         int underReplicated,
+        boolean directoryUnderReplicated,
         int moving,
         int unavailableRanges,
         @Nullable String directoryLeader,
@@ -70,12 +75,17 @@ public sealed interface AdminReply {
           stateOf(
               unavailableRanges == ranges,
               !unavailable.isEmpty(),
-              nodesUp < nodes || underReplicated > 0 || !slow.isEmpty()),
+              nodesUp < nodes
+                  || underReplicated > 0
+                  || directoryUnderReplicated
+                  || !slow.isEmpty()),
           directoryLeader == null,
+          false,
           nodes,
           nodesUp,
           ranges,
           underReplicated,
+          directoryUnderReplicated,
           moving,
           unavailableRanges,
           directoryLeader,
@@ -86,13 +96,23 @@ public sealed interface AdminReply {
 
     /** While a restore is unfinished. A range that waits is the graver news, and stays. */
     public Health restoring() {
+      return with(unavailable.isEmpty() ? "restoring" : state, stale, partial);
+    }
+
+    public Health unconfirmed(boolean partial) {
+      return with(state, true, partial);
+    }
+
+    private Health with(String state, boolean stale, boolean partial) {
       return new Health(
-          unavailable.isEmpty() ? "restoring" : state,
+          state,
           stale,
+          partial,
           nodes,
           nodesUp,
           ranges,
           underReplicated,
+          directoryUnderReplicated,
           moving,
           unavailableRanges,
           directoryLeader,
@@ -125,7 +145,12 @@ public sealed interface AdminReply {
       long generation,
       double requestsPerS,
       long bytes,
-      boolean pinned) {}
+      boolean pinned) {
+    public RangeInfo ledBy(@Nullable String leader, double requestsPerS, long bytes) {
+      return new RangeInfo(
+          id, leader, replicas, learners, first, last, generation, requestsPerS, bytes, pinned);
+    }
+  }
 
   /**
    * One node; addresses are {@code host:port}.

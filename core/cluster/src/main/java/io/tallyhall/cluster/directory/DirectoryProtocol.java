@@ -127,7 +127,7 @@ public final class DirectoryProtocol {
 
   /**
    * @param leaderless ranges whose last known leader is down or no longer leads
-   * @param stale it comes from a replica that does not lead, and so gets no reports
+   * @param stale it comes from a replica that does not lead, or still waits for its first reports
    */
   public record RangeListing(
       RangePage page, List<RangeLoad> loads, List<Long> leaderless, boolean stale) {}
@@ -154,5 +154,6 @@ public final class DirectoryProtocol {
     }
   }
 
-  public record NodeListing(List<ListedNode> nodes, @Nullable String leader) {}
+  /** {@code stale} is as for a {@link RangeListing}. */
+  public record NodeListing(List<ListedNode> nodes, @Nullable String leader, boolean stale) {}
 }

@@ -55,7 +55,7 @@ record DirectoryQueries(
         page,
         page.ranges().stream().map(this::load).filter(Objects::nonNull).toList(),
         page.ranges().stream().filter(this::hasLostItsLeader).map(RangeDescriptor::group).toList(),
-        !state.isLeading());
+        isStale());
   }
 
   NodeListing nodes(NodesFrom from) {
@@ -64,7 +64,7 @@ record DirectoryQueries(
     while (rest.hasNext() && nodes.size() < Math.min(from.max(), DirectoryProtocol.PAGE)) {
       nodes.add(describe(rest.next()));
     }
-    return new NodeListing(nodes, leaderName());
+    return new NodeListing(nodes, leaderName(), isStale());
   }
 
   /** Descriptors lag, so the node too must say that it has nothing and takes nothing. */
@@ -91,11 +91,17 @@ record DirectoryQueries(
     }
     List<RangeDescriptor> ranges = new ArrayList<>(Stream.ofNullable(directory).toList());
     ranges.addAll(state.ranges().within(Bounds.ALL, Integer.MAX_VALUE));
-    return healthCheck.health(
-        state.members().size(),
-        healthCheck.withReported(ranges),
-        ReplicationPolicy.wanted(state.members().size(), configuredReplicas),
-        leaderName());
+    AdminReply.Health health =
+        healthCheck.health(
+            state.members().size(),
+            healthCheck.withReported(ranges),
+            ReplicationPolicy.wanted(state.members().size(), configuredReplicas),
+            leaderName());
+    return isStale() ? health.unconfirmed(false) : health;
+  }
+
+  private boolean isStale() {
+    return !state.isLeading() || liveness.presumesSomeUp(state.members().size());
   }
 
   private ListedNode describe(Listed listed) {

@@ -56,7 +56,7 @@ public final class HealthCheck {
   }
 
   /** Adds what only stuck replicas know, such as a split's child that has never had a leader. */
-  List<RangeDescriptor> withReported(List<RangeDescriptor> listed) {
+  public List<RangeDescriptor> withReported(List<RangeDescriptor> listed) {
     Map<Long, RangeDescriptor> groups = new LinkedHashMap<>();
     listed.forEach(group -> groups.put(group.group(), group));
     for (List<StuckOn> stuck : stuckByGroup.values()) {
@@ -78,6 +78,7 @@ public final class HealthCheck {
       @Nullable String directoryLeader) {
     int ranges = 0;
     int underReplicated = 0;
+    boolean directoryUnderReplicated = false;
     int moving = 0;
     int unavailable = 0;
     List<AdminReply.Wait> waits = new ArrayList<>();
@@ -88,10 +89,12 @@ public final class HealthCheck {
         live += up.contains(voter) ? 1 : 0;
       }
       List<StuckOn> stuck = stuckAmong(group, group.voters());
-      ranges += group.group() == Groups.DIRECTORY ? 0 : 1;
-      underReplicated += live < Math.max(wantedReplicas, group.voters().size()) ? 1 : 0;
-      moving += group.learners().isEmpty() ? 0 : 1;
       boolean isRange = group.group() != Groups.DIRECTORY;
+      boolean isShort = live < Math.max(wantedReplicas, group.voters().size());
+      ranges += isRange ? 1 : 0;
+      underReplicated += isRange && isShort ? 1 : 0;
+      directoryUnderReplicated |= !isRange && isShort;
+      moving += group.learners().isEmpty() ? 0 : 1;
       boolean noMajority = 2 * (live - stuck.size()) <= group.voters().size();
       if (noMajority || (isRange && withoutTime.contains(group.leader()))) {
         unavailable += isRange ? 1 : 0;
@@ -107,6 +110,7 @@ public final class HealthCheck {
         up.size(),
         ranges,
         underReplicated,
+        directoryUnderReplicated,
         moving,
         unavailable,
         directoryLeader,

@@ -91,7 +91,12 @@ final class NodeLiveness {
   }
 
   boolean isUp(long node) {
-    return report(node) != null || clock.monotonicMillis() - sinceMillis <= overdueMillis();
+    return report(node) != null || isStarting();
+  }
+
+  /** Whether some of that many members count as up only because their report is not due yet. */
+  boolean presumesSomeUp(int memberCount) {
+    return reports.size() < memberCount && isStarting();
   }
 
   @Nullable List<Member> relaysFor(long node) {
@@ -123,6 +128,10 @@ final class NodeLiveness {
       }
     }
     return new PeerLoads.Overview(members, meanLed, meanApplied, List.copyOf(sample), gone);
+  }
+
+  private boolean isStarting() {
+    return clock.monotonicMillis() - sinceMillis <= overdueMillis();
   }
 
   private long overdueMillis() {

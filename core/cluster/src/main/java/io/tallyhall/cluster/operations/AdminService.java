@@ -22,6 +22,7 @@ public final class AdminService {
   private static final int MAX_AT_ONCE = 1_024;
 
   private final ClusterListings listings;
+  private final SurveyedListings surveyed;
   private final DirectoryChanges changes;
   private final SplitCommand splits;
   private final MoveCommand moves;
@@ -31,11 +32,13 @@ public final class AdminService {
 
   public AdminService(
       ClusterListings listings,
+      SurveyedListings surveyed,
       DirectoryChanges changes,
       SplitCommand splits,
       MoveCommand moves,
       VouchCommand vouchCommand) {
     this.listings = listings;
+    this.surveyed = surveyed;
     this.changes = changes;
     this.splits = splits;
     this.moves = moves;
@@ -56,18 +59,13 @@ public final class AdminService {
       case AdminRequest.Split split -> changes.pin(split, reply, () -> splits.run(split, reply));
       case AdminRequest.Move move -> moves.run(move, reply);
       case AdminRequest.ListRanges list ->
-          listings.ranges(
+          surveyed.ranges(
               list.workspace() == null
                   ? Bounds.ALL
                   : Bounds.ofWorkspace(Position.home(list.workspace())),
-              reply::accept);
-      case AdminRequest.ListNodes _ ->
-          listings.nodes(
-              all ->
-                  reply.accept(
-                      new AdminReply.Nodes(
-                          all.nodes().stream().map(ListedNode::info).toList(), all.leader())));
-      case AdminRequest.ReadStatus _ -> listings.health(reply::accept);
+              reply);
+      case AdminRequest.ListNodes _ -> surveyed.nodes(reply);
+      case AdminRequest.ReadStatus _ -> surveyed.health(reply);
       case AdminRequest.Vouch vouch -> vouch(vouch.node(), new Scope(vouch.range(), false), reply);
       case AdminRequest.VouchAlone alone ->
           vouch(alone.node(), new Scope(alone.range(), true), reply);

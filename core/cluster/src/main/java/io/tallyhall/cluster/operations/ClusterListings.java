@@ -9,46 +9,39 @@ import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
 import io.tallyhall.cluster.directory.DirectoryProtocol.NodeListing;
 import io.tallyhall.cluster.directory.DirectoryProtocol.NodesFrom;
-import io.tallyhall.cluster.directory.HealthCheck;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
-import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.RangeLoad;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
-import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lists ranges, nodes and health. The directory's answer is joined with this node's own knowledge,
- * which is all there is when the directory does not answer.
+ * which is all there is when the directory does not answer. See also {@link SurveyedListings}.
  */
 public final class ClusterListings {
   private static final long TIMEOUT_MILLIS = 1_000;
-  private static final long ASK_TIMEOUT_MILLIS = 500;
 
   private final AddressBook book;
-  private final RpcEndpoint rpc;
   private final LocalReplicas replicas;
   private final RouteCache routes;
   private final DirectoryClient directory;
@@ -58,7 +51,6 @@ public final class ClusterListings {
 
   public ClusterListings(
       AddressBook book,
-      RpcEndpoint rpc,
       LocalReplicas replicas,
       RouteCache routes,
       DirectoryClient directory,
@@ -66,7 +58,6 @@ public final class ClusterListings {
       NodeLoadMeter meter,
       PeerLoads peerLoads) {
     this.book = book;
-    this.rpc = rpc;
     this.replicas = replicas;
     this.routes = routes;
     this.directory = directory;
@@ -109,24 +100,30 @@ public final class ClusterListings {
             book.learn(known);
           }
           if (listing == null || listing.leader() == null) {
-            known.addAll(nearby());
+            known.addAll(knownMembers());
           }
           done.accept(known.stream().filter(m -> m.name().equals(name)).findFirst().orElse(null));
         });
   }
 
-  void health(Consumer<AdminReply.Health> done) {
-    directory.callUntilAnswered(
-        DirectoryProtocol.HEALTH,
-        RpcMethod.NOTHING,
-        TIMEOUT_MILLIS,
-        health -> {
-          if (health != null && health.directoryLeader() != null) {
-            done.accept(health);
-          } else {
-            healthNearby(health, done);
-          }
-        });
+  /** Gives null if no replica of the directory answers. */
+  void health(Consumer<AdminReply.@Nullable Health> done) {
+    directory.callUntilAnswered(DirectoryProtocol.HEALTH, RpcMethod.NOTHING, TIMEOUT_MILLIS, done);
+  }
+
+  /** This node and those that its routes name; of two with one name, the one heard last. */
+  List<Member> knownMembers() {
+    Set<Long> ids = new TreeSet<>(replicas.peers());
+    routes.all().forEach(range -> ids.addAll(range.nodes()));
+    ids.add(book.selfId());
+    Map<String, Member> byName = new TreeMap<>();
+    for (Member member : book.members(ids)) {
+      byName.merge(
+          member.name(),
+          member,
+          BinaryOperator.minBy(Comparator.comparingLong(it -> book.silenceMillis(it.id()))));
+    }
+    return List.copyOf(byName.values());
   }
 
   AdminReply.RangeInfo describe(RangeDescriptor range, @Nullable RangeLoad load) {
@@ -207,9 +204,16 @@ public final class ClusterListings {
           }
           String leader = listing == null ? null : listing.leader();
           if (leader == null) {
-            nearby().forEach(member -> found.put(member.name(), describe(member)));
+            knownMembers().stream()
+                .filter(
+                    member ->
+                        listing == null
+                            || replicas.peers().contains(member.id())
+                            || member.id() == book.selfId())
+                .forEach(member -> found.put(member.name(), describe(member)));
           }
-          done.accept(new NodeListing(List.copyOf(found.values()), leader));
+          boolean stale = leader == null || (listing != null && listing.stale());
+          done.accept(new NodeListing(List.copyOf(found.values()), leader, stale));
         });
   }
 
@@ -219,64 +223,5 @@ public final class ClusterListings {
     Load load = peer == null || !up ? Load.NONE : peer.load();
     return ListedNode.of(
         member, up ? "up" : "down", member.id() == book.selfId() ? meter.actual() : load);
-  }
-
-  private List<Member> nearby() {
-    List<Member> members = new ArrayList<>(book.members(replicas.peers()));
-    members.add(book.self());
-    return members;
-  }
-
-  /** Without a directory leader reports may be missing, so this node asks its peers itself. */
-  private void healthNearby(AdminReply.@Nullable Health listed, Consumer<AdminReply.Health> done) {
-    HealthCheck healthCheck = new HealthCheck(book::nameOf);
-    RangeDescriptor directoryGroup = routes.get(Groups.DIRECTORY);
-    Map<Long, RangeDescriptor> groups = new TreeMap<>();
-    Stream.concat(
-            Stream.ofNullable(directoryGroup), replicas.all().stream().map(RangeDescriptor::of))
-        .filter(Objects::nonNull)
-        .forEach(group -> groups.put(group.group(), group));
-    Set<Long> asked = new TreeSet<>(List.of(book.selfId()));
-    groups.values().forEach(group -> asked.addAll(group.nodes()));
-    Set<Long> waiting = new HashSet<>(asked);
-    for (long id : asked) {
-      rpc.call(
-          id,
-          NodeReporter.REPORT_NOW,
-          RpcMethod.NOTHING,
-          ASK_TIMEOUT_MILLIS,
-          report -> {
-            if (report != null) {
-              healthCheck.up(id, report);
-            }
-            if (waiting.remove(id) && waiting.isEmpty()) {
-              done.accept(
-                  join(
-                      healthCheck.health(asked.size(), List.copyOf(groups.values()), 1, null),
-                      listed));
-            }
-          });
-    }
-  }
-
-  private static AdminReply.Health join(
-      AdminReply.Health near, AdminReply.@Nullable Health listed) {
-    if (listed == null || listed.nodes() <= near.nodes()) {
-      return near;
-    }
-    Map<Long, AdminReply.Wait> waits = new TreeMap<>();
-    listed.unavailable().forEach(wait -> waits.put(wait.range(), wait));
-    near.unavailable().forEach(wait -> waits.put(wait.range(), wait));
-    return new AdminReply.Health(
-        listed.nodes(),
-        listed.nodesUp(),
-        listed.ranges(),
-        listed.underReplicated(),
-        listed.moving(),
-        Math.max(listed.unavailableRanges(), near.unavailableRanges()),
-        null,
-        List.copyOf(waits.values()),
-        near.recovering(),
-        near.slow());
   }
 }

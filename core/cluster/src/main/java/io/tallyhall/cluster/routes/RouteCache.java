@@ -11,6 +11,7 @@ import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -75,6 +76,16 @@ public final class RouteCache {
 
   public List<RangeDescriptor> within(Bounds bounds, int max) {
     return index.within(bounds, max);
+  }
+
+  /** With the directory's. */
+  public Collection<RangeDescriptor> all() {
+    return index.all();
+  }
+
+  /** Whether every position has a route. */
+  public boolean isWhole() {
+    return index.isWhole();
   }
 
   public RangePage page(List<RangeDescriptor> ranges) {

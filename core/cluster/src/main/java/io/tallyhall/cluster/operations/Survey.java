@@ -1,0 +1,91 @@
+package io.tallyhall.cluster.operations;
+
+import io.tallyhall.cluster.admin.AdminReply.RangeInfo;
+import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
+import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
+import io.tallyhall.cluster.gossip.NodeReporter;
+import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.RangeLoad;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.RpcEndpoint;
+import io.tallyhall.cluster.net.RpcMethod;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** What some nodes have just said of themselves. One that was asked and is silent is down. */
+final class Survey {
+  private static final long TIMEOUT_MILLIS = 500;
+
+  private record Lead(String node, RangeLoad load) {}
+
+  private final Set<Long> asked;
+  private final Set<String> askedNames = new HashSet<>();
+  private final Map<Long, Report> reports = new TreeMap<>();
+  private final Map<Long, Lead> leads = new HashMap<>();
+
+  private Survey(Set<Long> asked) {
+    this.asked = asked;
+  }
+
+  static void ask(RpcEndpoint rpc, AddressBook book, Set<Long> nodes, Consumer<Survey> done) {
+    Survey survey = new Survey(nodes);
+    Set<Long> waiting = new HashSet<>(nodes);
+    for (long node : nodes) {
+      survey.askedNames.add(book.nameOf(node));
+      rpc.call(
+          node,
+          NodeReporter.REPORT_NOW,
+          RpcMethod.NOTHING,
+          TIMEOUT_MILLIS,
+          report -> {
+            if (report != null) {
+              survey.hear(node, report);
+            }
+            if (waiting.remove(node) && waiting.isEmpty()) {
+              done.accept(survey);
+            }
+          });
+    }
+  }
+
+  boolean asked(long node) {
+    return asked.contains(node);
+  }
+
+  int size() {
+    return asked.size();
+  }
+
+  Map<Long, Report> reports() {
+    return reports;
+  }
+
+  ListedNode correct(ListedNode listed) {
+    Report report = reports.get(listed.member().id());
+    if (report == null) {
+      return asked(listed.member().id())
+          ? ListedNode.of(listed.member(), "down", Load.NONE)
+          : listed;
+    }
+    String state = listed.info().state();
+    return ListedNode.of(listed.member(), state.equals("down") ? "up" : state, report.load());
+  }
+
+  /** Only a node that says so leads, unless the listed leader was not asked. */
+  RangeInfo correct(RangeInfo range) {
+    Lead lead = leads.get(range.id());
+    if (lead != null) {
+      return range.ledBy(lead.node(), lead.load().rate(), lead.load().bytes());
+    }
+    return askedNames.contains(range.leader()) ? range.ledBy(null, 0, range.bytes()) : range;
+  }
+
+  private void hear(long node, Report report) {
+    reports.put(node, report);
+    report.led().forEach(load -> leads.put(load.group(), new Lead(report.member().name(), load)));
+  }
+}

@@ -1,0 +1,180 @@
+package io.tallyhall.cluster.operations;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
+import io.tallyhall.cluster.directory.DirectoryProtocol.NodeListing;
+import io.tallyhall.cluster.directory.HealthCheck;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.RpcEndpoint;
+import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.cluster.routes.ReplicationPolicy;
+import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.replication.Groups;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What operators are shown. When the directory cannot confirm its figures, this node asks the nodes
+ * themselves, so that an outage that takes the directory too does not look smaller for it.
+ */
+public final class SurveyedListings {
+  /** Each may cost a new connection. This node's peers are asked however many they are. */
+  static final int MAX_ASKED = 128;
+
+  private final AddressBook book;
+  private final RpcEndpoint rpc;
+  private final LocalReplicas replicas;
+  private final RouteCache routes;
+  private final ClusterListings listings;
+  private final int configuredReplicas;
+
+  public SurveyedListings(
+      AddressBook book,
+      RpcEndpoint rpc,
+      LocalReplicas replicas,
+      RouteCache routes,
+      ClusterListings listings,
+      int configuredReplicas) {
+    this.book = book;
+    this.rpc = rpc;
+    this.replicas = replicas;
+    this.routes = routes;
+    this.listings = listings;
+    this.configuredReplicas = configuredReplicas;
+  }
+
+  void ranges(Bounds bounds, Consumer<AdminReply> reply) {
+    listings.ranges(
+        bounds,
+        listed -> {
+          if (!listed.stale()) {
+            reply.accept(listed);
+            return;
+          }
+          survey(
+              listings.knownMembers(),
+              survey ->
+                  reply.accept(
+                      new AdminReply.Ranges(
+                          listed.ranges().stream().map(survey::correct).toList(), true)));
+        });
+  }
+
+  void nodes(Consumer<AdminReply> reply) {
+    listings.nodes(
+        listed -> {
+          if (!listed.stale()) {
+            reply.accept(describe(listed.nodes().stream(), listed));
+            return;
+          }
+          survey(
+              membersOf(listed),
+              survey ->
+                  reply.accept(describe(listed.nodes().stream().map(survey::correct), listed)));
+        });
+  }
+
+  void health(Consumer<AdminReply> reply) {
+    listings.health(
+        listed -> {
+          if (listed != null && !listed.stale()) {
+            reply.accept(listed);
+          } else if (listed == null || listed.nodes() > MAX_ASKED) {
+            surveyHealth(listings.knownMembers(), listed, reply);
+          } else {
+            // Listing the ranges brings this node's routes up to date.
+            listings.ranges(
+                Bounds.ALL,
+                _ -> listings.nodes(nodes -> surveyHealth(membersOf(nodes), listed, reply)));
+          }
+        });
+  }
+
+  private void surveyHealth(
+      List<Member> members, AdminReply.@Nullable Health listed, Consumer<AdminReply> reply) {
+    survey(
+        members,
+        survey -> {
+          HealthCheck healthCheck = new HealthCheck(book::nameOf);
+          survey.reports().forEach(healthCheck::up);
+          List<RangeDescriptor> known = healthCheck.withReported(knownGroups());
+          int nodes = Math.max(members.size(), survey.reports().size());
+          boolean whole =
+              routes.isWhole()
+                  && members.stream().allMatch(member -> survey.asked(member.id()))
+                  && (listed == null || listed.nodes() <= nodes);
+          AdminReply.Health found =
+              healthCheck.health(
+                  whole ? nodes : survey.size(),
+                  known.stream()
+                      .filter(group -> whole || group.voters().stream().allMatch(survey::asked))
+                      .toList(),
+                  ReplicationPolicy.wanted(nodes, configuredReplicas),
+                  listed == null ? null : listed.directoryLeader());
+          reply.accept((whole ? found : worseOf(found, listed)).unconfirmed(!whole));
+        });
+  }
+
+  private List<RangeDescriptor> knownGroups() {
+    List<RangeDescriptor> groups =
+        new ArrayList<>(Stream.ofNullable(routes.get(Groups.DIRECTORY)).toList());
+    groups.addAll(routes.within(Bounds.ALL, Integer.MAX_VALUE));
+    return groups;
+  }
+
+  private void survey(Collection<Member> members, Consumer<Survey> done) {
+    Set<Long> asked = new TreeSet<>(replicas.peers());
+    asked.add(book.selfId());
+    Stream.ofNullable(routes.get(Groups.DIRECTORY)).forEach(group -> asked.addAll(group.nodes()));
+    for (Member member : members) {
+      if (asked.size() < MAX_ASKED && asked.add(member.id())) {
+        book.learn(List.of(member));
+      }
+    }
+    Survey.ask(rpc, book, asked, done);
+  }
+
+  private static List<Member> membersOf(NodeListing listing) {
+    return listing.nodes().stream().map(ListedNode::member).toList();
+  }
+
+  private static AdminReply describe(Stream<ListedNode> nodes, NodeListing listing) {
+    return new AdminReply.Nodes(nodes.map(ListedNode::info).toList(), listing.leader());
+  }
+
+  /** A survey of part of the cluster, joined with a directory replica's doubtful view of all. */
+  private static AdminReply.Health worseOf(
+      AdminReply.Health near, AdminReply.@Nullable Health listed) {
+    if (listed == null) {
+      return near;
+    }
+    Map<Long, AdminReply.Wait> waits = new TreeMap<>();
+    listed.unavailable().forEach(wait -> waits.put(wait.range(), wait));
+    near.unavailable().forEach(wait -> waits.put(wait.range(), wait));
+    int nodes = Math.max(listed.nodes(), near.nodes());
+    int down = Math.max(listed.nodes() - listed.nodesUp(), near.nodes() - near.nodesUp());
+    return new AdminReply.Health(
+        nodes,
+        nodes - down,
+        Math.max(listed.ranges(), near.ranges()),
+        Math.max(listed.underReplicated(), near.underReplicated()),
+        listed.directoryUnderReplicated() || near.directoryUnderReplicated(),
+        listed.moving(),
+        Math.max(listed.unavailableRanges(), near.unavailableRanges()),
+        listed.directoryLeader(),
+        List.copyOf(waits.values()),
+        near.recovering(),
+        near.slow());
+  }
+}
