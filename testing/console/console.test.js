@@ -1,78 +1,23 @@
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
-import { createInterface } from "node:readline";
-import { after, before, test } from "node:test";
-import { fileURLToPath } from "node:url";
-import { chromium } from "playwright-core";
+import { createHash } from "node:crypto";
+import { test } from "node:test";
+import {
+  api,
+  figure,
+  ORIGIN,
+  open,
+  page,
+  putLimit,
+  screenshot,
+  see,
+  shown,
+  signal,
+  useCluster,
+} from "./rig.js";
 
-const PORT = process.env.CONSOLE_TEST_PORT ?? "7950";
-const ORIGIN = `http://127.0.0.1:${PORT}`;
 const HOSTILE = "<img src=x onerror=alert(1)>/é?#";
-const folder = mkdtempSync(join(tmpdir(), "tallyhall-console-"));
-const SCREENSHOTS = fileURLToPath(new URL("../../target/checks", import.meta.url));
-const surprises = [];
-let cluster;
-let browser;
-let page;
 
-async function api(method, path, body, code = 200) {
-  const response = await fetch(`${ORIGIN}/v1/${path}`, {
-    method,
-    headers: { "content-type": "application/json" },
-    body: JSON.stringify(body),
-  });
-  assert.equal(response.status, code, await response.text());
-}
-
-const putLimit = (workspace) =>
-  api("PUT", `workspaces/${encodeURIComponent(workspace)}/limits/tokens`, {
-    limit: 100_000,
-    period: "lifetime",
-  });
-const open = (view) => page.goto(`${ORIGIN}/console/#${view}`);
-const see = (text) => page.getByText(text).first().waitFor();
-const shown = () => page.locator("body").innerText();
-
-/** Node 0 serves the page. `dev` is still the parent of each node that is signalled. */
-function signal(name, ...which) {
-  const { nodes } = JSON.parse(readFileSync(join(folder, "cluster.json"), "utf8"));
-  for (const index of which) process.kill(nodes[index].pid, name);
-}
-
-before(async () => {
-  const launcher = fileURLToPath(new URL("../../tallyhall", import.meta.url));
-  cluster = spawn(launcher, ["dev", "--dir", folder, "--port", PORT], {
-    stdio: ["ignore", "pipe", "inherit"],
-  });
-  let ready = false;
-  for await (const line of createInterface(cluster.stdout)) {
-    ready = line.startsWith("ready");
-    if (ready) break;
-  }
-  assert.ok(ready, "the cluster started");
-  const executablePath =
-    process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
-  browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
-  page = await browser.newPage();
-  page.setDefaultTimeout(120_000);
-  page.on("pageerror", (error) => surprises.push(error));
-  page.on("dialog", (dialog) => surprises.push(dialog.message()));
-  page.on(
-    "request",
-    (request) => request.url().startsWith(ORIGIN) || surprises.push(request.url()),
-  );
-});
-
-after(async () => {
-  await browser?.close();
-  if (cluster.kill()) await once(cluster, "exit");
-  rmSync(folder, { recursive: true });
-  assert.deepEqual(surprises, [], "no script error, dialog or foreign request");
-});
+useCluster(3);
 
 test("lists the nodes and their health", async () => {
   await open("nodes");
@@ -107,7 +52,7 @@ test("shows a workspace's usage, allotments and holds, with its text kept as tex
   await open("workspace");
   await page.getByRole("link", { name: HOSTILE }).click();
   await see("98,000");
-  assert.equal(await page.locator("table").nth(1).locator("tbody tr").count(), 4);
+  assert.equal(await page.locator("table").nth(2).locator("tbody tr").count(), 4);
 
   await page.getByRole("link", { name: HOSTILE }).click();
   await see("Not charged yet: 600 tokens are held.");
@@ -135,6 +80,8 @@ test("tells a mistyped workspace, a stray space, a grant and a denial from an un
   for (const [query, expected] of [
     ["workspace=Shop&key=req_1", "There is no workspace named “Shop”."],
     ["workspace=shop&key=req_1+", "Charged once: 1,400 tokens."],
+    ["workspace=shop%0D%0A&key=%09req_1%09", "Charged once: 1,400 tokens."],
+    ["workspace=shop&key=req_1%E2%80%8B", "have a space at one end"],
     ["workspace=shop&key=evt_1", "Granted once: 5,000 added to “tokens”"],
     ["workspace=+shop&key=req_1", "have a space at one end"],
     ["workspace=shop&key=big", "900,000 tokens did not fit the limit “tokens”."],
@@ -184,17 +131,115 @@ test("keeps the selection, the focus and a slow click through refreshes", async 
 
   await page.evaluate(() => getSelection().empty());
   await link.hover();
-  const refreshed = page.waitForResponse("**/desk/holds");
+  const refreshed = page.waitForResponse("**/desk/holds?*");
   await page.mouse.down();
   await refreshed;
   await page.mouse.up();
   await see("Not charged yet: 1 tokens are held.");
 });
 
+test("looks up a key that was pasted with a tab", async () => {
+  await open("key");
+  await page.getByLabel("workspace").fill("shop\t");
+  await page.getByLabel("key", { exact: true }).fill("req_1\t");
+  await page.getByRole("button", { name: "Show" }).click();
+  await see("Charged once: 1,400 tokens.");
+  assert.equal(await page.getByRole("alert").count(), 0);
+});
+
+test("follows an expired hold to the record of its work", async () => {
+  const key = "late é";
+  const later = `record:${createHash("sha256").update(key).digest("hex")}`;
+  await api("POST", "reserve", { workspace: "shop", key, amounts: { tokens: 50 }, ttl_ms: 1 });
+  await open(`key?${new URLSearchParams({ workspace: "shop", key })}`);
+  await see("No later work is recorded under");
+  await api("POST", "record", { workspace: "shop", key: later, amounts: { tokens: 42 } });
+  await see("Its work was recorded later. Charged once: 42 tokens.");
+  await screenshot("expired");
+  await page.getByRole("link", { name: later }).click();
+  await see(/^Charged once: 42 tokens\.$/);
+});
+
+test("puts the hold that blocks the budget first among 1,200, and finds any other", async () => {
+  await putLimit("stuck");
+  await api("PUT", "workspaces/stuck/limits/bytes", { limit: 1e12, period: "lifetime" });
+  const hold = (key, amounts) => ({
+    op: "reserve",
+    workspace: "stuck",
+    key,
+    amounts,
+    ttl_ms: 3_600_000,
+  });
+  await api("POST", "batch", { requests: [hold("blocker", { tokens: 98_000 })] });
+  for (const part of ["a", "b"]) {
+    const requests = Array.from({ length: 600 }, (_, i) =>
+      hold(`${part}${i}`, { tokens: 1, bytes: 1e6 }),
+    );
+    await api("POST", "batch", { requests });
+  }
+  await open("workspace?workspace=stuck");
+  await see("The first 100 of 1,201.");
+  const rows = page.locator("table").nth(1).locator("tbody tr");
+  assert.match(await rows.first().innerText(), /^blocker\s+98,000 tokens\s+98%/);
+  await screenshot("holds");
+  await page.getByLabel("Filter holds by key").fill("b599");
+  assert.equal(await rows.count(), 1);
+});
+
+test("counts every allotment of 32 ranges and 9 limits", async () => {
+  for (let i = 0; i < 9; i++) {
+    await api("PUT", `workspaces/many/limits/limit${i}`, { limit: 1_000, period: "lifetime" });
+  }
+  await api("POST", "admin/split", { workspace: "many", ways: 32, pin: true });
+  await open("workspace?workspace=many");
+  await see("The first 100 of 288.");
+  await page.getByLabel("Filter by range or limit").fill("limit8");
+  assert.equal(await page.locator("table").last().locator("tbody tr").count(), 32);
+});
+
+test("says in every view that a workspace does not exist, until it does", async () => {
+  for (const view of ["workspace", "keyspace"]) {
+    await open(`${view}?workspace=no-${view}`);
+    await see(`There is no workspace named “no-${view}”.`);
+    assert.doesNotMatch(await shown(), /Loading|ranges|node1/);
+    await putLimit(`no-${view}`);
+    await page.locator("tbody tr").first().waitFor();
+
+    await open(`${view}?workspace=no-${view}+`);
+    await page.getByRole("link", { name: `Try “no-${view}”` }).click();
+    await page.locator("tbody tr").first().waitFor();
+  }
+});
+
 test("gives the server's reason for a refusal", async () => {
-  await open("workspace?workspace=nobody");
-  await see("not_found");
-  assert.match(await page.getByRole("alert").innerText(), /never had a limit/);
+  await open(`workspace?workspace=${"w".repeat(256)}`);
+  await see("invalid");
+  assert.match(await page.getByRole("alert").innerText(), /1 to 255 bytes/);
+  assert.doesNotMatch(await shown(), /Loading/);
+});
+
+test("does not take a token in another alphabet for an outage", async () => {
+  const use = async (token) => {
+    await page.getByLabel("Token").fill(token);
+    await page.getByRole("button", { name: "Use" }).click();
+  };
+  await open("nodes");
+  await use("пароль");
+  await see("That is not a token");
+  assert.doesNotMatch(await shown(), /not answering/);
+  await use("");
+  await see("3 of 3");
+});
+
+test("says that counts are lower bounds when part of the cluster could not be asked", async () => {
+  const status = await api("GET", "admin/status");
+  const json = { ...status, stale: true, partial: true, unavailable_ranges: 7 };
+  await page.route("**/v1/admin/status", (route) => route.fulfill({ json }));
+  await open("key");
+  await open("nodes");
+  await see("More may be down than is counted.");
+  assert.equal(await figure("unavailable"), "at least 7");
+  await page.unrouteAll({ behavior: "wait" });
 });
 
 test("stays small with 3,000 nodes and 30,000 ranges", async () => {
@@ -210,12 +255,12 @@ test("stays small with 3,000 nodes and 30,000 ranges", async () => {
   const position = (i) => i.toString(16).padStart(48, "0");
   const ranges = Array.from({ length: 30_000 }, (_, i) => ({
     id: i + 1,
-    leader: `n${i % 3_000}`,
+    leader: i === 20_000 ? null : `n${i % 3_000}`,
     replicas: [`n${i % 3_000}`],
     learners: [],
     first: position(i),
     last: position(i),
-    requests_per_s: i % 977,
+    requests_per_s: i === 20_000 ? 0 : i % 977,
     bytes: i,
   }));
   await page.route("**/v1/admin/nodes", (route) => route.fulfill({ json: { nodes } }));
@@ -230,6 +275,19 @@ test("stays small with 3,000 nodes and 30,000 ranges", async () => {
   await open("keyspace");
   await see("30,000 ranges");
   assert.ok((await page.locator("*").count()) < 2_500);
+  assert.match(await page.locator("tbody tr").first().innerText(), /^20001\s.*\snone\s/);
+  const bars = await page.locator("rect").evaluateAll((all) =>
+    all.map((bar) => ({
+      rgb: getComputedStyle(bar).fill.match(/\d+/g).map(Number),
+      height: bar.getAttribute("height"),
+      title: bar.textContent,
+    })),
+  );
+  const reddish = bars.filter(({ rgb: [red, green, blue] }) => red > Math.max(green, blue));
+  assert.deepEqual(
+    reddish.map(({ height, title }) => [height, title]),
+    [["100", "Range 20001, led by nobody: 0 a second"]],
+  );
   await page.unrouteAll({ behavior: "wait" });
 });
 
@@ -248,20 +306,23 @@ test("looks out of date while its node hangs, and recovers with it", async () =>
   assert.equal(await page.getByRole("alert").count(), 0);
 });
 
-test("shows an outage as one, in every view", async () => {
+test("counts no more ranges short of replicas than there are", async () => {
   await api("POST", "admin/split", { workspace: "wide", ways: 128 });
-  signal("SIGKILL", 1, 2);
+  signal("SIGKILL", 1);
+  await open("nodes");
+  await see("2 of 3");
+  await see("The directory is short of replicas.");
+  assert.equal(await figure("short of replicas"), await figure("ranges"));
+});
+
+test("shows an outage as one, in every view", async () => {
+  signal("SIGKILL", 2);
   await open("nodes");
   await see("Unavailable: no range can decide");
-  const figure = (label) =>
-    page
-      .locator(".tile", { hasText: new RegExp(`\\d${label}$`) })
-      .locator("b")
-      .innerText();
   const ranges = await figure("ranges");
   assert.ok(Number(ranges) > 128);
   assert.equal(await figure("unavailable"), ranges);
-  await page.screenshot({ path: join(SCREENSHOTS, "outage.png") });
+  await screenshot("outage");
 
   await open("keyspace");
   await see(`${ranges} ranges in key order, ${ranges} without a leader`);
@@ -279,5 +340,5 @@ test("looks out of date once its node has died", async () => {
   signal("SIGKILL", 0);
   await see("This node is not answering.");
   assert.doesNotMatch(await shown(), /of 3/);
-  await page.screenshot({ path: join(SCREENSHOTS, "stale.png") });
+  await screenshot("stale");
 });

@@ -21,6 +21,9 @@ export function useToken(token) {
  */
 export async function call(path, { body, tolerated } = {}) {
   const token = sessionStorage.getItem("token");
+  if (token && /[^!-~]/.test(token)) {
+    throw new Error("That is not a token: a token has only ASCII letters, digits and signs.");
+  }
   const answer = await fetch(`/v1/${path}`, {
     method: body ? "POST" : "GET",
     headers: {
@@ -44,19 +47,22 @@ export async function call(path, { body, tolerated } = {}) {
 }
 
 /**
- * Follows a paged list until it has `most` items.
+ * Follows a paged list for at most `mostPages`.
  * @param {string} path
  * @param {string} field
- * @param {number} most
+ * @param {number} mostPages
+ * @param {Record<string, string>} [query]
  * @returns {Promise<{items: any[], more: boolean}>}
  */
-export async function pages(path, field, most) {
+export async function pages(path, field, mostPages, query = {}) {
   const items = [];
-  let cursor = null;
+  let cursor = "";
+  let read = 0;
   do {
-    const page = await call(cursor ? `${path}?cursor=${cursor}` : path);
+    const search = String(new URLSearchParams(cursor ? { ...query, cursor } : query));
+    const page = await call(search ? `${path}?${search}` : path);
     items.push(...page[field]);
     cursor = page.next_cursor;
-  } while (cursor && items.length < most);
-  return { items: items.slice(0, most), more: Boolean(cursor) || items.length > most };
+  } while (cursor && ++read < mostPages);
+  return { items, more: Boolean(cursor) };
 }

@@ -1,5 +1,6 @@
 /** Shows the view that the URL names, refreshes it, and warns when it is stale. */
 import { useToken } from "./api.js";
+import { withoutControls } from "./pasted.js";
 import { keyView } from "./views/key.js";
 import { keyspaceView } from "./views/keyspace.js";
 import { nodesView } from "./views/nodes.js";
@@ -22,7 +23,11 @@ async function show() {
   for (const link of document.querySelectorAll("nav a")) {
     link.ariaCurrent = link.getAttribute("href") === `#${name}` ? "page" : null;
   }
-  const view = (VIEWS.get(name) ?? nodesView)(new URLSearchParams(query));
+  const parameters = [...new URLSearchParams(query)].map(([field, text]) => [
+    field,
+    withoutControls(text),
+  ]);
+  const view = (VIEWS.get(name) ?? nodesView)(new URLSearchParams(parameters));
   document.querySelector("main")?.replaceChildren(view.root);
   let updatedAt = "";
   /** @param {string} failure */

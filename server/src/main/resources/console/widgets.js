@@ -36,12 +36,17 @@ export function note(text) {
   return element("p", { className: "note" }, text);
 }
 
+/** @param {string} text */
+export function verdict(text) {
+  return element("p", { className: "verdict" }, text);
+}
+
 /** For figures that the node gave, but could not confirm. */
 export function unconfirmed() {
   return element(
     "p",
     { className: "warning" },
-    "The directory has no leader or does not answer, so these figures may be out of date.",
+    "The directory could not confirm these figures, so they may be out of date.",
   );
 }
 

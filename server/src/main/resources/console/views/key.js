@@ -1,6 +1,7 @@
 import { call } from "../api.js";
+import { withoutSpaces } from "../pasted.js";
 import { patch } from "../patch.js";
-import { address, addressForm, amounts, count, element, note, table } from "../widgets.js";
+import { address, addressForm, amounts, count, element, note, table, verdict } from "../widgets.js";
 
 /** @type {(parameters: URLSearchParams) => import("../widgets.js").View} */
 export const keyView = (parameters) => {
@@ -46,12 +47,17 @@ async function describe(workspace, key) {
     ),
   );
   if (found.status === "found") {
-    return [verdict(outcome(found)), ...grants, ...evidence(found)];
+    return [
+      verdict(outcome(found)),
+      ...(await laterWork(workspace, key, found.hold)),
+      ...grants,
+      ...evidence(found),
+    ];
   }
   if (grants.length > 0) {
     return grants;
   }
-  const trimmed = { workspace: workspace.trim(), key: key.trim() };
+  const trimmed = { workspace: withoutSpaces(workspace), key: withoutSpaces(key) };
   if (trimmed.workspace && trimmed.key && trimmed.workspace + trimmed.key !== workspace + key) {
     return [
       element(
@@ -81,9 +87,33 @@ async function describe(workspace, key) {
       ];
 }
 
-/** @param {string} text */
-function verdict(text) {
-  return element("p", { className: "verdict" }, text);
+/**
+ * A client whose hold ended before its work did records the work under a key of its own.
+ * @param {string} workspace
+ * @param {string} key
+ * @param {string} hold
+ * @returns {Promise<Node[]>}
+ */
+async function laterWork(workspace, key, hold) {
+  if (hold !== "expired" && hold !== "released") {
+    return [];
+  }
+  // Browsers offer no hash to a page that came over plain HTTP from another machine.
+  if (!isSecureContext) {
+    return [
+      note("Work that ended later is under “record:” and this key's SHA-256 in hexadecimal."),
+    ];
+  }
+  const hash = new Uint8Array(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(key)));
+  const later = {
+    workspace,
+    key: `record:${Array.from(hash, (byte) => byte.toString(16).padStart(2, "0")).join("")}`,
+  };
+  const found = await call("lookup", { body: later, tolerated: "not_found" });
+  const link = element("a", { href: address("key", later) }, later.key);
+  return found.status === "found"
+    ? [verdict(`Its work was recorded later. ${outcome(found)}`), element("p", {}, "See ", link)]
+    : [element("p", { className: "note" }, "No later work is recorded under ", link)];
 }
 
 /** @param {any} found */
@@ -97,7 +127,7 @@ function outcome(found) {
     case "open":
       return `Not charged yet: ${asked} are held.`;
     case "released":
-      return `Not charged: the hold of ${asked} was released.`;
+      return `Not charged under this key: the hold of ${asked} was released.`;
     case "expired":
       return `Not charged under this key: the hold of ${asked} expired.`;
     case "denied":
@@ -139,9 +169,7 @@ function evidence(found) {
       Hold: (it) => it.hold ?? "none",
     }),
     note(
-      found.hold === "expired"
-        ? "A client that finished the work after that has recorded it under “record:” and this key's SHA-256 in hexadecimal."
-        : "A key has one record, however often it is sent. Two charges for one job mean that the caller used two keys: look up the other one.",
+      "A key has one record, however often it is sent. Two charges for one job mean that the caller used two keys: look up the other one.",
     ),
   ];
 }

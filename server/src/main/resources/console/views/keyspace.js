@@ -10,6 +10,7 @@ import {
   table,
   unconfirmed,
 } from "../widgets.js";
+import { noWorkspace } from "./no-workspace.js";
 import { rangeChanges } from "./range-changes.js";
 
 /** @typedef {import("../api.js").RangeInfo} RangeInfo */
@@ -17,6 +18,11 @@ import { rangeChanges } from "./range-changes.js";
 const MAX_BARS = 400;
 const MAX_CHANGES = 200;
 const MAX_IN_LEGEND = 16;
+/** Leaders' hues run from green to violet. Red is kept for ranges without one. */
+const NO_LEADER = "hsl(0 85% 45%)";
+const FIRST_HUE = 80;
+const HUES = 200;
+const GOLDEN_RATIO = 0.618;
 
 /** @type {(parameters: URLSearchParams) => import("../widgets.js").View} */
 export const keyspaceView = (parameters) => {
@@ -25,7 +31,7 @@ export const keyspaceView = (parameters) => {
   const changes = element("ul", { className: "changes" });
   const list = filtered(
     "Filter by range or node",
-    (/** @type {RangeInfo} */ range) => [range.id, ...range.replicas],
+    (/** @type {RangeInfo} */ range) => [range.id, range.leader ?? "none", ...range.replicas],
     (ranges) =>
       table(ranges, {
         Range: (range) => `${range.id}${range.pinned ? " (pinned)" : ""}`,
@@ -39,11 +45,24 @@ export const keyspaceView = (parameters) => {
   );
   /** @type {RangeInfo[]} */
   let before = [];
+  let exists = !workspace;
+  const lists = element("div", {}, heading("Changes since this page opened"), changes, list.root);
   async function refresh() {
     /** @type {{ranges: RangeInfo[], stale: boolean}} */
     const { ranges, stale } = await call(
       workspace ? `admin/ranges?workspace=${encodeURIComponent(workspace)}` : "admin/ranges",
     );
+    // Any name hashes to some range. Only that range can say whether the workspace exists.
+    if (workspace && !exists && ranges[0]?.leader) {
+      const path = `workspaces/${encodeURIComponent(workspace)}/limits`;
+      const answer = await call(path, { tolerated: "not_found" }).catch(() => null);
+      exists = answer?.limits !== undefined;
+      lists.hidden = answer?.status === "not_found";
+    }
+    if (workspace && lists.hidden) {
+      patch(chart, ...noWorkspace("keyspace", workspace));
+      return;
+    }
     const time = new Date().toLocaleTimeString("en-GB");
     changes.prepend(
       ...rangeChanges(before, ranges)
@@ -55,37 +74,41 @@ export const keyspaceView = (parameters) => {
     }
     before = ranges;
     patch(chart, ...(stale ? [unconfirmed()] : []), ...loadChart(ranges));
-    list.show(ranges.toSorted((a, b) => b.requests_per_s - a.requests_per_s));
+    list.show(ranges.toSorted(byUrgency));
   }
   return {
-    root: element(
-      "section",
-      {},
-      addressForm("keyspace", parameters, ["workspace"]),
-      chart,
-      heading("Changes since this page opened"),
-      changes,
-      list.root,
-    ),
+    root: element("section", {}, addressForm("keyspace", parameters, ["workspace"]), chart, lists),
     refresh,
   };
 };
 
 /**
- * One bar a range in key order; with too many ranges, the busiest of each run of neighbours.
+ * Ranges without a leader first, then the busiest.
+ * @param {RangeInfo} a
+ * @param {RangeInfo} b
+ */
+function byUrgency(a, b) {
+  return (
+    Number(b.leader === null) - Number(a.leader === null) || b.requests_per_s - a.requests_per_s
+  );
+}
+
+/**
+ * One bar a range in key order; with too many ranges, the most urgent of each run of neighbours.
  * @param {RangeInfo[]} ranges
  */
 function loadChart(ranges) {
   const run = Math.max(1, Math.ceil(ranges.length / MAX_BARS));
   const bars = Array.from({ length: Math.ceil(ranges.length / run) }, (_, i) =>
-    ranges
-      .slice(i * run, (i + 1) * run)
-      .reduce((a, b) => (b.requests_per_s > a.requests_per_s ? b : a)),
+    ranges.slice(i * run, (i + 1) * run).reduce((a, b) => (byUrgency(b, a) < 0 ? b : a)),
   );
-  const peak = Math.max(1, ...bars.map((range) => range.requests_per_s));
+  const busiest = ranges.reduce((most, range) => Math.max(most, range.requests_per_s), 0);
   const leaders = [...new Set(ranges.flatMap((range) => range.leader ?? []))].sort();
   const colours = new Map(
-    leaders.map((name, i) => [name, `hsl(${(215 + i * 137.5) % 360} 55% 50%)`]),
+    leaders.map((name, i) => [
+      name,
+      `hsl(${FIRST_HUE + (((i + 1) * GOLDEN_RATIO) % 1) * HUES} 55% 50%)`,
+    ]),
   );
   const svg = shape("svg", {
     viewBox: `0 0 ${bars.length} 100`,
@@ -94,13 +117,13 @@ function loadChart(ranges) {
     "aria-label": "Load by range",
   });
   for (const [i, range] of bars.entries()) {
-    const height = 4 + (92 * range.requests_per_s) / peak;
+    const height = range.leader === null ? 100 : 4 + (92 * range.requests_per_s) / (busiest || 1);
     const bar = shape("rect", {
       x: i + 0.08,
       y: 100 - height,
       width: 0.84,
       height,
-      fill: colours.get(range.leader ?? "") ?? "crimson",
+      fill: colours.get(range.leader ?? "") ?? NO_LEADER,
     });
     bar
       .appendChild(shape("title", {}))
@@ -109,15 +132,15 @@ function loadChart(ranges) {
       );
     svg.append(bar);
   }
-  const legend =
-    leaders.length > MAX_IN_LEGEND
-      ? []
-      : [...colours].map(([name, colour]) => {
-          const swatch = shape("svg", { class: "swatch", fill: colour, viewBox: "0 0 1 1" });
-          swatch.append(shape("circle", { cx: 0.5, cy: 0.5, r: 0.5 }));
-          return element("span", {}, swatch, name);
-        });
   const leaderless = ranges.filter((range) => range.leader === null).length;
+  const legend = [
+    ...(leaderless ? [["no leader", NO_LEADER]] : []),
+    ...(leaders.length > MAX_IN_LEGEND ? [] : colours),
+  ].map(([name, colour]) => {
+    const swatch = shape("svg", { class: "swatch", fill: colour, viewBox: "0 0 1 1" });
+    swatch.append(shape("circle", { cx: 0.5, cy: 0.5, r: 0.5 }));
+    return element("span", {}, swatch, name);
+  });
   return [
     heading(
       `${count(ranges.length)} ranges in key order${leaderless ? `, ${count(leaderless)} without a leader` : ""}`,
@@ -125,7 +148,7 @@ function loadChart(ranges) {
     svg,
     element("div", { className: "legend" }, ...legend),
     note(
-      `Colour is the leader and height is load; the tallest bar is ${count(peak)} requests a second.`,
+      `Colour is the leader and height is load; the busiest range takes ${count(busiest)} requests a second. A range without a leader is red, at full height.`,
     ),
   ];
 }

@@ -5,6 +5,7 @@ import { count, element, filtered, heading, note, table, tiles, unconfirmed } fr
 /** @typedef {import("../api.js").NodeInfo} NodeInfo */
 
 const MAX_NAMED = 3;
+const PARTIAL = "Only part of the cluster could be asked. More may be down than is counted.";
 
 /** @type {Record<string, string>} */
 const STATES = {
@@ -35,18 +36,21 @@ export const nodesView = () => {
   async function refresh() {
     /** @type {[any, {nodes: NodeInfo[]}]} */
     const [status, { nodes }] = await Promise.all([call("admin/status"), call("admin/nodes")]);
+    const atLeast = status.partial ? "at least " : "";
     patch(
       health,
       element("p", { className: `verdict ${status.state}` }, STATES[status.state] ?? status.state),
       ...(status.stale ? [unconfirmed()] : []),
+      ...(status.partial ? [element("p", { className: "warning" }, PARTIAL)] : []),
       tiles({
         "nodes up": `${count(status.nodes_up)} of ${count(status.nodes)}`,
         "requests a second": count(nodes.reduce((sum, node) => sum + node.requests_per_s, 0)),
-        ranges: count(status.ranges),
-        "short of replicas": count(status.under_replicated),
+        ranges: atLeast + count(status.ranges),
+        "short of replicas": atLeast + count(status.under_replicated),
         moving: count(status.moving),
-        unavailable: count(status.unavailable_ranges),
+        unavailable: atLeast + count(status.unavailable_ranges),
       }),
+      ...(status.directory_under_replicated ? [note("The directory is short of replicas.")] : []),
       ...status.slow.map((/** @type {{node: string, cause: string}} */ slow) =>
         note(`${slow.node} is slow (${slow.cause}), and hands over its leadership.`),
       ),

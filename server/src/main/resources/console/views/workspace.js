@@ -1,23 +1,46 @@
 import { call, pages } from "../api.js";
 import { patch } from "../patch.js";
-import { address, addressForm, amounts, element, heading, note, table } from "../widgets.js";
+import {
+  address,
+  addressForm,
+  amounts,
+  count,
+  element,
+  filtered,
+  heading,
+  note,
+  table,
+} from "../widgets.js";
+import { noWorkspace } from "./no-workspace.js";
 
-const MAX_LISTED = 50;
-const MAX_ALLOTMENTS = 256;
+/** @typedef {{key: string, amounts: import("../api.js").Amounts, decided_at: string, expires_at: string, share: number}} Hold */
+/** @typedef {{range: number, name: string, free: number, used: number}} Allotment */
+
+const MAX_RANGES = 256;
+const MAX_HOLD_PAGES = 10;
+const PERCENT = new Intl.NumberFormat("en", { style: "percent", maximumFractionDigits: 1 });
 
 /** @type {(parameters: URLSearchParams) => import("../widgets.js").View} */
 export const workspaceView = (parameters) => {
   const workspace = parameters.get("workspace");
-  const details = element("div", {}, note("Loading…"));
-  return {
-    root: element("section", {}, addressForm("workspace", parameters, ["workspace"]), details),
-    refresh: async () =>
-      patch(details, ...(await (workspace ? describe(workspace) : someWorkspaces()))),
-  };
+  const loading = note("Loading…");
+  const summary = element("div", {}, loading);
+  const details = workspaceDetails(workspace ?? "");
+  async function refresh() {
+    try {
+      patch(summary, ...(await (workspace ? details.read() : someWorkspaces())));
+    } finally {
+      if (loading.textContent === "Loading…") {
+        loading.textContent = "This could not be read.";
+      }
+    }
+  }
+  const form = addressForm("workspace", parameters, ["workspace"]);
+  return { root: element("section", {}, form, summary, details.root), refresh };
 };
 
 async function someWorkspaces() {
-  const { items, more } = await pages("workspaces", "workspaces", MAX_LISTED);
+  const { items, more } = await pages("workspaces", "workspaces", 1);
   const list = table(items.sort(), {
     Workspace: (workspace) =>
       element("a", { href: address("workspace", { workspace }) }, workspace),
@@ -25,40 +48,117 @@ async function someWorkspaces() {
   return more ? [list, note("There are more. Type a name to see one.")] : [list];
 }
 
-/** @param {string} workspace */
-async function describe(workspace) {
+/**
+ * The two long lists. Reading fills them, and gives what stands above them.
+ * @param {string} workspace
+ */
+function workspaceDetails(workspace) {
   const path = `workspaces/${encodeURIComponent(workspace)}`;
-  const [{ usage }, allotments, holds] = await Promise.all([
-    call(`${path}/usage`),
-    pages(`${path}/allotments`, "allotments", MAX_ALLOTMENTS),
-    pages(`${path}/holds`, "holds", MAX_LISTED),
-  ]);
-  return [
-    heading("Usage"),
-    table(/** @type {any[]} */ (usage), {
-      Limit: (limit) => limit.name,
-      Taken: (limit) => element("meter", { max: limit.limit, value: limit.used + limit.held }),
-      Size: (limit) => limit.limit,
-      Used: (limit) => limit.used,
-      Held: (limit) => limit.held,
-      Remaining: (limit) => limit.remaining,
-      Overage: (limit) => limit.overage,
-      Resets: (limit) => limit.period_end ?? "never",
-    }),
-    heading("Allotments by range"),
-    note("The first range is home: what it has free is the pool."),
-    table(allotments.items, {
-      Range: (share) => String(share.range),
-      Limit: (share) => share.name,
-      Free: (share) => share.free,
-      Used: (share) => share.used,
-    }),
-    heading(holds.more ? `The first ${MAX_LISTED} open holds` : "Open holds"),
-    table(holds.items, {
-      Key: (hold) => element("a", { href: address("key", { workspace, key: hold.key }) }, hold.key),
-      Amounts: (hold) => amounts(hold.amounts),
-      Since: (hold) => hold.decided_at,
-      Expires: (hold) => hold.expires_at,
-    }),
-  ];
+  const holds = holdList(workspace);
+  const allotments = allotmentList();
+  const holdsTitle = element("div", {});
+  const allotmentsTitle = element("div", {});
+  const root = element(
+    "div",
+    { hidden: true },
+    holdsTitle,
+    holds.root,
+    allotmentsTitle,
+    allotments.root,
+  );
+  async function read() {
+    const { usage, status } = await call(`${path}/usage`, { tolerated: "not_found" });
+    if (status === "not_found") {
+      root.hidden = true;
+      return noWorkspace("workspace", workspace);
+    }
+    const [held, allotted] = await Promise.all([
+      pages(`${path}/holds`, "holds", MAX_HOLD_PAGES, { page_size: "1000" }),
+      pages(`${path}/allotments`, "allotments", MAX_RANGES),
+    ]);
+    patch(
+      holdsTitle,
+      heading("Open holds, the largest first"),
+      ...unread(held.more, `${count(held.items.length)} holds`),
+    );
+    holds.show(largestFirst(held.items, usage));
+    patch(
+      allotmentsTitle,
+      heading("Allotments by range"),
+      note("The first range is home: what it has free is the pool."),
+      ...unread(allotted.more, `${MAX_RANGES} ranges`),
+    );
+    allotments.show(allotted.items);
+    root.hidden = false;
+    return [heading("Usage"), usageTable(usage)];
+  }
+  return { root, read };
+}
+
+/**
+ * @param {boolean} more
+ * @param {string} read
+ */
+function unread(more, read) {
+  return more
+    ? [element("p", { className: "warning" }, `Only ${read} were read. There are more.`)]
+    : [];
+}
+
+/** @param {any[]} usage */
+function usageTable(usage) {
+  return table(usage, {
+    Limit: (limit) => limit.name,
+    Taken: (limit) => element("meter", { max: limit.limit, value: limit.used + limit.held }),
+    Size: (limit) => limit.limit,
+    Used: (limit) => limit.used,
+    Held: (limit) => limit.held,
+    Remaining: (limit) => limit.remaining,
+    Overage: (limit) => limit.overage,
+    Resets: (limit) => limit.period_end ?? "never",
+  });
+}
+
+/**
+ * Meters have different units, so holds are compared by their largest share of any limit.
+ * @param {Hold[]} holds
+ * @param {{meter: string, limit: number}[]} usage
+ */
+function largestFirst(holds, usage) {
+  /** @param {Hold} hold */
+  const share = (hold) =>
+    Math.max(0, ...usage.map(({ meter, limit }) => (hold.amounts[meter] ?? 0) / (limit || 1)));
+  return holds
+    .map((hold) => ({ ...hold, share: share(hold) }))
+    .sort((a, b) => b.share - a.share || Date.parse(a.decided_at) - Date.parse(b.decided_at));
+}
+
+/** @param {string} workspace */
+function holdList(workspace) {
+  return filtered(
+    "Filter holds by key",
+    (/** @type {Hold} */ hold) => [hold.key],
+    (holds) =>
+      table(holds, {
+        Key: ({ key }) => element("a", { href: address("key", { workspace, key }) }, key),
+        Amounts: (hold) => amounts(hold.amounts),
+        "Of a limit": (hold) => PERCENT.format(hold.share),
+        Since: (hold) => hold.decided_at,
+        Expires: (hold) => hold.expires_at,
+      }),
+  );
+}
+
+function allotmentList() {
+  return filtered(
+    "Filter by range or limit",
+    (/** @type {Allotment} */ share) => [share.range, share.name],
+    (shares) =>
+      table(shares, {
+        Range: (share) => String(share.range),
+        Limit: (share) => share.name,
+        Free: (share) => share.free,
+        Used: (share) => share.used,
+      }),
+  );
 }

@@ -1,0 +1,88 @@
+/** A cluster and a browser, for the tests of one file. */
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { after, before } from "node:test";
+import { fileURLToPath } from "node:url";
+import { chromium } from "playwright-core";
+
+const PORT = process.env.CONSOLE_TEST_PORT ?? "7950";
+export const ORIGIN = `http://127.0.0.1:${PORT}`;
+const folder = mkdtempSync(join(tmpdir(), "tallyhall-console-"));
+const SCREENSHOTS = fileURLToPath(new URL("../../target/checks", import.meta.url));
+const surprises = [];
+export const LAUNCHER = fileURLToPath(new URL("../../tallyhall", import.meta.url));
+let cluster;
+let browser;
+export let page;
+
+export async function api(method, path, body, code = 200) {
+  const response = await fetch(`${ORIGIN}/v1/${path}`, {
+    method,
+    headers: { "content-type": "application/json" },
+    body: JSON.stringify(body),
+  });
+  const text = await response.text();
+  assert.equal(response.status, code, text);
+  return JSON.parse(text);
+}
+
+export const putLimit = (workspace) =>
+  api("PUT", `workspaces/${encodeURIComponent(workspace)}/limits/tokens`, {
+    limit: 100_000,
+    period: "lifetime",
+  });
+export const open = (view) => page.goto(`${ORIGIN}/console/#${view}`);
+export const see = (text) => page.getByText(text).first().waitFor();
+export const shown = () => page.locator("body").innerText();
+export const screenshot = (name) => page.screenshot({ path: join(SCREENSHOTS, `${name}.png`) });
+export const figure = (label) =>
+  page
+    .locator(".tile", { hasText: new RegExp(`\\d${label}$`) })
+    .locator("b")
+    .innerText();
+
+/** Node 0 serves the page. `dev` is still the parent of each node that is signalled. */
+export function signal(name, ...which) {
+  const { nodes } = JSON.parse(readFileSync(join(folder, "cluster.json"), "utf8"));
+  for (const index of which) process.kill(nodes[index].pid, name);
+}
+
+async function start(nodes) {
+  cluster = spawn(LAUNCHER, ["dev", "--dir", folder, "--port", PORT, "--nodes", nodes], {
+    stdio: ["ignore", "pipe", "inherit"],
+  });
+  let ready = false;
+  for await (const line of createInterface(cluster.stdout)) {
+    ready = line.startsWith("ready");
+    if (ready) break;
+  }
+  assert.ok(ready, "the cluster started");
+  const executablePath =
+    process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+  browser = await chromium.launch({ executablePath, args: ["--disable-quic"] });
+  page = await browser.newPage();
+  page.setDefaultTimeout(120_000);
+  page.on("pageerror", (error) => surprises.push(error));
+  page.on("dialog", (dialog) => surprises.push(dialog.message()));
+  page.on(
+    "request",
+    (request) => request.url().startsWith(ORIGIN) || surprises.push(request.url()),
+  );
+}
+
+async function stop() {
+  await browser?.close();
+  if (cluster.kill()) await once(cluster, "exit");
+  rmSync(folder, { recursive: true });
+  assert.deepEqual(surprises, [], "no script error, dialog or foreign request");
+}
+
+export function useCluster(nodes) {
+  before(() => start(String(nodes)));
+  after(stop);
+}
