@@ -5,6 +5,7 @@ import io.tallyhall.node.NodeSettings;
 import io.tallyhall.server.Server;
 import io.tallyhall.server.ServerSettings;
 import io.tallyhall.server.net.Address;
+import io.tallyhall.server.runtime.BackgroundThreads;
 import io.tallyhall.server.runtime.HeapTarget;
 import io.tallyhall.server.runtime.Linger;
 import java.io.IOException;
@@ -183,6 +184,7 @@ final class NodeCommand implements Callable<Integer> {
     HeapTarget heap = HeapTarget.start();
     Server server = Server.start(settings);
     heap.startedServing();
+    BackgroundThreads.giveWayFromNowOn();
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));
     Thread.currentThread().join();
     return 0;
