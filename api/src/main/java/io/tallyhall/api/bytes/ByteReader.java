@@ -75,6 +75,11 @@ public final class ByteReader {
     return Arrays.copyOfRange(buffer, from, from + length);
   }
 
+  /** Passes over what {@link #bytes} or {@link #string} would read. */
+  public void skipBytes() {
+    take(count());
+  }
+
   public String string() {
     int length = count();
     return length == 0 ? "" : new String(buffer, take(length), length, StandardCharsets.UTF_8);

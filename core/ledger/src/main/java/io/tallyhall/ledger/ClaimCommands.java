@@ -26,7 +26,7 @@ record ClaimCommands(
     boolean overageIsDebt) {
 
   /** Whether ending the hold would free budget that only home may have. */
-  static boolean freesGathered(Account account, Hold hold, @Nullable Cost charged) {
+  static boolean freesGathered(Account account, HoldTerms hold, @Nullable Cost charged) {
     if (account.isHome()) {
       return false;
     }
@@ -51,7 +51,7 @@ record ClaimCommands(
       account = accounts.get(position, onNewKey.rank());
       pending = PendingClaim.of(account, onNewKey, timeMs);
     } else {
-      Hold hold = requireNonNull(holds.get(position));
+      HoldTerms hold = requireNonNull(holds.terms(position));
       account = accounts.get(position, hold.rank());
       pending = PendingClaim.of(account, hold, mayClaim.command(), timeMs);
     }

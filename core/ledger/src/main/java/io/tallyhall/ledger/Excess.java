@@ -38,7 +38,7 @@ final class Excess {
     }
   }
 
-  static Excess of(Account account, Hold hold, Command.Commit commit, Proof proof) {
+  static Excess of(Account account, HoldTerms hold, Command.Commit commit, Proof proof) {
     Excess excess =
         new Excess(account, hold.limits(), hold.decidedAtMs(), hold.cost(), commit.asked(), proof);
     return commit.version1()

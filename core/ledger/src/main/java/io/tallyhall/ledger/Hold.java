@@ -27,6 +27,10 @@ public record Hold(
     long decidedAtMs,
     long expiresAtMs)
     implements KeyState {
+  public HoldTerms terms() {
+    return new HoldTerms(position, rank, cost, limits, decidedAtMs, expiresAtMs);
+  }
+
   Hold expiringAt(long timeMs) {
     return new Hold(position, rank, key, owner, cost, limits, periods, decidedAtMs, timeMs);
   }
@@ -61,21 +65,31 @@ public record Hold(
     return read(in, false);
   }
 
+  /** Of a hold that is known to be at {@code position}. */
+  static HoldTerms readTerms(Position position, ByteReader in) {
+    Position.read(in);
+    int rank = in.upTo(Integer.MAX_VALUE);
+    in.skipBytes();
+    return readAfterKey(position, rank, in);
+  }
+
   private static Hold read(ByteReader in, boolean withPeriods) {
     Position position = Position.read(in);
     int rank = in.upTo(Integer.MAX_VALUE);
     byte[] key = in.bytes();
-    Cost cost = Cost.read(in);
-    int[] limits = readLimits(in);
-    long decidedAtMs = in.varint();
-    long expiresAtMs = in.varint();
-    Period[] periods = new Period[withPeriods ? limits.length : 0];
+    HoldTerms terms = readAfterKey(position, rank, in);
+    long decidedAtMs = terms.decidedAtMs();
+    Period[] periods = new Period[withPeriods ? terms.limits().length : 0];
     for (int i = 0; i < periods.length; i++) {
       periods[i] = new Period(decidedAtMs - in.varint(), decidedAtMs + in.varint());
     }
     String owner = withPeriods ? in.string() : "";
     return new Hold(
-        position, rank, key, owner, cost, limits, List.of(periods), decidedAtMs, expiresAtMs);
+        position, rank, key, owner, terms.cost(), terms.limits(), List.of(periods), decidedAtMs, terms.expiresAtMs());
+  }
+
+  private static HoldTerms readAfterKey(Position position, int rank, ByteReader in) {
+    return new HoldTerms(position, rank, Cost.read(in), readLimits(in), in.varint(), in.varint());
   }
 
   private static int[] readLimits(ByteReader in) {

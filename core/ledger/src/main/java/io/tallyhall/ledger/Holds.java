@@ -1,11 +1,11 @@
 package io.tallyhall.ledger;
 
+import io.tallyhall.ledger.table.FrozenTable;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.table.SegmentedTable;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -65,19 +65,14 @@ public final class Holds {
     return value == null ? null : Hold.read(value);
   }
 
+  public @Nullable HoldTerms terms(Position position) {
+    ByteReader value = encoded.get(position);
+    return value == null ? null : Hold.readTerms(position, value);
+  }
+
   /** Visits holds in order from {@code first}, for as long as the visitor returns true. */
   public void scan(Position first, Predicate<Hold> visitor) {
     encoded.scan(first, value -> visitor.test(Hold.read(value)));
-  }
-
-  /** Visits every hold in order, as {@link Hold#write} wrote it. */
-  void forEachEncoded(Consumer<ByteReader> visitor) {
-    encoded.scan(
-        Position.MIN,
-        value -> {
-          visitor.accept(value);
-          return true;
-        });
   }
 
   /** Visits the holds that expire by {@code timeMs}, for as long as the visitor returns true. */
@@ -85,8 +80,8 @@ public final class Holds {
     encoded.scanDue(timeMs, visitor);
   }
 
-  void prefetch(Position[] positions, int count) {
-    encoded.prefetch(positions, count);
+  void prefetch(Position[] positions, int opening, int count) {
+    encoded.prefetch(positions, opening, count);
   }
 
   void put(Hold hold) {
@@ -99,8 +94,9 @@ public final class Holds {
     encoded.remove(position);
   }
 
-  Holds freeze() {
-    return new Holds(encoded.freeze());
+  /** Its values are as {@link Hold#write} wrote them. */
+  FrozenTable freeze() {
+    return encoded.freeze();
   }
 
   Holds cutAt(Position first) {

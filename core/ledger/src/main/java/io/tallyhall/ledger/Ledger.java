@@ -1,5 +1,6 @@
 package io.tallyhall.ledger;
 
+import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Position;
@@ -108,23 +109,29 @@ public final class Ledger {
   /** Loads what look-ups of these keys will read into the cache, with the misses overlapping. */
   public void prefetch(Position[] positions, int count) {
     accounts.prefetch(positions, count);
-    holds.prefetch(positions, count);
+    holds.prefetch(positions, 0, count);
   }
 
   /** The same for commands that are about to be applied. */
   public void prefetch(@Nullable Command[] commands, int from, int to) {
-    // Keys that have or will get a hold fill the array from the front, and charges from the back.
+    // The table wants the keys that will get a hold first, then those that have one.
     Position[] keys = new Position[to - from];
+    int opening = 0;
     int held = 0;
     int firstCharge = keys.length;
     for (int i = from; i < to; i++) {
       if (commands[i] instanceof Command.Admit admit) {
-        keys[admit.ttlMs() == 0 ? --firstCharge : held++] = admit.position();
+        if (admit.ttlMs() == 0) {
+          keys[--firstCharge] = admit.position();
+        } else {
+          keys[held++] = keys[opening];
+          keys[opening++] = admit.position();
+        }
       } else if (commands[i] instanceof Command.OnKey onKey) {
         keys[held++] = onKey.position();
       }
     }
-    holds.prefetch(keys, held);
+    holds.prefetch(keys, opening, held);
     System.arraycopy(keys, firstCharge, keys, held, keys.length - firstCharge);
     accounts.prefetch(keys, held + keys.length - firstCharge);
   }
@@ -164,7 +171,7 @@ public final class Ledger {
   }
 
   /** The hold's account if ending the hold would free gathered budget, and so needs a claim. */
-  public @Nullable Account accountIfEndIsClaimed(Hold hold, @Nullable Cost charged) {
+  public @Nullable Account accountIfEndIsClaimed(HoldTerms hold, @Nullable Cost charged) {
     if (hold.position().workspace() != bounds.first().workspace()) {
       return null;
     }
@@ -248,7 +255,7 @@ public final class Ledger {
   }
 
   private Outcome applyOnHold(Command.OnHold command) {
-    Hold hold = holds.get(command.position());
+    HoldTerms hold = holds.terms(command.position());
     if (hold == null) {
       return Outcome.Plain.HOLD_GONE;
     }
@@ -259,8 +266,8 @@ public final class Ledger {
     return switch (command) {
       case Command.Commit commit -> commit(hold, commit);
       case Command.Release _ -> giveBack(hold, HoldState.RELEASED);
-      case Command.Extend extend -> extend(hold, extend.ttlMs());
-      case Command.Review _ -> hold;
+      case Command.Extend extend -> extend(whole(hold), extend.ttlMs());
+      case Command.Review _ -> whole(hold);
     };
   }
 
@@ -314,18 +321,23 @@ public final class Ledger {
     return List.of(periods);
   }
 
-  private Outcome commit(Hold hold, Command.Commit commit) {
+  private Outcome commit(HoldTerms hold, Command.Commit commit) {
     Account account = withPeriodsOf(hold);
-    Excess excess = Excess.of(account, hold, commit, forExcess(account, commit.proof()));
-    if (!excess.isFree() || ClaimCommands.freesGathered(account, hold, commit.asked())) {
+    if (ClaimCommands.freesGathered(account, hold, commit.asked())) {
       return Outcome.Plain.SHORT;
     }
-    excess.charge(upgraded);
+    Fit fit =
+        hold.cost().covers(commit.asked())
+            ? Fit.of(commit.asked())
+            : charge(Excess.of(account, hold, commit, forExcess(account, commit.proof())));
+    if (fit == null) {
+      return Outcome.Plain.SHORT;
+    }
     end(account, hold, commit.asked());
     return record(
         hold.position(),
         new KeyRecord.Committed(
-            hold.decidedAtMs(), hold.expiresAtMs(), hold.cost(), commit.asked(), excess.fit()));
+            hold.decidedAtMs(), hold.expiresAtMs(), hold.cost(), commit.asked(), fit));
   }
 
   private Outcome recordWork(Command.RecordWork work) {
@@ -336,16 +348,23 @@ public final class Ledger {
     } else if (!account.hasPeriods(limits, timeMs)) {
       return Outcome.Plain.NO_PERIOD;
     }
-    Excess excess =
-        Excess.of(account, limits, work.cost(), forExcess(account, work.proof()), timeMs);
-    if (!excess.isFree()) {
-      return Outcome.Plain.SHORT;
-    }
-    excess.charge(upgraded);
-    return record(work.position(), new KeyRecord.Recorded(timeMs, work.cost(), excess.fit()));
+    Fit fit =
+        charge(Excess.of(account, limits, work.cost(), forExcess(account, work.proof()), timeMs));
+    return fit == null
+        ? Outcome.Plain.SHORT
+        : record(work.position(), new KeyRecord.Recorded(timeMs, work.cost(), fit));
   }
 
-  private Outcome giveBack(Hold hold, HoldState state) {
+  /** Null, with nothing charged, if this holder has too little. */
+  private @Nullable Fit charge(Excess excess) {
+    if (!excess.isFree()) {
+      return null;
+    }
+    excess.charge(upgraded);
+    return excess.fit();
+  }
+
+  private Outcome giveBack(HoldTerms hold, HoldState state) {
     Account account = withPeriodsOf(hold);
     if (ClaimCommands.freesGathered(account, hold, null)) {
       return Outcome.Plain.SHORT;
@@ -362,7 +381,7 @@ public final class Ledger {
   }
 
   /** A hold is settled in the period that admitted it. */
-  private void end(Account account, Hold hold, @Nullable Cost charged) {
+  private void end(Account account, HoldTerms hold, @Nullable Cost charged) {
     for (int limit : hold.limits()) {
       Allotment allotment = account.touch(limit, hold.decidedAtMs());
       allotment.settle(
@@ -373,12 +392,19 @@ public final class Ledger {
     holds.remove(hold.position());
   }
 
-  private Account withPeriodsOf(Hold hold) {
+  private Account withPeriodsOf(HoldTerms hold) {
     Account account = accounts.edit(accounts.get(hold.position(), hold.rank()));
-    for (int i = 0; i < hold.limits().length; i++) {
-      account.open(hold.limits()[i], hold.periods().get(i), hold.decidedAtMs(), timeMs);
+    if (!account.hasPeriods(hold.limits(), hold.decidedAtMs())) {
+      List<Period> periods = whole(hold).periods();
+      for (int i = 0; i < periods.size(); i++) {
+        account.open(hold.limits()[i], periods.get(i), hold.decidedAtMs(), timeMs);
+      }
     }
     return account;
+  }
+
+  private Hold whole(HoldTerms hold) {
+    return requireNonNull(holds.get(hold.position()));
   }
 
   private Hold keep(Hold hold) {

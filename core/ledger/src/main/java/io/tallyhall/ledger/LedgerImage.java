@@ -1,5 +1,6 @@
 package io.tallyhall.ledger;
 
+import io.tallyhall.ledger.table.FrozenTable;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
@@ -10,7 +11,7 @@ import java.util.Iterator;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** A ledger at one instant, for checkpoints and snapshots. Any one thread may encode it. */
+/** A ledger at one instant, for checkpoints and snapshots. Any one thread may encode it, once. */
 public final class LedgerImage {
   private static final int FORMAT = 3;
 
@@ -31,7 +32,7 @@ public final class LedgerImage {
   private final boolean upgraded;
   private final RestoreState restoreState;
   private final Accounts accounts;
-  private final Holds holds;
+  private final FrozenTable holds;
   private final Claims claims;
 
   LedgerImage(
@@ -39,7 +40,7 @@ public final class LedgerImage {
       boolean upgraded,
       RestoreState restoreState,
       Accounts accounts,
-      Holds holds,
+      FrozenTable holds,
       Claims claims) {
     this.timeMs = timeMs;
     this.upgraded = upgraded;
@@ -64,7 +65,7 @@ public final class LedgerImage {
           account.write(() -> cutIfFull(out, pieces));
           return true;
         });
-    holds.forEachEncoded(hold -> hold.copyRestTo(startItem(Item.HOLD, out, pieces)));
+    holds.read(hold -> hold.copyRestTo(startItem(Item.HOLD, out, pieces)));
     claims.write(
         () -> startItem(Item.PENDING_CLAIMS, out, pieces),
         () -> startItem(Item.VERDICTS, out, pieces));

@@ -54,7 +54,7 @@ public record PendingClaim(Position position, Claim claim, KeyState wanted) impl
   }
 
   /** For a command that ends the hold, or finds it expired. */
-  static PendingClaim of(Account account, Hold hold, Command.OnKey command, long timeMs) {
+  static PendingClaim of(Account account, HoldTerms hold, Command.OnKey command, long timeMs) {
     boolean due = hold.expiresAtMs() <= timeMs;
     Cost asked =
         command instanceof Command.Commit commit && (commit.keptOpen() || !due)

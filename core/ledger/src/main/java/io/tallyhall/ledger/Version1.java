@@ -124,7 +124,7 @@ public final class Version1 {
   }
 
   private Command prepare(Ledger ledger, Command.Commit commit) {
-    Hold hold = ledger.holds().get(commit.position());
+    HoldTerms hold = ledger.holds().terms(commit.position());
     return hold == null || commit.proof().equals(Proof.NONE)
         ? commit
         : commit.with(local(ledger.accounts().get(hold.position(), hold.rank()), commit.proof()));

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The state of one replica. Every method runs on the decision thread. */
 public interface StateMachine {
-  /** The state at one instant, which another thread may encode while the replica goes on. */
+  /** The state at one instant, which another thread may encode once, while the replica goes on. */
   interface Image {
     /**
      * Emits pieces, each of which is buffered whole, to be given to {@link Factory#restore} in

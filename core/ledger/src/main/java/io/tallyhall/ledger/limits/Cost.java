@@ -60,6 +60,16 @@ public final class Cost {
     return 0;
   }
 
+  /** Whether {@code other} is no larger on any meter. */
+  public boolean covers(Cost other) {
+    for (int i = 0; i < other.size(); i++) {
+      if (other.amount(i) > on(other.meter(i))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public boolean hasMetersOf(Cost other) {
     boolean same = size() == other.size();
     for (int i = 0; same && i < size(); i++) {

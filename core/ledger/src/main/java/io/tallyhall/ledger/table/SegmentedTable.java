@@ -1,5 +1,7 @@
 package io.tallyhall.ledger.table;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
@@ -15,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Encoded values by position, each with a due time. The positions are divided among {@link
  * TableSegment}s of a few hundred values, so a look-up costs two cache misses and a value is no
- * object. A segment whose log is full is rewritten without its removed values.
+ * object. A segment that is full or half empty is rewritten.
  *
- * <p>Freezing copies one bit a value, and cutting rewrites one segment.
+ * <p>Freezing copies nothing at once, and cutting rewrites one segment.
  */
 public final class SegmentedTable {
   public static final int MAX_VALUE_BYTES = 16 << 10;
@@ -25,8 +27,8 @@ public final class SegmentedTable {
   /** A rewrite that finds more live bytes than this makes two segments. */
   private static final int SPLIT_BYTES = 96 << 10;
 
-  /** Smaller logs are not worth shrinking. */
-  private static final int SMALL_LOG_BYTES = 2 << 10;
+  /** Smaller segments are not worth shrinking. */
+  private static final int SMALL_BYTES = 2 << 10;
 
   private static final int SPARE_ROWS = 4;
   private static final int SAMPLED_KEYS = 48;
@@ -37,6 +39,7 @@ public final class SegmentedTable {
   /** By the lowest position that each may hold; the first is always at {@link Position#MIN}. */
   private final SortedRun<TableSegment> segments;
 
+  private final FloorCache floors;
   private long soonest = Long.MAX_VALUE;
   private int size;
   private long liveBytes;
@@ -48,6 +51,7 @@ public final class SegmentedTable {
 
   private SegmentedTable(SortedRun<TableSegment> segments) {
     this.segments = segments;
+    floors = new FloorCache(segments);
   }
 
   public int size() {
@@ -56,12 +60,12 @@ public final class SegmentedTable {
 
   /** An estimate that falls with each removal, though memory is given back a segment at a time. */
   public long heapBytes() {
-    return heapBytesOfEntries(liveBytes) + (long) segments.size() * TableSegment.OBJECT_BYTES;
+    return heapBytesOfRows(liveBytes) + (long) segments.size() * TableSegment.OBJECT_BYTES;
   }
 
   /** What a value of that length adds to {@link #heapBytes}. */
   public static int heapBytesFor(int valueLength) {
-    return (int) heapBytesOfEntries(TableSegment.entryBytes(valueLength));
+    return (int) heapBytesOfRows(Row.bytesFor(valueLength));
   }
 
   /** For tests: what the segments' arrays really take. */
@@ -75,59 +79,72 @@ public final class SegmentedTable {
     return heapBytes() / segments.size() * spanned;
   }
 
+  /** The value is valid until the table changes. */
   public @Nullable ByteReader get(Position key) {
     if (size == 0) {
       return null;
     }
-    TableSegment segment = segments.value(segments.floor(key));
-    int entry = segment.find(key);
-    return entry == TableSegment.NONE ? null : segment.value(entry);
+    TableSegment segment = segments.value(floors.floor(key));
+    int row = segment.find(key);
+    return row == Row.NONE ? null : segment.value(row);
   }
 
   /** The value must begin with its key, as {@link Position#write} writes it. It is copied. */
   public void put(Position key, ByteWriter value, long due) {
     Objects.checkIndex(value.size(), MAX_VALUE_BYTES + 1);
-    int index = segments.floor(key);
+    int index = floors.floor(key);
     removeFrom(segments.value(index), key);
-    while (!segments.value(index).hasRoomFor(value.size())) {
+    while (!segments.value(index).add(value.array(), 0, value.size(), due)) {
       makeRoom(index, value.size());
-      index = segments.floor(key);
+      index = floors.floor(key);
     }
-    segments.value(index).append(value.array(), 0, value.size(), due);
     soonest = Math.min(soonest, due);
-    liveBytes += TableSegment.entryBytes(value.size());
+    liveBytes += Row.bytesFor(value.size());
     size++;
   }
 
   public void remove(Position key) {
-    int index = segments.floor(key);
+    int index = floors.floor(key);
     TableSegment segment = segments.value(index);
     removeFrom(segment, key);
     if (segment.size() == 0 && index > 0) {
       segments.remove(index);
-    } else if (segment.logBytes() > Math.max(SMALL_LOG_BYTES, 2 * segment.liveBytes())) {
-      segments.set(index, copyOf(segment, segment.entries(), 0));
+      floors.shiftFrom(index, -1);
+    } else if (segment.capacityBytes() > Math.max(SMALL_BYTES, 2 * segment.liveBytes())) {
+      segments.set(index, copyOf(segment, segment.liveRows(), 0));
     }
   }
 
   /**
-   * Loads what these keys will need into the cache. Reaching a value takes a chain of dependent
-   * misses; taking each step for all the keys together lets theirs overlap.
+   * Loads what these keys will need into the cache; the first {@code adding} are about to be put.
+   * Reaching a value takes a chain of dependent misses. Taking each step for all the keys together,
+   * in a loop that does little else, lets theirs overlap.
    */
-  public void prefetch(Position[] keys, int count) {
+  public void prefetch(Position[] keys, int adding, int count) {
     if (segments.size() <= CACHED_SEGMENTS) {
       return;
     }
-    int[] at = segments.floors(keys, count);
+    int[] at = new int[count];
     long touched = 0;
+    for (int i = 0; i < count; i++) {
+      at[i] = floors.floor(keys[i]);
+    }
     for (int i = 0; i < count; i++) {
       touched += segments.value(at[i]).size();
     }
     for (int i = 0; i < count; i++) {
-      touched += segments.value(at[i]).firstSlot(keys[i]);
+      touched += segments.value(at[i]).prefetchSlot(keys[i]);
     }
+    int[] rows = new int[count];
+    int wanted = 0;
     for (int i = 0; i < count; i++) {
-      touched += segments.value(at[i]).prefetchEntry(keys[i]);
+      TableSegment segment = segments.value(at[i]);
+      at[wanted] = at[i];
+      rows[wanted] = i < adding ? segment.nextRow() : segment.guess(keys[i]);
+      wanted += rows[wanted] == Row.NONE ? 0 : 1;
+    }
+    for (int i = 0; i < wanted; i++) {
+      touched += segments.value(at[i]).prefetchRow(rows[i]);
     }
     Prefetch.keep(touched);
   }
@@ -136,8 +153,8 @@ public final class SegmentedTable {
   public void scan(Position first, Predicate<ByteReader> visitor) {
     for (int index = segments.floor(first); index < segments.size(); index++) {
       TableSegment segment = segments.value(index);
-      for (int entry : segment.entriesByKey()) {
-        if (segment.key(entry).compareTo(first) >= 0 && !visitor.test(segment.value(entry))) {
+      for (int row : segment.liveRowsByKey()) {
+        if (segment.key(row).compareTo(first) >= 0 && !visitor.test(segment.value(row))) {
           return;
         }
       }
@@ -149,7 +166,7 @@ public final class SegmentedTable {
     int last = segments.floor(bounds.last());
     for (int index = segments.floor(bounds.first()); index <= last; index++) {
       TableSegment segment = segments.value(index);
-      if (!segment.scanDue(time, entry -> !bounds.contains(segment.key(entry)))) {
+      if (!segment.scanDue(time, row -> !bounds.contains(segment.key(row)))) {
         return true;
       }
     }
@@ -169,7 +186,7 @@ public final class SegmentedTable {
     long soonestOfAll = Long.MAX_VALUE;
     for (int index = 0; index < segments.size(); index++) {
       TableSegment segment = segments.value(index);
-      if (!segment.scanDue(time, entry -> visitor.test(segment.key(entry)))) {
+      if (!segment.scanDue(time, row -> visitor.test(segment.key(row)))) {
         return;
       }
       soonestOfAll = Math.min(soonestOfAll, segment.soonest());
@@ -177,13 +194,12 @@ public final class SegmentedTable {
     soonest = soonestOfAll;
   }
 
-  /** A view of this instant, which another thread may {@link #scan}, and nothing else. */
-  public SegmentedTable freeze() {
-    SortedRun<TableSegment> frozen = segments.copy();
-    for (int index = 0; index < frozen.size(); index++) {
-      frozen.set(index, frozen.value(index).freeze());
+  public FrozenTable freeze() {
+    List<TableSegment.View> views = new ArrayList<>(segments.size());
+    for (int index = 0; index < segments.size(); index++) {
+      views.add(segments.value(index).freeze());
     }
-    return new SegmentedTable(frozen);
+    return new FrozenTable(views);
   }
 
   /** Removes and returns everything from {@code first} on. */
@@ -202,9 +218,9 @@ public final class SegmentedTable {
     return upper;
   }
 
-  /** A log is half as large again as its entries when it is made, and at most twice as large. */
-  private static long heapBytesOfEntries(long entryBytes) {
-    return entryBytes * 7 / 4;
+  /** A segment is half as large again as its rows when it is made, and at most twice as large. */
+  private static long heapBytesOfRows(long rowBytes) {
+    return rowBytes * 7 / 4;
   }
 
   private void removeFrom(TableSegment segment, Position key) {
@@ -215,19 +231,19 @@ public final class SegmentedTable {
 
   private void makeRoom(int index, int valueLength) {
     TableSegment full = segments.value(index);
-    int neededBytes = TableSegment.entryBytes(valueLength);
+    int neededBytes = Row.bytesFor(valueLength);
     if (full.liveBytes() > SPLIT_BYTES) {
       divide(index, middleOf(full), neededBytes);
     } else {
-      segments.set(index, copyOf(full, full.entries(), neededBytes));
+      segments.set(index, copyOf(full, full.liveRows(), neededBytes));
     }
   }
 
   /** Between workspaces if that is near, so {@link #heapBytesWithin} is 0 for a small one. */
   private static Position middleOf(TableSegment segment) {
-    int[] entries = segment.entries();
-    Position[] sample = new Position[Math.min(entries.length, SAMPLED_KEYS)];
-    Arrays.setAll(sample, i -> segment.key(entries[i * entries.length / sample.length]));
+    int[] rows = segment.liveRows();
+    Position[] sample = new Position[Math.min(rows.length, SAMPLED_KEYS)];
+    Arrays.setAll(sample, i -> segment.key(rows[i * rows.length / sample.length]));
     Arrays.sort(sample);
     Position key = sample[sample.length / 2];
     boolean smallWorkspace = sample[sample.length * 3 / 8].workspace() != key.workspace();
@@ -239,26 +255,27 @@ public final class SegmentedTable {
     TableSegment whole = segments.value(index);
     IntArrayList lower = new IntArrayList(whole.size());
     IntArrayList upper = new IntArrayList(whole.size());
-    for (int entry : whole.entries()) {
-      (whole.key(entry).compareTo(first) < 0 ? lower : upper).add(entry);
+    for (int row : whole.liveRows()) {
+      (whole.key(row).compareTo(first) < 0 ? lower : upper).add(row);
     }
     segments.set(index, copyOf(whole, lower.toIntArray(), neededBytes));
     segments.insert(index + 1, first, copyOf(whole, upper.toIntArray(), neededBytes));
+    floors.shiftFrom(index + 1, 1);
   }
 
-  /** With room for half as much again, and at least for one entry of {@code neededBytes}. */
-  private static TableSegment copyOf(TableSegment source, int[] entries, int neededBytes) {
+  /** With room for half as much again, and at least for one row of {@code neededBytes}. */
+  private static TableSegment copyOf(TableSegment source, int[] rows, int neededBytes) {
     int bytes = 0;
-    for (int entry : entries) {
-      bytes += source.bytesOf(entry);
+    for (int row : rows) {
+      bytes += source.bytesOf(row);
     }
     int spareBytes = Math.max(bytes / 2, SPARE_ROWS * Math.min(neededBytes, 128)) + neededBytes;
     TableSegment copy =
         new TableSegment(
-            Math.min(bytes + spareBytes, TableSegment.MAX_LOG_BYTES),
-            entries.length * 3 / 2 + SPARE_ROWS);
-    for (int entry : entries) {
-      source.copyTo(copy, entry);
+            Math.min(bytes + spareBytes, TableSegment.MAX_BYTES),
+            rows.length * 3 / 2 + SPARE_ROWS);
+    for (int row : rows) {
+      source.copyTo(copy, row);
     }
     return copy;
   }

@@ -10,14 +10,10 @@ import org.jspecify.annotations.Nullable;
 /** Values sorted by position in flat arrays, so that a search follows no pointers. */
 public final class SortedRun<V> {
   private static final int WORDS = 3;
-  private static final int HINTS = 256;
 
   private long[] keys;
   private @Nullable Object[] values;
   private int size;
-
-  /** Results of {@link #floors}, by some bits of key. They may be stale, so each is checked. */
-  private int[] hints = new int[1];
 
   SortedRun() {
     this(new long[2 * WORDS], new Object[2], 0);
@@ -41,16 +37,6 @@ public final class SortedRun<V> {
 
   /** The index of the last entry at or before the key, or else 0. */
   public int floor(Position key) {
-    if (size == 1) {
-      return 0;
-    }
-    int hint = hints[hintOf(key)];
-    if (hints.length > 1
-        && hint < size
-        && passes(hint, key) == 0
-        && (hint + 1 == size || passes(hint + 1, key) != 0)) {
-      return hint;
-    }
     int low = 0;
     for (int left = size; left > 1; left -= left >>> 1) {
       low = narrow(low, left, key);
@@ -58,19 +44,8 @@ public final class SortedRun<V> {
     return low;
   }
 
-  /** The same for many keys, whose cache misses overlap. It speeds up their next {@link #floor}. */
-  int[] floors(Position[] wanted, int count) {
-    int[] lows = new int[count];
-    for (int left = size; left > 1; left -= left >>> 1) {
-      for (int i = 0; i < count; i++) {
-        lows[i] = narrow(lows[i], left, wanted[i]);
-      }
-    }
-    hints = hints.length == HINTS ? hints : new int[HINTS];
-    for (int i = 0; i < count; i++) {
-      hints[hintOf(wanted[i])] = lows[i];
-    }
-    return lows;
+  boolean isFloor(int index, Position key) {
+    return index < size && !isAfter(index, key) && (index + 1 == size || isAfter(index + 1, key));
   }
 
   @SuppressWarnings("unchecked")
@@ -131,8 +106,13 @@ public final class SortedRun<V> {
     System.arraycopy(values, from, values, to, size - from);
   }
 
-  private int hintOf(Position key) {
-    return (int) key.keyHigh() & (hints.length - 1);
+  /** As {@link #passes}, for a result that the processor can predict. */
+  private boolean isAfter(int index, Position key) {
+    long workspace = keys[index * WORDS];
+    long keyHigh = keys[index * WORDS + 1];
+    return workspace == key.workspace() && keyHigh != key.keyHigh()
+        ? Long.compareUnsigned(keyHigh, key.keyHigh()) > 0
+        : passes(index, key) != 0;
   }
 
   /** One step of a binary search among {@code left} entries from {@code low} on. */

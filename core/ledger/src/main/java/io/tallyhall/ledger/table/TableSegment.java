@@ -3,80 +3,77 @@ package io.tallyhall.ledger.table;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
- * An append-only log of entries with a hash index, both of fixed size. An entry is named by its
- * offset, and its bytes never change. Removing it only clears a bit, so a frozen copy shares the
- * log.
+ * {@link Row}s with a hash index, both of fixed size. A new value takes the row vacated last, so a
+ * segment whose values come and go is never rewritten.
  *
- * <pre>
- * due     8
- * row     2   counts the segment's entries from 0
- * length  2   of the value
- * value       begins with its position; padded to a multiple of 4
- * </pre>
+ * <p>A {@link View} shares the rows. Until it has been read, rows that are vacated rest instead of
+ * being reused, and the first change copies the index.
  */
 final class TableSegment {
-  static final int NONE = -1;
   static final int OBJECT_BYTES = 160;
 
-  /** What a slot's 16 bits of offset can reach. */
-  static final int MAX_LOG_BYTES = (1 << 18) - 64;
+  /** What a slot's 15 bits of offset can reach. */
+  static final int MAX_BYTES = (1 << 18) - 64;
 
-  private static final int ROW_AT = 8;
-  private static final int LENGTH_AT = 10;
-  private static final int VALUE_AT = 12;
-  private static final int ALIGNMENT = 4;
-  private static final int TAG_BITS = 16;
+  private static final int TAG_BITS = 17;
   private static final int TAG_MASK = (1 << TAG_BITS) - 1;
 
-  /** A block of 64 rows has three words: its live rows, a bound on their due times, its offset. */
-  private static final int BLOCK_WORDS = 3;
+  /** The rows that begin within each 4 KiB have two words: the first row, and a due time. */
+  private static final int BLOCK_SHIFT = 12;
 
+  private static final int BLOCK_WORDS = 2;
   private static final int SOONEST = 1;
-  private static final int START = 2;
 
-  private static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
-  private static final VarHandle CHARS =
-      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.BIG_ENDIAN);
+  private static final AtomicIntegerFieldUpdater<TableSegment> UNREAD_VIEWS =
+      AtomicIntegerFieldUpdater.newUpdater(TableSegment.class, "unreadViews");
 
-  private final byte[] log;
+  private final byte[] rows;
   private final long[] blocks;
-
-  /** Linear probing. A slot is 0, or the offset of a value above the low bits of its key. */
-  private final int[] slots;
-
   private final int slotMask;
-  private final int rowCapacity;
+  private final int mostValues;
+
+  /** Linear probing. A slot is 0, or the place of a row above the low bits of its key. */
+  private int[] slots;
+
   private int end;
-  private int rows;
   private int size;
   private int liveBytes;
+  private int vacant = Row.NONE;
   private long soonest = Long.MAX_VALUE;
 
-  TableSegment(int logBytes, int rowCapacity) {
-    this(
-        new byte[logBytes],
-        new long[Math.ceilDiv(rowCapacity, Long.SIZE) * BLOCK_WORDS],
-        new int[Integer.highestOneBit(3 * rowCapacity + 1)],
-        rowCapacity);
+  /** No block's due time is later, so a value due after all others need not touch its block. */
+  private long latest = Long.MIN_VALUE;
+
+  private volatile int unreadViews;
+  private boolean slotsShared;
+  private int resting = Row.NONE;
+  private int lastResting;
+
+  /** The segment's values at one instant. Any one thread may read them, once. */
+  final class View {
+    private final int[] frozenSlots = slots;
+
+    void read(Consumer<ByteReader> visitor) {
+      for (int row : byKey(frozenSlots)) {
+        visitor.accept(value(row));
+      }
+      UNREAD_VIEWS.decrementAndGet(TableSegment.this);
+    }
   }
 
-  private TableSegment(byte[] log, long[] blocks, int[] slots, int rowCapacity) {
-    this.log = log;
-    this.blocks = blocks;
-    this.slots = slots;
-    this.slotMask = slots.length - 1;
-    this.rowCapacity = rowCapacity;
-  }
-
-  static int entryBytes(int valueLength) {
-    return (VALUE_AT + valueLength + ALIGNMENT - 1) & -ALIGNMENT;
+  TableSegment(int bytes, int mostValues) {
+    this.mostValues = mostValues;
+    slots = new int[Integer.highestOneBit(3 * mostValues + 1)];
+    slotMask = slots.length - 1;
+    rows = new byte[Math.max(bytes, 1)];
+    blocks = new long[blockOf(bytes) + BLOCK_WORDS];
+    Arrays.fill(blocks, Row.NONE);
   }
 
   int size() {
@@ -87,98 +84,104 @@ final class TableSegment {
     return liveBytes;
   }
 
-  int logBytes() {
-    return log.length;
+  int capacityBytes() {
+    return rows.length;
   }
 
   int heapBytes() {
-    return OBJECT_BYTES + log.length + slots.length * Integer.BYTES + blocks.length * Long.BYTES;
+    return OBJECT_BYTES + rows.length + slots.length * Integer.BYTES + blocks.length * Long.BYTES;
   }
 
-  /** No entry is due earlier. A complete {@link #scanDue} brings it up to date. */
+  /** No value is due earlier. A complete {@link #scanDue} brings it up to date. */
   long soonest() {
     return soonest;
   }
 
-  boolean hasRoomFor(int valueLength) {
-    return rows < rowCapacity && entryBytes(valueLength) <= log.length - end;
-  }
-
-  /** The key's entry, or {@link #NONE}. */
+  /** The key's row, or {@link Row#NONE}. */
   int find(Position key) {
-    return entryOf(slots[slotOf(key)]);
+    return rowOf(slots[slotOf(key)]);
   }
 
-  /** The slot where the key's search begins, read only to load it into the cache. */
-  int firstSlot(Position key) {
-    return slots[tagOf(key.keyLow()) & slotMask];
+  /** Loads the slot where the key's search begins into the cache. The result means nothing. */
+  int prefetchSlot(Position key) {
+    return slots[tagOf(key.keyLow()) & slotMask] + rows.length;
   }
 
-  /** Loads the entry that probably has the key into the cache. The result means nothing. */
-  int prefetchEntry(Position key) {
+  /** The row that probably has the key, by the index alone; or {@link Row#NONE}. */
+  int guess(Position key) {
     int tag = tagOf(key.keyLow());
-    int entry = entryOf(slots[nextTagged(tag, tag)]);
-    return entry == NONE
-        ? 0
-        : log[entry] + log[Math.min(entry + 64, end - 1)] + log[Math.min(entry + 100, end - 1)];
+    return rowOf(slots[nextTagged(tag, tag)]);
   }
 
-  ByteReader value(int entry) {
-    return new ByteReader(log, entry + VALUE_AT, valueLength(entry));
+  /** The row that the next value will probably take. */
+  int nextRow() {
+    return vacant == Row.NONE ? end : vacant;
   }
 
-  Position key(int entry) {
-    return new Position(keyWord(entry, 0), keyWord(entry, 1), keyWord(entry, 2));
+  int prefetchRow(int row) {
+    return Row.prefetch(rows, row);
   }
 
-  /** There must be room, and the value's key must not be here. */
-  void append(byte[] value, int offset, int length, long due) {
-    int entry = end;
-    LONGS.set(log, entry, due);
-    CHARS.set(log, entry + ROW_AT, (char) rows);
-    CHARS.set(log, entry + LENGTH_AT, (char) length);
-    System.arraycopy(value, offset, log, entry + VALUE_AT, length);
+  ByteReader value(int row) {
+    return Row.value(rows, row);
+  }
 
-    int block = rows / Long.SIZE * BLOCK_WORDS;
-    if (rows % Long.SIZE == 0) {
-      blocks[block + START] = entry;
+  Position key(int row) {
+    return Row.key(rows, row);
+  }
+
+  /** What the row's value needs, which may be less than the row has. */
+  int bytesOf(int row) {
+    return Row.bytesFor(Row.valueLength(rows, row));
+  }
+
+  /** False if there is no room. The value's key must not be here. */
+  boolean add(byte[] value, int offset, int length, long due) {
+    prepareChange();
+    int row = size < mostValues ? takeRow(Row.bytesFor(length)) : Row.NONE;
+    if (row == Row.NONE) {
+      return false;
     }
-    blocks[block + SOONEST] = blocks[block] == 0 ? due : Math.min(blocks[block + SOONEST], due);
-    blocks[block] |= 1L << rows;
+    Row.fill(rows, row, value, offset, length, due);
+    if (due < latest) {
+      int block = blockOf(row) + SOONEST;
+      blocks[block] = Math.min(blocks[block], due);
+    }
+    latest = Math.max(latest, due);
     soonest = Math.min(soonest, due);
 
-    int tag = tagOf((long) LONGS.get(value, offset + 2 * Long.BYTES));
+    int tag = tagOf(Row.keyLow(rows, row));
     int slot = tag & slotMask;
     while (slots[slot] != 0) {
       slot = (slot + 1) & slotMask;
     }
-    slots[slot] = (((entry + VALUE_AT) / ALIGNMENT) << TAG_BITS) | tag;
-
-    end += entryBytes(length);
-    liveBytes += entryBytes(length);
-    rows++;
+    slots[slot] = (row / Row.ALIGNMENT + 1) << TAG_BITS | tag;
+    liveBytes += Row.bytesFor(length);
     size++;
+    return true;
   }
 
-  void copyTo(TableSegment other, int entry) {
-    other.append(log, entry + VALUE_AT, valueLength(entry), due(entry));
+  void copyTo(TableSegment other, int row) {
+    if (!other.add(rows, Row.valueAt(row), Row.valueLength(rows, row), Row.due(rows, row))) {
+      throw new AssertionError("a new segment has no room for the values it was made for");
+    }
   }
 
-  int bytesOf(int entry) {
-    return entryBytes(valueLength(entry));
-  }
-
-  /** Returns the bytes of the key's entry, or 0 if it had none. */
+  /** Returns the {@link #bytesOf} the key's row, or 0 if it had none. */
   int remove(Position key) {
     int hole = slotOf(key);
-    int entry = entryOf(slots[hole]);
-    if (entry == NONE) {
+    int row = rowOf(slots[hole]);
+    if (row == Row.NONE) {
       return 0;
     }
-    int row = (char) CHARS.get(log, entry + ROW_AT);
-    blocks[row / Long.SIZE * BLOCK_WORDS] &= ~(1L << row);
-    liveBytes -= bytesOf(entry);
-    size--;
+    if (prepareChange()) {
+      Row.vacate(rows, row, vacant);
+      vacant = row;
+    } else {
+      Row.vacate(rows, row, resting);
+      lastResting = resting == Row.NONE ? row : lastResting;
+      resting = row;
+    }
     // A search stops at a hole, so each slot whose search would pass it moves into it.
     for (int slot = (hole + 1) & slotMask; slots[slot] != 0; slot = (slot + 1) & slotMask) {
       if (((slot - slots[slot]) & slotMask) >= ((slot - hole) & slotMask)) {
@@ -187,33 +190,34 @@ final class TableSegment {
       }
     }
     slots[hole] = 0;
-    return bytesOf(entry);
+    int bytes = bytesOf(row);
+    liveBytes -= bytes;
+    size--;
+    return bytes;
   }
 
-  /** In order of arrival. */
-  int[] entries() {
-    int[] entries = new int[size];
-    for (int row = 0, entry = 0, found = 0; found < size; row++, entry += bytesOf(entry)) {
-      entries[found] = entry;
-      found += (int) (blocks[row / Long.SIZE * BLOCK_WORDS] >>> row) & 1;
+  /** The rows that have a value, in the order of the array. */
+  int[] liveRows() {
+    int[] live = new int[size];
+    for (int row = 0, found = 0; found < size; row += Row.bytes(rows, row)) {
+      live[found] = row;
+      found += Row.isVacant(rows, row) ? 0 : 1;
     }
-    return entries;
+    return live;
   }
 
-  int[] entriesByKey() {
-    int[] entries = entries();
-    IntArrays.quickSort(entries, this::compareKeys);
-    return entries;
+  int[] liveRowsByKey() {
+    return byKey(slots);
   }
 
-  /** Visits the entries due by {@code time}. Stops and returns false if the visitor does. */
+  /** Visits the rows due by {@code time}. Stops and returns false if the visitor does. */
   boolean scanDue(long time, IntPredicate visitor) {
     if (soonest > time) {
       return true;
     }
     long soonestOfAll = Long.MAX_VALUE;
-    for (int block = 0; block < blocks.length; block += BLOCK_WORDS) {
-      if (blocks[block] != 0) {
+    for (int block = 0; size > 0 && block < blocks.length; block += BLOCK_WORDS) {
+      if (blocks[block] != Row.NONE) {
         if (blocks[block + SOONEST] <= time && !scanBlock(block, time, visitor)) {
           return false;
         }
@@ -224,33 +228,82 @@ final class TableSegment {
     return true;
   }
 
-  /** A copy without an index, which another thread may list while this one changes. */
-  TableSegment freeze() {
-    TableSegment frozen = new TableSegment(log, blocks.clone(), IntArrays.EMPTY_ARRAY, 0);
-    frozen.size = size;
-    return frozen;
+  View freeze() {
+    UNREAD_VIEWS.incrementAndGet(this);
+    slotsShared = true;
+    return new View();
+  }
+
+  /** Returns whether every view has been read, and so no row needs to rest. */
+  private boolean prepareChange() {
+    boolean unshared = unreadViews == 0;
+    if (slotsShared) {
+      slots = unshared ? slots : slots.clone();
+      slotsShared = false;
+    }
+    if (unshared && resting != Row.NONE) {
+      Row.vacate(rows, lastResting, vacant);
+      vacant = resting;
+      resting = Row.NONE;
+    }
+    return unshared;
+  }
+
+  /** A vacant row that is too small is given up, so the rows settle on a size that fits all. */
+  private int takeRow(int bytes) {
+    int row = vacant;
+    if (row != Row.NONE) {
+      vacant = Row.nextVacant(rows, row);
+      if (Row.bytes(rows, row) >= bytes) {
+        return row;
+      }
+    }
+    return bytes <= rows.length - end ? appendRow(bytes) : Row.NONE;
+  }
+
+  private int appendRow(int bytes) {
+    int row = end;
+    Row.setBytes(rows, row, bytes);
+    end += bytes;
+    int block = blockOf(row);
+    if (blocks[block] == Row.NONE) {
+      blocks[block] = row;
+      blocks[block + SOONEST] = latest;
+    }
+    return row;
   }
 
   private boolean scanBlock(int block, long time, IntPredicate visitor) {
-    long soonestOfBlock = Long.MAX_VALUE;
-    int entry = (int) blocks[block + START];
-    for (long live = blocks[block]; live != 0; live >>>= 1, entry += bytesOf(entry)) {
-      if ((live & 1) != 0) {
-        if (due(entry) <= time && !visitor.test(entry)) {
-          return false;
-        }
-        soonestOfBlock = Math.min(soonestOfBlock, due(entry));
+    long soonestOfBlock = latest;
+    for (int row = (int) blocks[block];
+        row < end && blockOf(row) == block;
+        row += Row.bytes(rows, row)) {
+      long due = Row.due(rows, row);
+      if (due <= time && !Row.isVacant(rows, row) && !visitor.test(row)) {
+        return false;
       }
+      soonestOfBlock = Math.min(soonestOfBlock, due);
     }
     blocks[block + SOONEST] = soonestOfBlock;
     return true;
+  }
+
+  private int[] byKey(int[] index) {
+    int[] live = new int[index.length];
+    int count = 0;
+    for (int slot : index) {
+      live[count] = rowOf(slot);
+      count += slot == 0 ? 0 : 1;
+    }
+    IntArrays.quickSort(live, 0, count, (row, other) -> Row.compareKeys(rows, row, other));
+    return Arrays.copyOf(live, count);
   }
 
   /** The slot that has the key, or else the empty one at which its search ends. */
   private int slotOf(Position key) {
     int tag = tagOf(key.keyLow());
     int slot = nextTagged(tag, tag);
-    while (slots[slot] != 0 && !hasKey(entryOf(slots[slot]), key)) {
+    while (slots[slot] != 0 && !Row.hasKey(rows, rowOf(slots[slot]), key)) {
       slot = nextTagged(tag, slot + 1);
     }
     return slot;
@@ -265,37 +318,15 @@ final class TableSegment {
     return slot;
   }
 
-  private boolean hasKey(int entry, Position key) {
-    return keyWord(entry, 2) == key.keyLow()
-        && keyWord(entry, 1) == key.keyHigh()
-        && keyWord(entry, 0) == key.workspace();
-  }
-
-  private int compareKeys(int entry, int other) {
-    int word = 0;
-    while (word < 2 && keyWord(entry, word) == keyWord(other, word)) {
-      word++;
-    }
-    return Long.compareUnsigned(keyWord(entry, word), keyWord(other, word));
-  }
-
-  private long keyWord(int entry, int word) {
-    return (long) LONGS.get(log, entry + VALUE_AT + word * Long.BYTES);
-  }
-
-  private long due(int entry) {
-    return (long) LONGS.get(log, entry);
-  }
-
-  private int valueLength(int entry) {
-    return (char) CHARS.get(log, entry + LENGTH_AT);
-  }
-
-  private static int entryOf(int slot) {
-    return slot == 0 ? NONE : (slot >>> TAG_BITS) * ALIGNMENT - VALUE_AT;
+  private static int rowOf(int slot) {
+    return Math.max(Row.NONE, ((slot >>> TAG_BITS) - 1) * Row.ALIGNMENT);
   }
 
   private static int tagOf(long keyLow) {
     return (int) keyLow & TAG_MASK;
+  }
+
+  private static int blockOf(int row) {
+    return (row >>> BLOCK_SHIFT) * BLOCK_WORDS;
   }
 }

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.table;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Bounds;
@@ -38,18 +39,21 @@ class SegmentedTableTest {
     SegmentedTable table = new SegmentedTable();
     TreeMap<Position, Item> plain = new TreeMap<>();
     Map<SegmentedTable, List<Item>> setAside = new LinkedHashMap<>();
+    List<Map.Entry<FrozenTable, List<Item>>> frozen = new ArrayList<>();
     for (int step = 0; step < 60_000; step++) {
       Position key = someKey(random, seed % 2 == 1);
-      table.prefetch(new Position[] {key}, 1);
+      table.prefetch(new Position[] {key}, step % 2, 1);
       ByteReader found = table.get(key);
       assertThat(found == null ? null : Item.read(found)).isEqualTo(plain.get(key));
       assertThat(table.size()).isEqualTo(plain.size());
       int choice = random.nextInt(4_000);
       if (choice == 0) {
-        setAside.put(table.freeze(), List.copyOf(plain.values()));
+        frozen.add(Map.entry(table.freeze(), List.copyOf(plain.values())));
       } else if (choice == 1) {
         setAside.put(table.cutAt(key), List.copyOf(plain.tailMap(key).values()));
         plain.tailMap(key).clear();
+      } else if (choice < 4 && !frozen.isEmpty()) {
+        checkFrozen(frozen.remove(random.nextInt(frozen.size())));
       } else if (choice < 20) {
         checkDue(table, plain, Bounds.ofWorkspace(key), random.nextInt(1_000));
       } else if (choice < 24) {
@@ -64,6 +68,7 @@ class SegmentedTableTest {
         plain.put(key, item);
       }
     }
+    frozen.forEach(SegmentedTableTest::checkFrozen);
     setAside.put(table, List.copyOf(plain.values()));
     setAside.forEach((view, items) -> assertThat(listed(view, Position.MIN)).isEqualTo(items));
   }
@@ -92,6 +97,48 @@ class SegmentedTableTest {
     keys.subList(100, keys.size())
         .forEach(key -> (key.workspace() == 0 ? table : upper).remove(key));
     assertThat(table.allocatedBytes() + upper.allocatedBytes()).isLessThan(100_000);
+  }
+
+  @Test
+  void rowsAreReusedOnlyOnceEveryViewOfThemHasBeenRead() {
+    SegmentedTable table = new SegmentedTable();
+    List<Item> items = new ArrayList<>();
+    for (int i = 0; i < 500; i++) {
+      items.add(new Item(new Position(0, i, i), 0, 64));
+      items.getLast().putInto(table);
+    }
+    long allocatedBytes = table.allocatedBytes();
+    for (int round = 0; round < 100; round++) {
+      var older = Map.entry(table.freeze(), List.copyOf(items));
+      replaceOldest(table, items);
+      var newer = Map.entry(table.freeze(), List.copyOf(items));
+      replaceOldest(table, items);
+      checkFrozen(newer);
+      replaceOldest(table, items);
+      replaceOldest(table, items);
+      checkFrozen(older);
+    }
+    assertThat(table.allocatedBytes()).as("a rewrite would have resized it").isEqualTo(allocatedBytes);
+  }
+
+  @Test
+  void aViewIsReadOnce() {
+    FrozenTable view = new SegmentedTable().freeze();
+    view.read(_ -> {});
+    assertThatThrownBy(() -> view.read(_ -> {})).hasMessageContaining("twice");
+  }
+
+  private static void replaceOldest(SegmentedTable table, List<Item> items) {
+    table.remove(items.removeFirst().key());
+    long next = items.getLast().key().keyHigh() + 1;
+    items.add(new Item(new Position(0, next, next), 0, 64));
+    items.getLast().putInto(table);
+  }
+
+  private static void checkFrozen(Map.Entry<FrozenTable, List<Item>> frozen) {
+    List<Item> items = new ArrayList<>();
+    frozen.getKey().read(value -> items.add(Item.read(value)));
+    assertThat(items).isEqualTo(frozen.getValue());
   }
 
   /** With few tags, many keys share a slot's tag and its place. */

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
-import io.tallyhall.ledger.Hold;
+import io.tallyhall.ledger.HoldTerms;
 import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Account;
@@ -60,7 +60,7 @@ public final class HoldSweeper {
     if (!isCommitting.test(position)
         && !pipeline.ledger().claims().isPending(position)
         && expiring.add(position)) {
-      Hold hold = requireNonNull(pipeline.ledger().holds().get(position));
+      HoldTerms hold = requireNonNull(pipeline.ledger().holds().terms(position));
       Account gathered = pipeline.ledger().accountIfEndIsClaimed(hold, null);
       if (gathered == null) {
         pipeline.submit(new Command.Review(position), new Expiry(position));
