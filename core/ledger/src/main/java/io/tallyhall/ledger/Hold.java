@@ -27,10 +27,6 @@ public record Hold(
     long decidedAtMs,
     long expiresAtMs)
     implements KeyState {
-  public HoldTerms terms() {
-    return new HoldTerms(position, rank, cost, limits, decidedAtMs, expiresAtMs);
-  }
-
   Hold expiringAt(long timeMs) {
     return new Hold(position, rank, key, owner, cost, limits, periods, decidedAtMs, timeMs);
   }
@@ -85,7 +81,15 @@ public record Hold(
     }
     String owner = withPeriods ? in.string() : "";
     return new Hold(
-        position, rank, key, owner, terms.cost(), terms.limits(), List.of(periods), decidedAtMs, terms.expiresAtMs());
+        position,
+        rank,
+        key,
+        owner,
+        terms.cost(),
+        terms.limits(),
+        List.of(periods),
+        decidedAtMs,
+        terms.expiresAtMs());
   }
 
   private static HoldTerms readAfterKey(Position position, int rank, ByteReader in) {

@@ -1,10 +1,10 @@
 package io.tallyhall.ledger;
 
-import io.tallyhall.ledger.table.FrozenTable;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.table.FrozenTable;
 import io.tallyhall.ledger.table.SegmentedTable;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

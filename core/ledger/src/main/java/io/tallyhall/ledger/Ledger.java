@@ -1,6 +1,7 @@
 package io.tallyhall.ledger;
 
 import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Position;

@@ -1,12 +1,12 @@
 package io.tallyhall.ledger;
 
-import io.tallyhall.ledger.table.FrozenTable;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.table.FrozenTable;
 import java.util.Iterator;
 import java.util.function.Consumer;
 import java.util.function.Supplier;

@@ -3,8 +3,9 @@ package io.tallyhall.ledger.table;
 import io.tallyhall.api.Position;
 
 /**
- * Remembers a {@link SortedRun}'s floors for slices of the keyspace. Keys are hashes, so a slice much
- * narrower than the gap between entries nearly always has one floor. Each is checked before use.
+ * Remembers a {@link SortedRun}'s floors for slices of the keyspace. Keys are hashes, so a slice
+ * much narrower than the gap between entries nearly always has one floor. Each is checked before
+ * use.
  */
 final class FloorCache {
   private static final int SLICES_PER_ENTRY = 8;
@@ -34,7 +35,10 @@ final class FloorCache {
     int wanted = Math.min(MOST_SLICES, SLICES_PER_ENTRY * run.size());
     if (floors.length < wanted || floors.length > 4 * wanted) {
       floors = new char[Integer.highestOneBit(2 * wanted - 1)];
-      sliceShift = Long.SIZE - 1 - Long.numberOfLeadingZeros(Long.divideUnsigned(gap(), SLICES_PER_ENTRY) | 1);
+      sliceShift =
+          Long.SIZE
+              - 1
+              - Long.numberOfLeadingZeros(Long.divideUnsigned(gap(), SLICES_PER_ENTRY) | 1);
     }
     int floor = run.floor(key);
     floors[sliceOf(key)] = (char) floor;

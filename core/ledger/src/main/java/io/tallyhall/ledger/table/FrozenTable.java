@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * A {@link SegmentedTable} at one instant. Reading it gives the rows back to the table, so it can be
- * read only once. If it is never read, each segment is rewritten when it has run out of rows.
+ * A {@link SegmentedTable} at one instant. Reading it gives the rows back to the table, so it can
+ * be read only once. If it is never read, each segment is rewritten when it has run out of rows.
  */
 public final class FrozenTable {
   private final List<TableSegment.View> segments;

@@ -1,14 +1,14 @@
 package io.tallyhall.ledger.table;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.Prefetch;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -272,8 +272,7 @@ public final class SegmentedTable {
     int spareBytes = Math.max(bytes / 2, SPARE_ROWS * Math.min(neededBytes, 128)) + neededBytes;
     TableSegment copy =
         new TableSegment(
-            Math.min(bytes + spareBytes, TableSegment.MAX_BYTES),
-            rows.length * 3 / 2 + SPARE_ROWS);
+            Math.min(bytes + spareBytes, TableSegment.MAX_BYTES), rows.length * 3 / 2 + SPARE_ROWS);
     for (int row : rows) {
       source.copyTo(copy, row);
     }

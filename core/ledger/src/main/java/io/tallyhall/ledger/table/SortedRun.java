@@ -110,7 +110,7 @@ public final class SortedRun<V> {
   private boolean isAfter(int index, Position key) {
     long workspace = keys[index * WORDS];
     long keyHigh = keys[index * WORDS + 1];
-    return workspace == key.workspace() && keyHigh != key.keyHigh()
+    return (workspace == key.workspace() && keyHigh != key.keyHigh())
         ? Long.compareUnsigned(keyHigh, key.keyHigh()) > 0
         : passes(index, key) != 0;
   }

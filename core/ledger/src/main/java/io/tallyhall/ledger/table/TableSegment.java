@@ -229,7 +229,9 @@ final class TableSegment {
   }
 
   View freeze() {
-    UNREAD_VIEWS.incrementAndGet(this);
+    if (UNREAD_VIEWS.getAndIncrement(this) == 0) {
+      endRest();
+    }
     slotsShared = true;
     return new View();
   }
@@ -241,12 +243,18 @@ final class TableSegment {
       slots = unshared ? slots : slots.clone();
       slotsShared = false;
     }
-    if (unshared && resting != Row.NONE) {
+    if (unshared) {
+      endRest();
+    }
+    return unshared;
+  }
+
+  private void endRest() {
+    if (resting != Row.NONE) {
       Row.vacate(rows, lastResting, vacant);
       vacant = resting;
       resting = Row.NONE;
     }
-    return unshared;
   }
 
   /** A vacant row that is too small is given up, so the rows settle on a size that fits all. */

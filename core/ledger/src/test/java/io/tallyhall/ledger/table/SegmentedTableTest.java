@@ -1,7 +1,7 @@
 package io.tallyhall.ledger.table;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
@@ -118,7 +118,9 @@ class SegmentedTableTest {
       replaceOldest(table, items);
       checkFrozen(older);
     }
-    assertThat(table.allocatedBytes()).as("a rewrite would have resized it").isEqualTo(allocatedBytes);
+    assertThat(table.allocatedBytes())
+        .as("a rewrite would have resized it")
+        .isEqualTo(allocatedBytes);
   }
 
   @Test

@@ -9,7 +9,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.ledger.Command;
-import io.tallyhall.ledger.Hold;
+import io.tallyhall.ledger.HoldTerms;
 import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.KeyState;
@@ -52,7 +52,7 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
       keys.escrow.holder(requireNonNull(account())).awaitCopy(attempt.position(), this);
       return;
     }
-    Hold hold = pipeline.ledger().holds().get(attempt.position());
+    HoldTerms hold = pipeline.ledger().holds().terms(attempt.position());
     if (hold == null) {
       pipeline.node().records().find(attempt.position(), attempt.filesRuledOut(), this);
     } else {
@@ -151,7 +151,7 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
     }
   }
 
-  private void proposeOn(Hold hold) {
+  private void proposeOn(HoldTerms hold) {
     Command.OnKey next = commandFor(hold);
     boolean due = hold.expiresAtMs() <= pipeline.nowMs();
     Account gathered =
@@ -168,7 +168,7 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
     }
   }
 
-  private Command.OnKey commandFor(Hold hold) {
+  private Command.OnKey commandFor(HoldTerms hold) {
     Position position = attempt.position();
     Cost asked =
         request.op() != Op.COMMIT
@@ -272,7 +272,7 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
   private void claim(Account account, Command.OnKey onKey, long cameAtMs) {
     Command.OnKey next = onKey;
     if (onKey instanceof Command.Commit commit) {
-      Hold hold = requireNonNull(pipeline.ledger().holds().get(attempt.position()));
+      HoldTerms hold = requireNonNull(pipeline.ledger().holds().terms(attempt.position()));
       next =
           new Command.Commit(
               attempt.position(), commit.asked(), cameAtMs < hold.expiresAtMs(), Proof.NONE);

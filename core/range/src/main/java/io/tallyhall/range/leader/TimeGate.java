@@ -34,7 +34,7 @@ public final class TimeGate {
   public void hold(RangeAttempt attempt, Consumer<RangeAttempt> start) {
     if (!(attempt.request() instanceof Request.Decide decide)
         || decide.op() == Op.CHECK
-        || pipeline.ledger().holds().get(attempt.position()) != null) {
+        || pipeline.ledger().holds().terms(attempt.position()) != null) {
       await(attempt, start);
       return;
     }
