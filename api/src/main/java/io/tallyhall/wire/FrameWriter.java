@@ -20,11 +20,6 @@ public final class FrameWriter {
   private int frameStart = NO_FRAME;
   private Answer.@Nullable Retry lastRetryInFrame;
 
-  /** Takes whole frames, lengths included. It must copy them before it returns. */
-  public interface Sink {
-    void write(byte[] bytes, int offset, int length);
-  }
-
   /** For the newest version. */
   public FrameWriter() {
     this(Hello.VERSION);
@@ -71,8 +66,8 @@ public final class FrameWriter {
     return out.size();
   }
 
-  /** Hands over everything gathered, if anything, and starts afresh. */
-  public void drainTo(Sink sink) {
+  /** Hands over all frames with their lengths, if any, and starts afresh. */
+  public void drainTo(ByteSink sink) {
     if (isEmpty()) {
       return;
     }

@@ -9,9 +9,11 @@ import io.tallyhall.server.faults.Slowdown;
 import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.http.HttpApi;
 import io.tallyhall.server.http.TestingEndpoints;
+import io.tallyhall.server.net.FrameFilter;
 import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.security.Tokens;
+import io.tallyhall.wire.ByteSink;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -72,9 +74,19 @@ final class FaultyPaths implements TrafficPaths {
   }
 
   @Override
-  public void binaryOpened(Channel channel) {
-    slowdown.delayWrites(channel);
-    partition.filterBinary(channel, tokens.forwardingToken());
+  public FrameFilter binaryFilter(Channel channel) {
+    FrameFilter cuts = partition.binaryFilter(tokens.forwardingToken());
+    return new FrameFilter() {
+      @Override
+      public ByteSink inbound(ByteSink connection) {
+        return cuts.inbound(connection);
+      }
+
+      @Override
+      public ByteSink outbound(ByteSink socket) {
+        return cuts.outbound(slowdown.toCaller(socket, channel.eventLoop()));
+      }
+    };
   }
 
   @Override

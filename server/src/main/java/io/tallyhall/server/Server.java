@@ -187,7 +187,7 @@ public final class Server {
         peerSockets,
         "peer",
         self.peer(),
-        Credentials::forPeers,
+        tls(Credentials::forPeers),
         (channel, admitted) -> {
           if (admitted) {
             PeerReceiver.serve(channel, paths.fromPeers(node::receive));
@@ -199,23 +199,24 @@ public final class Server {
         clientSockets,
         "binary",
         self.binary(),
-        Credentials::forBinary,
+        null,
         (channel, admitted) -> {
           var connection =
-              BinaryConnection.serve(
+              new BinaryConnection(
                   channel,
+                  tls(Credentials::forBinary),
+                  paths.binaryFilter(channel),
                   memory.open(channel),
                   requireNonNull(bridges.get(channel.eventLoop())),
                   tokens,
                   admitted);
           requireNonNull(binary.get(channel.eventLoop())).add(channel, connection);
-          paths.binaryOpened(channel);
         });
     listen(
         clientSockets,
         "http",
         self.http(),
-        Credentials::forHttp,
+        tls(Credentials::forHttp),
         (channel, admitted) -> {
           http.serve(
               channel,
@@ -242,7 +243,7 @@ public final class Server {
       Sockets sockets,
       String port,
       String advertised,
-      Function<Credentials, SslContext> tlsUse,
+      @Nullable SslContext pipelineTls,
       BiConsumer<Channel, Boolean> serve)
       throws IOException {
     ConnectionLimit connections =
@@ -251,7 +252,7 @@ public final class Server {
     metrics.gauge(port + "_connections", "Open connections to this port", connections::open);
     sockets.listen(
         bindAddress(settings, advertised),
-        tls(tlsUse),
+        pipelineTls,
         channel -> connections.accept(channel, serve));
   }
 

@@ -6,6 +6,7 @@ import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.server.http.Forwarder;
 import io.tallyhall.server.http.HttpApi;
+import io.tallyhall.server.net.FrameFilter;
 import io.tallyhall.server.runtime.DecisionBridge;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,7 +36,9 @@ interface TrafficPaths {
     return forwarder;
   }
 
-  default void binaryOpened(Channel channel) {}
+  default FrameFilter binaryFilter(Channel channel) {
+    return FrameFilter.NONE;
+  }
 
   default void httpOpened(Channel channel) {}
 }

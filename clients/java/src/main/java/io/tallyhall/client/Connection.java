@@ -1,44 +1,40 @@
 package io.tallyhall.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.timeout.IdleStateEvent;
-import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Request;
+import io.tallyhall.client.socket.DirectSocket;
+import io.tallyhall.client.socket.FrameSplitter;
+import io.tallyhall.client.socket.PacedFlush;
 import io.tallyhall.routing.Router;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import io.tallyhall.wire.Hello;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to one node, from its first request until it closes. Requests wait for the node's
  * hello, so a connection that fails before then has left nothing in doubt.
  */
-final class Connection extends SimpleChannelInboundHandler<ByteBuf>
-    implements Frames.AnswerHandler {
+final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
   /** The router pings a node that owes answers, so one this quiet is unused or gone. */
-  private static final long IDLE_SECONDS = 15;
+  private static final long IDLE_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private static final int MAX_READ_BYTES = 64 << 10;
 
   private static final long HELLO_TIMEOUT_SECONDS = 5;
 
@@ -47,16 +43,19 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   private static final Pattern ADDRESS = Pattern.compile("([^/\\s]+):(\\d{1,5})");
 
-  /** A TLS handshake takes milliseconds, for which the calls to other nodes would wait. */
-  private static final Executor HANDSHAKES = handshakeThreads();
-
   private final String address;
   private final EventLoop loop;
   private final Router router;
   private final Runnable forget;
   private final FrameWriter requests = new FrameWriter();
   private final PacedFlush pacedFlush;
+  private final FrameSplitter frames =
+      new FrameSplitter(Frames.MAX_ANSWER_FRAME_BYTES, this::frameRead, kept -> {});
+  private byte[] hello = {};
   private @Nullable Channel channel;
+  private @Nullable DirectSocket socket;
+  private @Nullable Future<?> idleCheck;
+  private long heardNanos;
 
   private boolean greeted;
   private boolean ended;
@@ -69,20 +68,6 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     this.pacedFlush = new PacedFlush(loop, this::flush);
   }
 
-  /** The queue has at most one task for each connection. */
-  private static Executor handshakeThreads() {
-    var pool =
-        new ThreadPoolExecutor(
-            2,
-            2,
-            IDLE_SECONDS,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("tallyhall-tls", true));
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
-  }
-
   static InetSocketAddress parseAddress(String address) {
     Matcher parts = ADDRESS.matcher(address);
     if (!parts.matches()) {
@@ -93,16 +78,14 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
 
   void open(Bootstrap bootstrap, ClientSettings settings) {
     InetSocketAddress remote = parseAddress(address);
+    hello = Hello.of(settings.token()).toFrame();
     ChannelFuture connecting =
-        bootstrap.clone().handler(pipeline(remote, settings.tls())).connect(remote);
-    Channel opened = connecting.channel();
-    channel = opened;
+        bootstrap.clone().handler(initializer(remote, settings.tls())).connect(remote);
+    channel = connecting.channel();
     var unused =
         connecting.addListener(
             result -> {
-              if (result.isSuccess()) {
-                write(opened, Unpooled.wrappedBuffer(Hello.of(settings.token()).toFrame()));
-              } else {
+              if (!result.isSuccess()) {
                 end(String.valueOf(result.cause().getMessage()));
               }
             });
@@ -131,19 +114,28 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+  public void opened() {
+    requireNonNull(socket).write(hello, 0, hello.length);
+  }
+
+  @Override
+  public void received(byte[] bytes, int offset, int length) {
+    heardNanos = loop.ticker().nanoTime();
+    frames.write(bytes, offset, length);
+  }
+
+  private void frameRead(byte[] body, int offset, int length) {
     if (ended) {
       return;
     }
-    byte[] body = ByteBufUtil.getBytes(frame);
     if (greeted) {
-
-      Frames.readAnswers(body, 0, body.length, this);
+      Frames.readAnswers(body, offset, length, this);
       return;
     }
-    int version = Hello.read(body, 0, body.length).version();
+    int version = Hello.read(body, offset, length).version();
     if (version == Hello.VERSION) {
       greeted = true;
+      endIfIdle();
       flush();
     } else {
       end("it speaks protocol version " + version + ", and this client " + Hello.VERSION);
@@ -162,68 +154,45 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   @Override
-  public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent) {
+  public void closed(@Nullable Throwable cause) {
+    end(
+        cause == null
+            ? "it closed the connection; check the port and whether it needs TLS"
+            : String.valueOf(cause.getMessage()));
+  }
+
+  private void endIfIdle() {
+    long leftNanos = heardNanos + IDLE_NANOS - loop.ticker().nanoTime();
+    if (leftNanos > 0) {
+      idleCheck = loop.schedule(this::endIfIdle, leftNanos, TimeUnit.NANOSECONDS);
+    } else {
       end("it was idle");
     }
   }
 
-  @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    end(String.valueOf(cause.getMessage()));
-  }
-
-  @Override
-  public void channelInactive(ChannelHandlerContext context) {
-    end("it closed the connection; check the port and whether it needs TLS");
-  }
-
-  private ChannelInitializer<Channel> pipeline(InetSocketAddress remote, @Nullable SslContext tls) {
+  private ChannelInitializer<Channel> initializer(
+      InetSocketAddress remote, @Nullable SslContext tls) {
     return new ChannelInitializer<>() {
       @Override
-      protected void initChannel(Channel socket) {
-        if (tls != null) {
-          socket
-              .pipeline()
-              .addLast(
-                  tls.newHandler(
-                      socket.alloc(), remote.getHostString(), remote.getPort(), HANDSHAKES));
-        }
-        int length = Frames.LENGTH_BYTES;
-        socket
-            .pipeline()
-            .addLast(
-                new IdleStateHandler(IDLE_SECONDS, 0, 0, TimeUnit.SECONDS),
-                new LengthFieldBasedFrameDecoder(
-                    Frames.MAX_ANSWER_FRAME_BYTES, 0, length, 0, length),
-                Connection.this);
+      protected void initChannel(Channel made) {
+        SSLEngine engine =
+            tls == null
+                ? null
+                : tls.newEngine(made.alloc(), remote.getHostString(), remote.getPort());
+        socket = new DirectSocket(made, engine, MAX_READ_BYTES, Connection.this);
       }
     };
   }
 
   private void flush() {
-    Channel socket = channel;
-    if (ended || socket == null || requests.isEmpty()) {
+    if (ended || socket == null) {
       return;
     }
-    if (socket.bytesBeforeWritable() > MAX_UNSENT_BYTES) {
+    if (socket.queuedBytes() > MAX_UNSENT_BYTES) {
       end("it is not reading");
-      return;
+    } else {
+      requests.drainTo(socket);
     }
-    ByteBuf frames;
-    try {
-      frames = socket.alloc().ioBuffer(requests.size());
-    } catch (OutOfMemoryError e) {
-      // Left open, the connection would gather requests that nothing flushes.
-      end(String.valueOf(e.getMessage()));
-      return;
-    }
-    requests.drainTo(frames::writeBytes);
-    write(socket, frames);
-  }
-
-  private static void write(Channel socket, ByteBuf bytes) {
-    var unused = socket.writeAndFlush(bytes, socket.voidPromise());
   }
 
   private void end(String reason) {
@@ -237,7 +206,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf>
     } else {
       router.unreachable(address, reason);
     }
-    if (channel != null) {
+    if (idleCheck != null) {
+      idleCheck.cancel(false);
+    }
+    if (socket != null) {
+      socket.close();
+    } else if (channel != null) {
       var unused = channel.close();
     }
   }

@@ -1,13 +1,7 @@
 package io.tallyhall.server.binary;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.ssl.SslContext;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Op;
@@ -15,27 +9,30 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.MalformedException;
-import io.tallyhall.client.PacedFlush;
+import io.tallyhall.client.socket.DirectSocket;
+import io.tallyhall.client.socket.FrameSplitter;
+import io.tallyhall.client.socket.PacedFlush;
 import io.tallyhall.node.admission.FlowController;
 import io.tallyhall.routing.Router;
 import io.tallyhall.server.net.CallerMemory;
+import io.tallyhall.server.net.FrameFilter;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.security.Access;
 import io.tallyhall.server.security.StoredToken;
 import io.tallyhall.server.security.Tokens;
+import io.tallyhall.wire.ByteSink;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import io.tallyhall.wire.Hello;
 import io.tallyhall.wire.RequestCodec;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One connection: decodes, checks and hashes requests here, and answers many in one write. */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
-public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
-    implements Frames.RequestHandler {
+public final class BinaryConnection implements DirectSocket.Listener, Frames.RequestHandler {
   private static final Logger log = LoggerFactory.getLogger(BinaryConnection.class);
   private static final int CHECK_SECONDS = 5;
 
@@ -57,6 +54,9 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
               null));
 
   private final Channel channel;
+  private final DirectSocket socket;
+  private final FrameSplitter fromCaller;
+  private final ByteSink toCaller;
   private final DecisionBridge node;
   private final Tokens tokens;
   private final boolean admitted;
@@ -70,54 +70,43 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   private int silentSeconds;
   private int unanswered;
 
-  private BinaryConnection(Channel channel, DecisionBridge node, Tokens tokens, boolean admitted) {
+  /** A connection that is not {@code admitted} is answered {@code busy}, and soon closed. */
+  public BinaryConnection(
+      Channel channel,
+      @Nullable SslContext tls,
+      FrameFilter filter,
+      CallerMemory.Share memory,
+      DecisionBridge node,
+      Tokens tokens,
+      boolean admitted) {
     this.channel = channel;
     this.node = node;
     this.tokens = tokens;
     this.admitted = admitted;
     this.flow = node.flow().open();
     this.pacedFlush = new PacedFlush(channel.eventLoop(), this::flush);
-  }
-
-  /** A connection that is not {@code admitted} is answered {@code busy}, and soon closed. */
-  public static BinaryConnection serve(
-      Channel channel,
-      CallerMemory.Share memory,
-      DecisionBridge node,
-      Tokens tokens,
-      boolean admitted) {
-    var connection = new BinaryConnection(channel, node, tokens, admitted);
-    channel
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(256, 2_048, MAX_READ_BYTES).maxMessagesPerRead(1));
-    int length = Frames.LENGTH_BYTES;
-    channel
-        .pipeline()
-        .addLast(
-            new LengthFieldBasedFrameDecoder(
-                Frames.MAX_REQUEST_FRAME_BYTES + length, 0, length, 0, length) {
-              @Override
-              public void channelReadComplete(ChannelHandlerContext context) throws Exception {
-                super.channelReadComplete(context);
-                memory.setUndecoded(internalBuffer().capacity());
-              }
-            },
-            connection);
-    Sockets.whileOpen(channel, CHECK_SECONDS, connection::checkProgress);
-    return connection;
+    SSLEngine engine = tls == null ? null : tls.newEngine(channel.alloc());
+    this.socket = new DirectSocket(channel, engine, MAX_READ_BYTES, this);
+    this.toCaller = filter.outbound(socket);
+    this.fromCaller =
+        new FrameSplitter(
+            Frames.MAX_REQUEST_FRAME_BYTES, filter.inbound(this::frameRead), memory::setUndecoded);
+    Sockets.whileOpen(channel, CHECK_SECONDS, this::checkProgress);
   }
 
   @Override
-  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+  public void received(byte[] bytes, int offset, int length) {
+    fromCaller.write(bytes, offset, length);
+  }
+
+  private void frameRead(byte[] body, int offset, int length) {
     silentSeconds = 0;
-    byte[] body = ByteBufUtil.getBytes(frame);
     if (!greeted) {
-      greet(Hello.read(body, 0, body.length));
+      greet(Hello.read(body, offset, length));
     } else {
       access = admitted ? tokens.accessOf(tokenHash) : NO_ROOM;
       flow.frameRead();
-      Frames.readRequests(version, body, 0, body.length, this);
+      Frames.readRequests(version, body, offset, length, this);
     }
   }
 
@@ -154,14 +143,17 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** A caller that does not read its answers is not read from either. */
   @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
+  public void writabilityChanged() {
     channel.config().setAutoRead(channel.isWritable());
   }
 
   @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    log.debug("Closing the connection from {}", channel.remoteAddress(), cause);
-    channel.close();
+  public void closed(@Nullable Throwable cause) {
+    if (cause instanceof OutOfMemoryError) {
+      log.warn("Closed the connection from {}: {}", channel.remoteAddress(), cause.getMessage());
+    } else if (cause != null) {
+      log.debug("Closed the connection from {}", channel.remoteAddress(), cause);
+    }
   }
 
   /** Only to a caller that has lately sent something, and that reads its answers. */
@@ -176,7 +168,8 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private void greet(Hello hello) {
     Hello reply = hello.reply();
-    channel.writeAndFlush(Unpooled.wrappedBuffer(reply.toFrame()));
+    byte[] frame = reply.toFrame();
+    toCaller.write(frame, 0, frame.length);
     if (reply.version() > hello.version()) {
       throw new MalformedException("protocol version " + hello.version());
     }
@@ -187,7 +180,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
   }
 
   private void answer(long id, Answer answer) {
-    if (!channel.isOpen()) {
+    if (!socket.isOpen()) {
       return;
     }
     if (answers.isEmpty()) {
@@ -212,20 +205,8 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
   }
 
-  /** After a failure the caller must learn that answers are lost, so the connection closes. */
   private void flush() {
-    try {
-      answers.drainTo(
-          (bytes, offset, length) -> {
-            if (channel.isActive()) {
-              ByteBuf frames = channel.alloc().ioBuffer(length).writeBytes(bytes, offset, length);
-              channel.writeAndFlush(frames, channel.voidPromise());
-            }
-          });
-    } catch (OutOfMemoryError e) {
-      log.warn("Closing the connection from {}: {}", channel.remoteAddress(), e.getMessage());
-      Sockets.abort(channel);
-    }
+    answers.drainTo(toCaller);
   }
 
   private void checkProgress() {
@@ -235,7 +216,7 @@ public final class BinaryConnection extends SimpleChannelInboundHandler<ByteBuf>
       answers = new FrameWriter(version);
     }
     if (!greeted || !admitted || silentSeconds > MAX_SECONDS_WITHOUT_FRAME) {
-      channel.close();
+      socket.close();
     }
   }
 }

@@ -16,8 +16,12 @@ final class DelayLine {
     this.thread = thread;
   }
 
+  boolean passes(long delayNanos) {
+    return delayNanos == 0 && held.isEmpty();
+  }
+
   void after(long delayNanos, Runnable action) {
-    if (delayNanos == 0 && held.isEmpty()) {
+    if (passes(delayNanos)) {
       action.run();
       return;
     }

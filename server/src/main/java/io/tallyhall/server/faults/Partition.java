@@ -1,17 +1,15 @@
 package io.tallyhall.server.faults;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
 import io.tallyhall.platform.Network;
+import io.tallyhall.server.net.FrameFilter;
+import io.tallyhall.wire.ByteSink;
 import io.tallyhall.wire.Hello;
 import java.util.function.Consumer;
 
@@ -62,12 +60,10 @@ public final class Partition {
   }
 
   /**
-   * The channel's last handler must read one frame's body at a time, and write whole frames.
-   *
    * @param forwardingToken what tells a forwarding node from a client
    */
-  public void filterBinary(Channel channel, String forwardingToken) {
-    addBeforeLast(channel, new BinaryFilter(forwardingToken));
+  public FrameFilter binaryFilter(String forwardingToken) {
+    return new BinaryFilter(forwardingToken);
   }
 
   /** Requests under {@code controlPrefix} always pass, so that the partition can be ended. */
@@ -95,7 +91,7 @@ public final class Partition {
   }
 
   /** Lets the two hellos pass, since the caller's says which side of the partition it is on. */
-  private final class BinaryFilter extends ChannelDuplexHandler {
+  private final class BinaryFilter implements FrameFilter {
     private final String forwardingToken;
     private boolean greeted;
     private boolean fromServer;
@@ -105,30 +101,25 @@ public final class Partition {
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object frame) {
-      if (!greeted) {
-        byte[] body = ByteBufUtil.getBytes((ByteBuf) frame);
-        context.fireChannelRead(frame);
-        if (context.channel().isOpen()) {
-          fromServer = Hello.read(body, 0, body.length).token().equals(forwardingToken);
+    public ByteSink inbound(ByteSink connection) {
+      return (body, offset, length) -> {
+        if (!greeted) {
+          connection.write(body, offset, length);
+          fromServer = Hello.read(body, offset, length).token().equals(forwardingToken);
           greeted = true;
+        } else if (!isCutOff()) {
+          connection.write(body, offset, length);
         }
-      } else if (isCutOff()) {
-        ReferenceCountUtil.release(frame);
-      } else {
-        context.fireChannelRead(frame);
-      }
+      };
     }
 
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored") // The promise is the writer's.
-    public void write(ChannelHandlerContext context, Object frames, ChannelPromise promise) {
-      if (greeted && isCutOff()) {
-        ReferenceCountUtil.release(frames);
-        promise.trySuccess();
-      } else {
-        context.write(frames, promise);
-      }
+    public ByteSink outbound(ByteSink socket) {
+      return (frames, offset, length) -> {
+        if (!greeted || !isCutOff()) {
+          socket.write(frames, offset, length);
+        }
+      };
     }
 
     private boolean isCutOff() {

@@ -7,7 +7,9 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
 import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Workers;
+import io.tallyhall.wire.ByteSink;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +62,20 @@ public final class Slowdown {
         lines
             .computeIfAbsent(lane + address, _ -> new DelayLine(thread))
             .after(drawDelayNanos(), () -> network.send(address, lane, frame));
+  }
+
+  /** {@code thread} must be the one that sends. */
+  public ByteSink toCaller(ByteSink socket, EventLoop thread) {
+    DelayLine line = new DelayLine(thread);
+    return (bytes, offset, length) -> {
+      long delayNanos = drawDelayNanos();
+      if (line.passes(delayNanos)) {
+        socket.write(bytes, offset, length);
+      } else {
+        byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
+        line.after(delayNanos, () -> socket.write(copy, 0, length));
+      }
+    };
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The promise is the writer's.

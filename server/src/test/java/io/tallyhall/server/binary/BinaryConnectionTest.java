@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tallyhall.api.Request;
 import io.tallyhall.server.net.CallerMemory;
+import io.tallyhall.server.net.FrameFilter;
 import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.security.Tokens;
@@ -25,8 +26,10 @@ class BinaryConnectionTest {
   @SuppressWarnings("NullAway")
   void greet() {
     DecisionBridge bridge = new DecisionBridge(null, channel.eventLoop(), new SystemClock(), null);
-    BinaryConnection.serve(channel, memory.open(channel), bridge, new Tokens(null), false);
-    channel.writeInbound(Unpooled.wrappedBuffer(Hello.of("").toFrame()));
+    var _ =
+        new BinaryConnection(
+            channel, null, FrameFilter.NONE, memory.open(channel), bridge, new Tokens(null), false);
+    receive(Unpooled.wrappedBuffer(Hello.of("").toFrame()));
   }
 
   @Test
@@ -40,19 +43,28 @@ class BinaryConnectionTest {
 
   @Test
   void aFrameThatNeverEndsCountsAgainstItsSender() {
-    channel.writeInbound(Unpooled.buffer().writeInt(200_000).writeZero(10_000));
+    receive(Unpooled.buffer().writeInt(200_000).writeZero(10_000));
     assertThat(memory.heldBytes()).isGreaterThan(10_000);
     assertThat(channel.isOpen()).isTrue();
-    channel.writeInbound(Unpooled.buffer().writeZero(50_000));
+    receive(Unpooled.buffer().writeZero(50_000));
     assertThat(channel.isOpen()).isFalse();
+  }
+
+  /** As a socket would: into the buffers that the channel offers. */
+  private void receive(ByteBuf bytes) {
+    while (bytes.isReadable() && channel.isOpen()) {
+      ByteBuf read =
+          channel.config().getRecvByteBufAllocator().newHandle().allocate(channel.alloc());
+      channel.writeInbound(
+          read.writeBytes(bytes, Math.min(read.writableBytes(), bytes.readableBytes())));
+    }
   }
 
   private void ask() {
     FrameWriter requests = new FrameWriter();
     requests.request(1, 1_000, Request.Decide.lookup("w", "k"));
     requests.drainTo(
-        (bytes, offset, length) ->
-            channel.writeInbound(Unpooled.copiedBuffer(bytes, offset, length)));
+        (bytes, offset, length) -> receive(Unpooled.copiedBuffer(bytes, offset, length)));
   }
 
   private static final class Exhausted extends AbstractByteBufAllocator {

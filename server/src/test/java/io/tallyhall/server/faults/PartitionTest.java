@@ -2,8 +2,6 @@ package io.tallyhall.server.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.DefaultHttpRequest;
@@ -12,6 +10,8 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import io.tallyhall.platform.Network;
 import io.tallyhall.server.faults.Partition.From;
+import io.tallyhall.server.net.FrameFilter;
+import io.tallyhall.wire.ByteSink;
 import io.tallyhall.wire.Frames;
 import io.tallyhall.wire.Hello;
 import java.util.ArrayList;
@@ -30,12 +30,18 @@ class PartitionTest {
   })
   void binaryFramesAreLostBothWaysByTheSideThatTheHelloNames(From from, String token, int passed) {
     partition.set(from);
-    partition.filterBinary(channel, "node");
-    ByteBuf hello = Unpooled.wrappedBuffer(Hello.of(token).toFrame());
-    channel.writeInbound(hello.skipBytes(Frames.LENGTH_BYTES), Unpooled.copyInt(1));
-    channel.writeOutbound(Unpooled.copyInt(2));
-    assertThat(channel.inboundMessages()).hasSize(1 + passed);
-    assertThat(channel.outboundMessages()).hasSize(passed);
+    FrameFilter filter = partition.binaryFilter("node");
+    List<Integer> read = new ArrayList<>();
+    List<Integer> written = new ArrayList<>();
+    ByteSink inbound = filter.inbound((_, _, length) -> read.add(length));
+    byte[] hello = Hello.of(token).toFrame();
+
+    inbound.write(hello, Frames.LENGTH_BYTES, hello.length - Frames.LENGTH_BYTES);
+    inbound.write(new byte[4], 0, 4);
+    filter.outbound((_, _, length) -> written.add(length)).write(new byte[4], 0, 4);
+
+    assertThat(read).hasSize(1 + passed);
+    assertThat(written).hasSize(passed);
   }
 
   @ParameterizedTest

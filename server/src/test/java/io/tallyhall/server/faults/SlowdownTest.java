@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tallyhall.platform.Network;
+import io.tallyhall.wire.ByteSink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,24 @@ class SlowdownTest {
     assertThat(channel.outboundMessages()).isEmpty();
     pass(1);
     assertThat(channel.outboundMessages()).containsExactly("first", "second");
+  }
+
+  @Test
+  void answersAreDelayedInOrderAndOutliveTheirBuffer() {
+    channel.freezeTime();
+    List<Byte> sent = new ArrayList<>();
+    ByteSink caller = slowdown.toCaller((bytes, at, _) -> sent.add(bytes[at]), channel.eventLoop());
+    byte[] reused = {1};
+    slowdown.set(new Slowdown.Settings(100, 0, 100, 0, 0));
+    caller.write(reused, 0, 1);
+    slowdown.set(Slowdown.Settings.NONE);
+    reused[0] = 2;
+    caller.write(reused, 0, 1);
+
+    pass(99);
+    assertThat(sent).isEmpty();
+    pass(1);
+    assertThat(sent).containsExactly((byte) 1, (byte) 2);
   }
 
   @Test

@@ -1,4 +1,4 @@
-package io.tallyhall.client;
+package io.tallyhall.client.socket;
 
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Future;
@@ -13,9 +13,11 @@ public final class PacedFlush {
   private final EventLoop loop;
   private final Runnable flush;
   private final Runnable run = this::run;
+  private final Runnable afterWork = this::afterWork;
   private long gapNanos;
   private long lastNanos;
   private boolean due;
+  private boolean hurried;
   private @Nullable Future<?> timer;
 
   public PacedFlush(EventLoop loop, Runnable flush) {
@@ -30,23 +32,29 @@ public final class PacedFlush {
 
   /** There is something to write. */
   public void request() {
-    if (due) {
-      return;
-    }
-    due = true;
-    long waitNanos = gapNanos == 0 ? 0 : lastNanos + gapNanos - loop.ticker().nanoTime();
-    if (waitNanos > 0 && !loop.isShuttingDown()) {
-      timer = loop.schedule(run, waitNanos, TimeUnit.NANOSECONDS);
-    } else {
-      loop.execute(run);
+    if (!due) {
+      due = true;
+      hurried = false;
+      loop.execute(afterWork);
     }
   }
 
   /** Waiting would gather nothing more. */
   public void hurry() {
+    hurried = true;
     if (timer != null && timer.cancel(false)) {
       timer = null;
       loop.execute(run);
+    }
+  }
+
+  /** Only now is a timer set, since most flushes have been hurried by then. */
+  private void afterWork() {
+    long waitNanos = gapNanos == 0 || hurried ? 0 : lastNanos + gapNanos - loop.ticker().nanoTime();
+    if (waitNanos > 0 && !loop.isShuttingDown()) {
+      timer = loop.schedule(run, waitNanos, TimeUnit.NANOSECONDS);
+    } else {
+      run();
     }
   }
 

@@ -1,0 +1,6 @@
+package io.tallyhall.wire;
+
+/** Takes bytes that are reused once it returns. */
+public interface ByteSink {
+  void write(byte[] bytes, int offset, int length);
+}

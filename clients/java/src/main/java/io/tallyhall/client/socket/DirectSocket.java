@@ -1,0 +1,314 @@
+package io.tallyhall.client.socket;
+
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import io.netty.util.UncheckedBooleanSupplier;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tallyhall.wire.ByteSink;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A channel's one handler, from the socket through TLS to a listener and back. A message costs no
+ * buffer, promise or pipeline stage; only what the kernel does not take at once waits in the
+ * channel. It is made and used on the channel's thread.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures reach the listener.
+public final class DirectSocket extends ChannelInboundHandlerAdapter implements ByteSink {
+  /** A handshake takes milliseconds, for which a thread's other sockets would wait. */
+  private static final Executor HANDSHAKES = handshakeThreads();
+
+  /** What {@link #received} throws closes the socket. */
+  public interface Listener {
+    /** The socket may be written from now on. */
+    default void opened() {}
+
+    /** The bytes are reused once this returns. */
+    void received(byte[] bytes, int offset, int length);
+
+    /** The channel's backlog has passed one of its water marks. */
+    default void writabilityChanged() {}
+
+    /**
+     * Comes last, unless the channel never connected. The cause is null if either side chose to
+     * close.
+     */
+    void closed(@Nullable Throwable cause);
+  }
+
+  private final Channel channel;
+  private final Listener listener;
+  private final ThreadBuffers buffers = ThreadBuffers.ofThisThread();
+  private final @Nullable Socket descriptor;
+  private final @Nullable TlsSession tls;
+  private final int readOffset;
+  private byte @Nullable [] undecrypted;
+  private long queuedBytes;
+  private boolean open = true;
+
+  /**
+   * Takes over a channel that is not yet active.
+   *
+   * @param maxReadBytes in one round of the thread; at most 64 KiB
+   */
+  public DirectSocket(
+      Channel channel, @Nullable SSLEngine engine, int maxReadBytes, Listener listener) {
+    this.channel = channel;
+    this.listener = listener;
+    this.descriptor = channel instanceof UnixChannel unix ? (Socket) unix.fd() : null;
+    this.tls = engine == null ? null : new TlsSession(engine, this, buffers);
+    this.readOffset = buffers.fromSocket.capacity() - maxReadBytes;
+    channel.config().setRecvByteBufAllocator(new SharedReads());
+    channel.pipeline().addFirst(this);
+  }
+
+  /** The queue has at most one task for each socket. */
+  private static Executor handshakeThreads() {
+    var threads = new DefaultThreadFactory("tallyhall-tls", true);
+    var pool =
+        new ThreadPoolExecutor(2, 2, 15, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), threads);
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
+  }
+
+  public boolean isOpen() {
+    return open;
+  }
+
+  /** What the kernel has not yet taken. */
+  public long queuedBytes() {
+    return queuedBytes;
+  }
+
+  /** Sends a copy of the bytes. A failure closes the socket, and a closed socket drops them. */
+  @Override
+  public void write(byte[] bytes, int offset, int length) {
+    if (!open) {
+      return;
+    }
+    try {
+      if (tls == null) {
+        copyToOutput(bytes, offset, length);
+      } else {
+        tls.encrypt(bytes, offset, length);
+      }
+      sendOutput();
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      end(e);
+    }
+  }
+
+  /** Drops what still waits in the channel. */
+  public void close() {
+    end(null);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) throws IOException {
+    if (tls == null) {
+      opened();
+    } else if (open) {
+      tls.begin();
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object read) throws IOException {
+    take(((ByteBuf) read).writerIndex());
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {}
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    // Later, since this comes in the middle of a write.
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              if (open) {
+                listener.writabilityChanged();
+              }
+            });
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    end(null);
+  }
+
+  @Override
+  public void handlerRemoved(ChannelHandlerContext context) {
+    if (tls != null) {
+      tls.release();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    end(cause);
+  }
+
+  void opened() {
+    if (open) {
+      listener.opened();
+    }
+  }
+
+  void deliver(ByteBuffer text) {
+    int length = text.remaining();
+    if (open) {
+      text.get(buffers.received, 0, length);
+      listener.received(buffers.received, 0, length);
+    }
+  }
+
+  /** Reads nothing until a handshake's tasks have run on another thread. */
+  void pauseFor(Runnable tasks) {
+    channel.config().setAutoRead(false);
+    HANDSHAKES.execute(
+        () -> {
+          try {
+            tasks.run();
+          } finally {
+            channel.eventLoop().execute(this::resume);
+          }
+        });
+  }
+
+  ByteBuffer outputWithRoom(int bytes) throws IOException {
+    if (buffers.toSocket.remaining() < bytes) {
+      sendOutput();
+    }
+    return buffers.toSocket;
+  }
+
+  /** Always empties the buffer, which the thread's other sockets share. */
+  void sendOutput() throws IOException {
+    ByteBuffer output = buffers.toSocket;
+    int size = output.position();
+    output.clear();
+    // The number of a closed descriptor may be another socket's by now.
+    if (size == 0 || !channel.isOpen()) {
+      return;
+    }
+    int sent = descriptor == null || queuedBytes > 0 ? 0 : descriptor.send(output, 0, size);
+    if (sent < size) {
+      queue(channel.alloc().ioBuffer(size - sent).writeBytes(output.slice(sent, size - sent)));
+    }
+  }
+
+  private void queue(ByteBuf bytes) {
+    int size = bytes.readableBytes();
+    queuedBytes += size;
+    channel.write(bytes).addListener(written -> dequeued(size, written.cause()));
+    channel.flush();
+  }
+
+  private void dequeued(int size, @Nullable Throwable failure) {
+    queuedBytes -= size;
+    if (failure != null) {
+      end(failure);
+    }
+  }
+
+  private void copyToOutput(byte[] bytes, int offset, int length) throws IOException {
+    for (int end = offset + length; offset < end; ) {
+      ByteBuffer output = outputWithRoom(1);
+      int size = Math.min(end - offset, output.remaining());
+      output.put(bytes, offset, size);
+      offset += size;
+    }
+  }
+
+  /** Takes what a read has left in the thread's buffer, up to {@code end}. */
+  private void take(int end) throws IOException {
+    ByteBuffer input = buffers.fromSocket.limit(end).position(readOffset);
+    if (tls == null) {
+      deliver(input);
+      return;
+    }
+    if (undecrypted != null) {
+      if (undecrypted.length > readOffset) {
+        throw new IOException("too much arrived during the TLS handshake");
+      }
+      int start = readOffset - undecrypted.length;
+      input.put(start, undecrypted).position(start);
+      undecrypted = null;
+    }
+    tls.decrypt(input);
+    if (input.hasRemaining()) {
+      undecrypted = new byte[input.remaining()];
+      input.get(undecrypted);
+    }
+  }
+
+  private void resume() {
+    if (open && channel.isOpen()) {
+      try {
+        channel.config().setAutoRead(true);
+        requireNonNull(tls).resume();
+        take(readOffset);
+      } catch (IOException | RuntimeException e) {
+        end(e);
+      }
+    }
+  }
+
+  private void end(@Nullable Throwable cause) {
+    boolean wasOpen = open;
+    open = false;
+    try {
+      if (wasOpen && tls != null && channel.isActive()) {
+        tls.sendLastAlert();
+        sendOutput();
+      }
+    } catch (IOException | OutOfMemoryError e) {
+      // The other side learns of the end anyway.
+    } finally {
+      buffers.toSocket.clear();
+    }
+    if (wasOpen) {
+      channel.close();
+      listener.closed(cause);
+    }
+  }
+
+  /** One read a round, into the end of the thread's buffer. */
+  private final class SharedReads extends DefaultMaxMessagesRecvByteBufAllocator {
+    @Override
+    public ExtendedHandle newHandle() {
+      return new MaxMessageHandle() {
+        @Override
+        public ByteBuf allocate(ByteBufAllocator unused) {
+          return buffers.readTarget.setIndex(readOffset, readOffset);
+        }
+
+        @Override
+        public int guess() {
+          return buffers.fromSocket.capacity() - readOffset;
+        }
+
+        @Override
+        public boolean continueReading(UncheckedBooleanSupplier more) {
+          return false;
+        }
+      };
+    }
+  }
+}
