@@ -21,6 +21,14 @@ class StreamedBatchTest {
   private static final String ACCEPT = "Accept: application/x-ndjson\r\n";
   private static final String CLOSE = "Connection: close\r\n";
 
+  /** The second call's line ends a chunk, and the first call's comes in a later one. */
+  private static final String CHUNKS_OUT_OF_ORDER =
+      "(?s).*chunked.*\"index\":1[^\n]*\n\r\n.*\"index\":0.*";
+
+  /** The head announces that the connection's end will end the body. */
+  private static final String CLOSED_OUT_OF_ORDER =
+      "(?s).*connection: close.*\r\n\r\n\\{\"index\":1[^\n]*\n\\{\"index\":0[^\n]*\n";
+
   private final Http http;
   private final String workspace;
 
@@ -59,14 +67,21 @@ class StreamedBatchTest {
   }
 
   @Test
-  void aStalledCallDelaysNoOtherLineAndTheConnectionGoesOn(@TempDir Path dir) throws Exception {
+  void aStalledCallDelaysNoOtherLine(@TempDir Path dir) throws Exception {
     try (ProcessCluster own = ProcessCluster.start(dir, 1, "--testing")) {
-      chargeThroughAStall(own.http(0), own.workspace(100), own.workspace(100));
+      assertThat(chargeThroughAStall(own, "HTTP/1.1", CHUNKS_OUT_OF_ORDER))
+          .containsSubsequence("\r\n0\r\n\r\n", "HTTP/1.1 404");
+      assertThat(chargeThroughAStall(own, "HTTP/1.0", CLOSED_OUT_OF_ORDER))
+          .doesNotContain("chunked", "content-length", "HTTP/1.1 404");
     }
   }
 
-  private static void chargeThroughAStall(Http http, String stalled, String workspace)
+  /** Sends a batch, and another request behind it, until a stall gives the expected answers. */
+  private static String chargeThroughAStall(ProcessCluster cluster, String version, String expected)
       throws Exception {
+    Http http = cluster.http(0);
+    String stalled = cluster.workspace(100);
+    String workspace = cluster.workspace(100);
     http.post("/v1/admin/split", "{'workspace':'%s','ways':2}".formatted(stalled))
         .expect(200, "ok");
     String stall = "{'workspace':'%s','ways':4,'stall_ms':1500}".formatted(stalled);
@@ -76,19 +91,20 @@ class StreamedBatchTest {
     do {
       String key = "k" + round++;
       String body = batch(charge(stalled, key, 0), charge(workspace, key, 0));
-      answers =
-          http.raw(request("POST /v1/batch", ACCEPT, body) + request("GET /nothing", CLOSE, ""));
-    } while (!split.isDone() && !isStreamedOutOfOrder(answers));
+      String first = request("POST /v1/batch", ACCEPT + "Connection: keep-alive\r\n", body);
+      answers = http.raw(first.replace("HTTP/1.1", version) + request("GET /nothing", CLOSE, ""));
+    } while (!split.isDone() && !answers.matches(expected));
     split.get().expect(200, "ok");
-    assertThat(answers).matches(StreamedBatchTest::isStreamedOutOfOrder);
-    assertThat(answers).containsSubsequence("\r\n0\r\n\r\n", "HTTP/1.1 404");
+    assertThat(answers).matches(expected);
+    return answers;
   }
 
   @Test
   void http10GetsItsLinesWithoutChunks() throws IOException {
     String body = batch("7", charge(workspace, "a", 1));
     assertThat(http.raw(request("POST /v1/batch", ACCEPT, body).replace("HTTP/1.1", "HTTP/1.0")))
-        .contains("content-length", "\"index\":0", "\"index\":1")
+        .contains("\"index\":0", "\"index\":1")
+        .endsWith("}\n")
         .doesNotContain("chunked");
   }
 
@@ -104,11 +120,6 @@ class StreamedBatchTest {
       String answers = new String(socket.getInputStream().readAllBytes(), UTF_8);
       assertThat(answers.lines().filter(line -> line.startsWith("{\"index\":0"))).hasSize(9);
     }
-  }
-
-  /** The second call's line ends a chunk, and the first call's comes in a later one. */
-  private static boolean isStreamedOutOfOrder(String answers) {
-    return answers.matches("(?s).*chunked.*\"index\":1[^\n]*\n\r\n.*\"index\":0.*");
   }
 
   private static String batch(String... calls) {

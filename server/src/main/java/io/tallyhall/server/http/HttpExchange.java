@@ -224,11 +224,6 @@ final class HttpExchange implements Responder {
     };
   }
 
-  @Override
-  public boolean takesParts() {
-    return head.protocolVersion().minorVersion() > 0;
-  }
-
   /** Only the oldest request of a connection runs, so no other response can be due before this. */
   @Override
   @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
@@ -237,8 +232,9 @@ final class HttpExchange implements Responder {
       sentAPart = true;
       HttpResponse start =
           new DefaultHttpResponse(part.protocolVersion(), part.status(), part.headers());
-      HttpUtil.setTransferEncodingChunked(start, true);
-      HttpUtil.setKeepAlive(start, HttpUtil.isKeepAlive(head));
+      start.headers().remove(HttpHeaderNames.CONTENT_LENGTH);
+      HttpUtil.setTransferEncodingChunked(start, takesChunks());
+      HttpUtil.setKeepAlive(start, keepsAlive());
       // Or nginx would hold every part back until the last.
       start.headers().set("x-accel-buffering", "no");
       channel.write(start, channel.voidPromise());
@@ -280,7 +276,7 @@ final class HttpExchange implements Responder {
     }
     end();
     HttpHeaders headers = first.headers();
-    if (!HttpUtil.isKeepAlive(head)) {
+    if (!keepsAlive()) {
       HttpUtil.setKeepAlive(first, false);
     } else if (!head.protocolVersion().isKeepAliveDefault()
         && !headers.contains(HttpHeaderNames.CONNECTION)) {
@@ -297,6 +293,16 @@ final class HttpExchange implements Responder {
       response = first;
     }
     answered.run();
+  }
+
+  /** HTTP/1.0, which nginx speaks by default, has none. */
+  private boolean takesChunks() {
+    return head.protocolVersion().minorVersion() > 0;
+  }
+
+  /** Without chunks, only the end of the connection can end a body that is sent in parts. */
+  private boolean keepsAlive() {
+    return HttpUtil.isKeepAlive(head) && (takesChunks() || !sentAPart);
   }
 
   private void end() {

@@ -8,9 +8,6 @@ interface Responder {
   /** Once. After {@link #respondInPart} only the body counts, as the last part. */
   void respond(FullHttpResponse response);
 
-  /** False in HTTP/1.0, which has no chunks. */
-  boolean takesParts();
-
   /** Sends this much of the body now. The first part also gives the code and the headers. */
   void respondInPart(FullHttpResponse part);
 

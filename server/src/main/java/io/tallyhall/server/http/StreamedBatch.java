@@ -50,7 +50,7 @@ final class StreamedBatch implements Consumer<CallResult> {
     unwritten.add(result);
     if (--missing == 0) {
       finish();
-    } else if (flush == null && call.responder().takesParts()) {
+    } else if (flush == null) {
       long lingerNanos = FlushSchedule.PERIOD_NANOS + FlushSchedule.nanosToNext(System.nanoTime());
       flush = call.responder().after(lingerNanos, this::flush);
     }
