@@ -24,7 +24,7 @@ class Cluster:
         subprocess.run([LAUNCHER, "credentials", folder / "keys"], check=True)
         self.ca = folder / "keys" / "ca.pem"
         self.token = (folder / "keys" / "admin.token").read_text().strip()
-        options = f"dev --testing --port {_free_ports(9)} --dir data --credentials keys/node"
+        options = f"dev --testing --port {free_ports(9)} --dir data --credentials keys/node"
         self._dev = subprocess.Popen(
             [LAUNCHER, *options.split()], cwd=folder, stdout=subprocess.PIPE
         )
@@ -101,14 +101,14 @@ class Cluster:
         self._dev.communicate()
 
 
-def eventually(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 60
+def eventually(condition: Callable[[], object], seconds: int = 60) -> None:
+    deadline = time.monotonic() + seconds
     while not condition():
-        assert time.monotonic() < deadline, "it did not happen within a minute"
+        assert time.monotonic() < deadline, f"it did not happen within {seconds} s"
         time.sleep(0.05)
 
 
-def _free_ports(count: int) -> int:
+def free_ports(count: int) -> int:
     """The first of a run below the ports that outgoing connections take."""
     while True:
         first = random.randrange(20_000, 30_000)

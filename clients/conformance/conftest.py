@@ -24,7 +24,7 @@ DRIVERS = {
 class Driver:
     """A client in a process of its own. Each line in is one call, and each line out its answer."""
 
-    def __init__(self, language: str, cluster: Cluster) -> None:
+    def __init__(self, language: str, cluster: Cluster, via: str | None = None) -> None:
         self.language = language
         port = "binary" if language == "java" else "http"
         self._token = cluster.token
@@ -33,7 +33,7 @@ class Driver:
             cwd=INSTALLED,
             env=os.environ
             | {
-                "NODES": ",".join(node[port] for node in cluster.nodes),
+                "NODES": via or ",".join(node[port] for node in cluster.nodes),
                 "CA": str(cluster.ca),
                 "NODE_EXTRA_CA_CERTS": str(cluster.ca),
                 "PYTHONPATH": str(INSTALLED / "python"),

@@ -1,0 +1,99 @@
+"""Calls through nginx and HAProxy. Each fault is shared, to save time."""
+
+import json
+import time
+import uuid
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from urllib.parse import quote
+
+import proxies
+import pytest
+from cluster import Cluster, eventually
+from conftest import Driver
+from test_bursts import charge
+
+SHIPPED = ["nginx", "haproxy"]
+
+
+@pytest.fixture(scope="module")
+def urls(cluster: Cluster, tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[str, str]]:
+    with ExitStack() as stack:
+        yield {
+            proxy.__name__: stack.enter_context(proxy(cluster, tmp_path_factory.mktemp("proxy")))
+            for proxy in (proxies.nginx, proxies.haproxy, proxies.nginx_by_default)
+        }
+
+
+@pytest.fixture(scope="module")
+def clients(cluster: Cluster, urls: dict[str, str]) -> Iterator[dict[str, Driver]]:
+    drivers = {name: Driver("python-async", cluster, via=urls[name]) for name in SHIPPED}
+    yield drivers
+    for driver in drivers.values():
+        driver.stop()
+
+
+@pytest.mark.parametrize("proxy", SHIPPED)
+def test_names_refusals_and_limits_pass_unchanged(
+    proxy: str, clients: dict[str, Driver], cluster: Cluster
+) -> None:
+    client, workspace = clients[proxy], f"a/b//é %2F?{proxy}"
+    assert client("put_limit", workspace, name="tokens", limit=5, period="day")["status"] == "ok"
+    calls = [
+        charge(workspace, "fits", amount=5),
+        charge(workspace, "too much", amount=6),
+        charge(workspace, "k" * 1_100_000),
+    ]
+    answers = [client("charge", **call)["status"] for call in calls]
+    assert answers == ["allowed", "denied", "invalid"]
+    assert cluster.figures(quote(workspace, safe="")) == (5, 0)
+
+
+def test_an_answer_does_not_wait_for_a_stalled_one_in_its_batch(
+    urls: dict[str, str], cluster: Cluster, workspace: str
+) -> None:
+    stalled = uuid.uuid4().hex
+    cluster.put(stalled, "tokens", 1_000, "lifetime", "tokens")
+    assert cluster.post("/v1/admin/split", workspace=stalled, ways=2)["status"] == "ok"
+
+    def first_piece(url: str) -> list[str]:
+        """The workspaces that are answered in it."""
+        calls = [charge(each, uuid.uuid4().hex, amount=0) for each in [stalled] * 20 + [workspace]]
+        with cluster.http.stream(
+            "POST",
+            f"{url}/v1/batch",
+            headers={"Accept": "application/x-ndjson"},
+            json={"requests": [{"op": "charge"} | call for call in calls]},
+        ) as response:
+            lines = next(response.iter_text()).splitlines()
+        return [json.loads(line)["workspace"] for line in lines]
+
+    streaming: set[str] = set()
+    with ThreadPoolExecutor() as background:
+        stall = {"workspace": stalled, "ways": 4, "stall_ms": 3_000}
+        split = background.submit(cluster.post, "/v1/admin/split", **stall)
+        while not split.done():
+            for name in urls.keys() - streaming:
+                answered = first_piece(urls[name])
+                if workspace in answered and answered.count(stalled) < 20:
+                    streaming.add(name)
+            time.sleep(0.05)
+    assert streaming == urls.keys()
+
+
+def test_a_burst_is_charged_once_when_a_node_dies(
+    clients: dict[str, Driver], cluster: Cluster
+) -> None:
+    workspace = uuid.uuid4().hex
+    cluster.put(workspace, "tokens", 10**9, "lifetime", "tokens")
+    leader = cluster.leader_of(workspace)
+    for name in SHIPPED:
+        calls = [charge(workspace, f"{name}{n}") for n in range(10_000)]
+        clients[name].send("burst", workspace, charges=calls)
+    eventually(lambda: cluster.figures(workspace)[0] > 0)
+    with cluster.killed(leader):
+        answers = [answer for name in SHIPPED for answer in clients[name].receive()]
+    assert Counter(answer["status"] for answer in answers) == {"allowed": 20_000}
+    assert cluster.figures(workspace) == (20_000, 0)
