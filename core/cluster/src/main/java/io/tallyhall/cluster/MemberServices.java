@@ -54,6 +54,7 @@ final class MemberServices {
   private final LocalRanges ranges;
   private final NodeFile file;
   private final JoinResponse joined;
+  private final PeerLoads peerLoads;
   private final NodeLoadMeter meter;
   private final SlowNodeDetector slowNodeDetector;
   private final DirectoryService directory;
@@ -82,7 +83,7 @@ final class MemberServices {
     this.joined = joined;
     Clock clock = base.environment.clock();
     int replicas = joined.replicas();
-    PeerLoads peerLoads = new PeerLoads(clock, base.book);
+    peerLoads = new PeerLoads(clock, base.book);
     meter = new NodeLoadMeter(clock, base.replicas, ranges, base.resources);
     slowNodeDetector =
         new SlowNodeDetector(
@@ -281,7 +282,7 @@ final class MemberServices {
     if (!base.agreedClock.isKnown()) {
       heartbeats.sendAll();
     }
-    meter.measure();
+    meter.measure(peerLoads.meanLed(meter.actual()));
     checkSlowness();
     paceCopies();
     availability.check();

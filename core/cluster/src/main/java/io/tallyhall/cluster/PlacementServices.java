@@ -13,6 +13,7 @@ import io.tallyhall.cluster.placement.MoveRequester;
 import io.tallyhall.cluster.placement.Offers;
 import io.tallyhall.cluster.placement.Placement;
 import io.tallyhall.cluster.placement.PlacementSettings;
+import io.tallyhall.cluster.placement.QuickestLeader;
 import io.tallyhall.cluster.placement.Regrouper;
 import io.tallyhall.cluster.placement.Relocations;
 import io.tallyhall.cluster.placement.Repairer;
@@ -88,6 +89,8 @@ final class PlacementServices {
             offers,
             moveRequester,
             relocations);
+    var quickestLeader =
+        new QuickestLeader(base.timers, base.replicas, host, meter, peerLoads, offers, relocations);
     var balancer =
         new Balancer(
             base.timers,
@@ -100,6 +103,7 @@ final class PlacementServices {
             moveRequester,
             relocations,
             regrouper,
+            quickestLeader,
             ranges);
     var splitPolicy =
         new SplitPolicy(
@@ -121,6 +125,7 @@ final class PlacementServices {
             settings,
             repairer,
             regrouper,
+            quickestLeader,
             balancer,
             splitPolicy);
   }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param open whether it takes more; not while it starts, drains, stops or lacks disk
  * @param busy the part of its time that its decision thread works, from 0 to 1
+ * @param fixedWorkNanos what its processor takes for a fixed piece of work; 0 if unknown
  * @param slow null unless it is much slower than its peers
  */
 public record Load(
@@ -18,11 +19,12 @@ public record Load(
     int replicas,
     boolean open,
     double busy,
+    long fixedWorkNanos,
     @Nullable SlowResource slow) {
   /** What a range weighs before any request, so that an idle cluster balances by count. */
   public static final double IDLE_WEIGHT = 5;
 
-  public static final Load NONE = new Load(0, 0, 0, 0, false, 0, null);
+  public static final Load NONE = new Load(0, 0, 0, 0, false, 0, 0, null);
 
   /** Below this, busy time says little: a node with less load takes more and emptier turns. */
   private static final double STRAINED = 0.7;
@@ -40,6 +42,13 @@ public record Load(
     return Math.max(0, (busy - STRAINED) / (1 - STRAINED));
   }
 
+  /** How many times as long as the other this node takes for the same work; 1 if unknown. */
+  public double slowness(Load other) {
+    return fixedWorkNanos == 0 || other.fixedWorkNanos == 0
+        ? 1
+        : (double) fixedWorkNanos / other.fixedWorkNanos;
+  }
+
   public boolean canLead() {
     return open && slow == null;
   }
@@ -53,6 +62,7 @@ public record Load(
         replicas + replica,
         open,
         busy,
+        fixedWorkNanos,
         slow);
   }
 }

@@ -23,6 +23,12 @@ public final class NodeLoadMeter {
   private static final double LASTING_SMOOTHING = 0.04;
   private static final double SURGE = 1.25;
 
+  /** Any server has time to spare for a range with fewer requests a second. */
+  private static final double LEAST_HOT_RATE = 20_000;
+
+  /** Balancing cannot even out a range that has this many times a mean node's led load. */
+  private static final double HOT_TIMES_THE_MEAN = 1.5;
+
   private static final class Gauge {
     double rate;
 
@@ -45,6 +51,7 @@ public final class NodeLoadMeter {
   private final Map<Long, PendingChange> pending = new LinkedHashMap<>();
   private long splitMillis;
   private double recentLedRate;
+  private double hotRate = LEAST_HOT_RATE;
   private @Nullable SlowResource slow;
   private BooleanSupplier willing = () -> false;
 
@@ -97,7 +104,8 @@ public final class NodeLoadMeter {
   }
 
   /** Call a few times a second. */
-  public void measure() {
+  public void measure(double meanLed) {
+    hotRate = Math.max(LEAST_HOT_RATE, HOT_TIMES_THE_MEAN * meanLed);
     resources.measure(ranges.isOverloaded());
     long now = clock.monotonicMillis();
     pending.values().removeIf(change -> change.untilMillis() < now);
@@ -151,6 +159,11 @@ public final class NodeLoadMeter {
     return gauge == null ? 0 : gauge.rate;
   }
 
+  /** Whether the range alone makes its leader far busier than a mean node. */
+  public boolean isHot(long group) {
+    return rate(group) > hotRate;
+  }
+
   /** Whether a led range's rate is well above what it has kept up for the last several seconds. */
   public boolean isSurging(long group) {
     Gauge gauge = gauges.get(group);
@@ -192,7 +205,15 @@ public final class NodeLoadMeter {
   /** As it is now. */
   public Load actual() {
     Load load =
-        new Load(0, 0, 0, 0, willing.getAsBoolean() && ranges.hasRoom(), resources.busy(), slow);
+        new Load(
+            0,
+            0,
+            0,
+            0,
+            willing.getAsBoolean() && ranges.hasRoom(),
+            resources.busy(),
+            resources.fixedWorkNanos(),
+            slow);
     for (Gauge gauge : gauges.values()) {
       load = load.plus(gauge.rate, gauge.leading ? 1 : 0, 1);
     }

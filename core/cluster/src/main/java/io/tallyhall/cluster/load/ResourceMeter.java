@@ -3,18 +3,24 @@ package io.tallyhall.cluster.load;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Workers;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much of its time the decision thread works, and how long the log takes to sync. Both are by
- * the monotonic clock, so time spent waiting for a core counts.
+ * How much of its time the decision thread works, how quick its processor is, and how long the log
+ * takes to sync. All are by the monotonic clock, so time spent waiting for a core counts.
  */
 public final class ResourceMeter {
   private static final long IDLE = Long.MIN_VALUE;
   private static final double BUSY_SMOOTHING = 0.3;
 
+  private static final int FIXED_WORK_SAMPLES = 11;
+
   private final Clock clock;
+  private final long[] fixedWorkSamples = new long[FIXED_WORK_SAMPLES];
+  private int nextSample;
+  private long fixedWorkNanos;
   private long workingSinceNanos = IDLE;
   private long workedNanos;
   private long measuredNanos;
@@ -49,6 +55,16 @@ public final class ResourceMeter {
       workedNanos = 0;
       measuredNanos = now;
     }
+    fixedWorkSamples[nextSample] = clock.timeFixedWork();
+    nextSample = (nextSample + 1) % FIXED_WORK_SAMPLES;
+    long[] sorted = fixedWorkSamples.clone();
+    Arrays.sort(sorted);
+    fixedWorkNanos = sorted[0] == 0 ? 0 : sorted[FIXED_WORK_SAMPLES / 2];
+  }
+
+  /** The median of the last few seconds, which leaves out interruptions; 0 until then. */
+  long fixedWorkNanos() {
+    return fixedWorkNanos;
   }
 
   /** From 0 to 1, over about the last second. */

@@ -71,6 +71,7 @@ public final class Balancer {
   private final MoveRequester moveRequester;
   private final Relocations relocations;
   private final Regrouper regrouper;
+  private final QuickestLeader quickestLeader;
   private final LocalRanges ranges;
   private final Set<Long> handedOver = new HashSet<>();
   private double peakMeanLed;
@@ -93,7 +94,9 @@ public final class Balancer {
       MoveRequester moveRequester,
       Relocations relocations,
       Regrouper regrouper,
+      QuickestLeader quickestLeader,
       LocalRanges ranges) {
+    this.quickestLeader = quickestLeader;
     this.regrouper = regrouper;
     this.ranges = ranges;
     this.timers = timers;
@@ -164,6 +167,7 @@ public final class Balancer {
         && view.waitsFor() == ReplicaView.Wait.NOTHING
         && meter.isSteady(view.group())
         && !handedOver.contains(view.group())
+        && !quickestLeader.keeps(view.group())
         && !regrouper.isPending(view.group())
         && !relocations.isBusy(view.group());
   }

@@ -8,10 +8,11 @@ import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.local.StateMemory;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongConsumer;
+import java.util.function.Consumer;
 
 /**
  * Asks a node before giving it anything. Many nodes may pick the same light node from stale loads;
@@ -22,6 +23,8 @@ public final class Offers {
   enum Reason {
     BALANCE,
     REGROUP,
+    /** See {@link QuickestLeader}. It goes only to nodes that tell their speed, and so know it. */
+    QUICKER,
     /** A repair or a drain, which may use the memory that is kept in reserve. */
     NEEDED
   }
@@ -44,6 +47,10 @@ public final class Offers {
     static Offer regardlessOfLoad(
         Reason reason, long group, double rate, long heapBytes, boolean lead) {
       return new Offer(group, rate, heapBytes, lead, true, reason, Load.NONE, 0);
+    }
+
+    static Offer toAQuickerNode(long group, double rate) {
+      return new Offer(group, rate, 0, true, false, Reason.QUICKER, Load.NONE, 0);
     }
 
     /** How much more even the two nodes would be; not positive if the move is not worth it. */
@@ -89,7 +96,7 @@ public final class Offers {
   private final LeadershipRamp ramp;
   private final Set<Long> refusers = new HashSet<>();
   private final Set<Long> offered = new HashSet<>();
-  private LongConsumer ledRangeAccepted = _ -> {};
+  private final List<Consumer<Offer>> listeners = new ArrayList<>();
 
   public Offers(
       Timers timers,
@@ -119,11 +126,9 @@ public final class Offers {
         .toList();
   }
 
-  /**
-   * The listener hears of each range that balancing is about to copy here, for this node to lead.
-   */
-  void onLedRangeAccepted(LongConsumer listener) {
-    ledRangeAccepted = listener;
+  /** The listener hears of each offer that this node accepts. */
+  void onAccepted(Consumer<Offer> listener) {
+    listeners.add(listener);
   }
 
   boolean isOffered(long group) {
@@ -175,11 +180,12 @@ public final class Offers {
     if (balancing && offer.lead() && !ramp.admits(offer.rate(), offer.giver())) {
       return false;
     }
+    if (offer.reason() == Reason.QUICKER && !QuickestLeader.hasRoom(load, offer.rate())) {
+      return false;
+    }
     long expectedMillis = offer.replica() ? REPLICA_EXPECTED_MILLIS : LEADERSHIP_EXPECTED_MILLIS;
     meter.expect(offer.group(), offer.rate(), offer.lead(), true, expectedMillis);
-    if (balancing && offer.lead() && offer.replica()) {
-      ledRangeAccepted.accept(offer.group());
-    }
+    listeners.forEach(listener -> listener.accept(offer));
     return true;
   }
 }

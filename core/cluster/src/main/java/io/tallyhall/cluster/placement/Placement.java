@@ -20,6 +20,7 @@ public final class Placement {
 
   private final Repairer repairer;
   private final Regrouper regrouper;
+  private final QuickestLeader quickestLeader;
   private final Balancer balancer;
   private final SplitPolicy splitPolicy;
   private long activeMillis;
@@ -33,6 +34,7 @@ public final class Placement {
       PlacementSettings settings,
       Repairer repairer,
       Regrouper regrouper,
+      QuickestLeader quickestLeader,
       Balancer balancer,
       SplitPolicy splitPolicy) {
     this.timers = timers;
@@ -44,6 +46,7 @@ public final class Placement {
 
     this.repairer = repairer;
     this.regrouper = regrouper;
+    this.quickestLeader = quickestLeader;
     this.balancer = balancer;
     this.splitPolicy = splitPolicy;
     this.activeMillis = timers.nowMillis();
@@ -73,6 +76,10 @@ public final class Placement {
       splitPolicy.tick();
       regrouper.tick();
     }
-    return balancer.tick(settings.balance() && !leaving && !stopping) || wanting;
+    boolean balancing = settings.balance() && !leaving && !stopping;
+    if (balancing) {
+      quickestLeader.tick();
+    }
+    return balancer.tick(balancing) || wanting;
   }
 }

@@ -66,7 +66,12 @@ public final class Regrouper {
     this.offers = offers;
     this.moveRequester = moveRequester;
     this.relocations = relocations;
-    offers.onLedRangeAccepted(this::renew);
+    offers.onAccepted(
+        offer -> {
+          if (offer.reason() == Offers.Reason.BALANCE && offer.lead() && offer.replica()) {
+            renew(offer.group());
+          }
+        });
   }
 
   boolean isPending(long group) {
