@@ -5,25 +5,37 @@ import io.tallyhall.api.bytes.ByteWriter;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Whole numbers by meter, ordered by meter name. Immutable and always valid. */
 public final class Amounts {
-  public static final Amounts NONE = new Amounts(new String[0], new long[0]);
+  private static final long[] NO_VALUES = {};
+
+  public static final Amounts NONE = new Amounts(new String[0], 0, NO_VALUES);
+
+  /** Those that the thread read last. Sharing them spares making and checking them again. */
+  private static final ThreadLocal<String[]> LAST_METERS =
+      ThreadLocal.withInitial(() -> NONE.meters);
 
   private final String[] meters;
-  private final long[] values;
+
+  /** Most requests have one meter, and so need no array of their own. */
+  private final long first;
+
+  private final long[] others;
 
   /** The meters must have passed {@link #checked}. */
-  private Amounts(String[] meters, long[] values) {
+  private Amounts(String[] meters, long first, long[] others) {
+    this.meters = meters;
+    this.first = first;
+    this.others = others;
     for (int i = 0; i < meters.length; i++) {
-      if (values[i] < 0 || values[i] > Rules.MAX_AMOUNT) {
-        Rules.checkAmount("amounts." + meters[i], values[i]);
+      if (value(i) < 0 || value(i) > Rules.MAX_AMOUNT) {
+        Rules.checkAmount("amounts." + meters[i], value(i));
       }
     }
-    this.meters = meters;
-    this.values = values;
   }
 
   private static String[] checked(String... meters) {
@@ -38,14 +50,17 @@ public final class Amounts {
   }
 
   public static Amounts of(String meter, long amount) {
-    return new Amounts(checked(meter), new long[] {amount});
+    return new Amounts(checked(meter), amount, NO_VALUES);
   }
 
   public static Amounts of(Map<String, Long> byMeter) {
-    Map<String, Long> sorted = new TreeMap<>(byMeter);
-    return new Amounts(
-        checked(sorted.keySet().toArray(String[]::new)),
-        sorted.values().stream().mapToLong(Long::longValue).toArray());
+    TreeMap<String, Long> sorted = new TreeMap<>(byMeter);
+    return sorted.isEmpty()
+        ? NONE
+        : new Amounts(
+            checked(sorted.keySet().toArray(String[]::new)),
+            sorted.firstEntry().getValue(),
+            sorted.values().stream().skip(1).mapToLong(Long::longValue).toArray());
   }
 
   public int size() {
@@ -61,19 +76,19 @@ public final class Amounts {
   }
 
   public long value(int index) {
-    return values[index];
+    return Objects.checkIndex(index, meters.length) == 0 ? first : others[index - 1];
   }
 
   /** The amount on that meter, or 0. */
   public long get(String meter) {
     int index = Arrays.binarySearch(meters, meter);
-    return index < 0 ? 0 : values[index];
+    return index < 0 ? 0 : value(index);
   }
 
   public Map<String, Long> toMap() {
     Map<String, Long> byMeter = new LinkedHashMap<>();
     for (int i = 0; i < meters.length; i++) {
-      byMeter.put(meters[i], values[i]);
+      byMeter.put(meters[i], value(i));
     }
     return byMeter;
   }
@@ -81,46 +96,50 @@ public final class Amounts {
   public void write(ByteWriter out) {
     out.varint(meters.length);
     for (int i = 0; i < meters.length; i++) {
-      out.string(meters[i]).varint(values[i]);
+      out.string(meters[i]).varint(value(i));
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // Whether the names are still the shared ones.
   public static Amounts read(ByteReader in) {
-    return read(in, NONE);
-  }
-
-  /** Shares the names of {@code like} if it has the same, which spares making and checking them. */
-  public static Amounts read(ByteReader in, Amounts like) {
     int count = in.count();
     if (count == 0) {
       return NONE;
     }
-    long[] values = new long[count];
-    int known = 0;
-    while (count == like.size() && known < count && in.skipIfNext(like.meters[known])) {
-      values[known++] = in.varint();
+    String[] last = LAST_METERS.get();
+    String[] meters = last.length == count ? last : new String[count];
+    long first = 0;
+    long[] others = count == 1 ? NO_VALUES : new long[count - 1];
+    for (int i = 0; i < count; i++) {
+      if (meters == last && !in.skipIfNext(last[i])) {
+        meters = last.clone();
+      }
+      if (meters != last) {
+        meters[i] = in.string();
+      }
+      if (i == 0) {
+        first = in.varint();
+      } else {
+        others[i - 1] = in.varint();
+      }
     }
-    if (known == count) {
-      return new Amounts(like.meters, values);
+    if (meters != last) {
+      LAST_METERS.set(checked(meters));
     }
-    String[] meters = Arrays.copyOf(like.meters, count);
-    for (int i = known; i < count; i++) {
-      meters[i] = in.string();
-      values[i] = in.varint();
-    }
-    return new Amounts(checked(meters), values);
+    return new Amounts(meters, first, others);
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Amounts that
         && Arrays.equals(meters, that.meters)
-        && Arrays.equals(values, that.values);
+        && first == that.first
+        && Arrays.equals(others, that.others);
   }
 
   @Override
   public int hashCode() {
-    return 31 * Arrays.hashCode(meters) + Arrays.hashCode(values);
+    return 31 * (31 * Arrays.hashCode(meters) + Long.hashCode(first)) + Arrays.hashCode(others);
   }
 
   @Override

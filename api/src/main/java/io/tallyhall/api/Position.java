@@ -2,6 +2,7 @@ package io.tallyhall.api;
 
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 
 /**
@@ -12,16 +13,14 @@ public record Position(long workspace, long keyHigh, long keyLow) implements Com
   public static final Position MIN = new Position(0, 0, 0);
   public static final Position MAX = new Position(-1, -1, -1);
 
-  private static final ThreadLocal<PositionHasher> HASHER =
-      ThreadLocal.withInitial(PositionHasher::new);
-
   /** The workspace's first position, whose range is the home of its limits. */
   public static Position home(String workspace) {
-    return new Position(HASHER.get().hash(workspace), 0, 0);
+    return new Position(WorkspaceName.of(workspace).hash, 0, 0);
   }
 
   public static Position of(String workspace, String key) {
-    return HASHER.get().position(workspace, key);
+    return PositionHasher.position(
+        WorkspaceName.of(workspace), key.getBytes(StandardCharsets.UTF_8));
   }
 
   public Position firstOfWorkspace() {

@@ -5,38 +5,31 @@ import io.tallyhall.api.bytes.ByteWriter;
 import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import org.jspecify.annotations.Nullable;
 
-/** Works out positions for one thread. A hot workspace's own hash is worked out only once. */
+/** Works out positions: the first bytes of the SHA-256 of the encoded names. */
 final class PositionHasher {
+  private static final ThreadLocal<PositionHasher> OF_THREAD =
+      ThreadLocal.withInitial(PositionHasher::new);
+
   private final MessageDigest sha = sha256();
   private final ByteWriter fields = new ByteWriter();
   private final byte[] digest = new byte[32];
-  private @Nullable String lastWorkspace;
-  private long lastHash;
 
-  /** {@link #fields} begins with the last workspace, which takes this many bytes. */
-  private int workspaceBytes;
-
-  long hash(String workspace) {
-    if (!workspace.equals(lastWorkspace)) {
-      fields.clear();
-      lastHash = digest(fields.string(workspace)).fixed64();
-      lastWorkspace = workspace;
-      workspaceBytes = fields.size();
-    }
-    return lastHash;
+  static long hash(byte[] encodedWorkspace) {
+    return OF_THREAD.get().digest(encodedWorkspace, encodedWorkspace.length).fixed64();
   }
 
-  Position position(String workspace, String key) {
-    long workspaceHash = hash(workspace);
-    fields.truncate(workspaceBytes);
-    ByteReader keyHash = digest(fields.string(key));
-    return new Position(workspaceHash, keyHash.fixed64(), keyHash.fixed64());
+  static Position position(WorkspaceName workspace, byte[] key) {
+    PositionHasher hasher = OF_THREAD.get();
+    ByteWriter fields = hasher.fields;
+    fields.clear();
+    fields.raw(workspace.encoded, 0, workspace.encoded.length).bytes(key);
+    ByteReader keyHash = hasher.digest(fields.array(), fields.size());
+    return new Position(workspace.hash, keyHash.fixed64(), keyHash.fixed64());
   }
 
-  private ByteReader digest(ByteWriter input) {
-    sha.update(input.array(), 0, input.size());
+  private ByteReader digest(byte[] input, int length) {
+    sha.update(input, 0, length);
     try {
       return new ByteReader(digest, 0, sha.digest(digest, 0, digest.length));
     } catch (DigestException e) {

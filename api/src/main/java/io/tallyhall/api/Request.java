@@ -1,5 +1,8 @@
 package io.tallyhall.api;
 
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -27,24 +30,50 @@ public sealed interface Request {
   }
 
   /**
-   * One of the decision calls.
-   *
-   * @param key empty for a check
-   * @param amounts empty where the call takes none, or to commit the whole hold
-   * @param ttlMs 0 unless reserving or extending
-   * @param firstSentAtMs 0 if not known
-   * @param owner who may resend a reserve while its hold is open; empty by default
+   * One of the decision calls: a value, like the other requests. It keeps its key as bytes, which
+   * is all that hashing, the wire and the log need.
    */
-  record Decide(
-      Op op,
-      String workspace,
-      String key,
-      Amounts amounts,
-      long ttlMs,
-      boolean finishOnly,
-      long firstSentAtMs,
-      String owner)
-      implements OnWorkspace {
+  final class Decide implements OnWorkspace {
+    private final Op op;
+    private final WorkspaceName workspace;
+    private final byte[] key;
+    private final Amounts amounts;
+    private final long ttlMs;
+    private final boolean finishOnly;
+    private final long firstSentAtMs;
+    private final String owner;
+
+    /** Made when it is first asked for. Threads may race here, and then make two. */
+    private @Nullable String keyText;
+
+    /**
+     * @param key empty for a check
+     * @param amounts empty where the call takes none, or to commit the whole hold
+     * @param ttlMs 0 unless reserving or extending
+     * @param firstSentAtMs 0 if not known
+     * @param owner who may resend a reserve while its hold is open; empty by default
+     */
+    public Decide(
+        Op op,
+        String workspace,
+        String key,
+        Amounts amounts,
+        long ttlMs,
+        boolean finishOnly,
+        long firstSentAtMs,
+        String owner) {
+      this(
+          op,
+          WorkspaceName.of(workspace),
+          Rules.encode("key", key),
+          amounts,
+          ttlMs,
+          finishOnly,
+          firstSentAtMs,
+          owner);
+      keyText = key;
+    }
+
     public Decide(
         Op op,
         String workspace,
@@ -56,10 +85,18 @@ public sealed interface Request {
       this(op, workspace, key, amounts, ttlMs, finishOnly, firstSentAtMs, "");
     }
 
-    public Decide {
-      Rules.checkWorkspace(workspace);
+    private Decide(
+        Op op,
+        WorkspaceName workspace,
+        byte[] key,
+        Amounts amounts,
+        long ttlMs,
+        boolean finishOnly,
+        long firstSentAtMs,
+        String owner) {
+      workspace.check();
       if (op == Op.CHECK) {
-        Rules.check(key.isEmpty(), "key does not belong in a check");
+        Rules.check(key.length == 0, "key does not belong in a check");
       } else {
         Rules.checkText("key", key);
       }
@@ -78,6 +115,14 @@ public sealed interface Request {
         Rules.check(op == Op.RESERVE, "owner belongs only in reserve");
         Rules.checkOwner(owner);
       }
+      this.op = op;
+      this.workspace = workspace;
+      this.key = key;
+      this.amounts = amounts;
+      this.ttlMs = ttlMs;
+      this.finishOnly = finishOnly;
+      this.firstSentAtMs = firstSentAtMs;
+      this.owner = owner;
     }
 
     public static Decide charge(String workspace, String key, Amounts amounts) {
@@ -113,21 +158,119 @@ public sealed interface Request {
       return new Decide(Op.RECORD, workspace, key, amounts, 0, false, 0);
     }
 
+    /** Reads what {@link #write} wrote. */
+    public static Decide read(Op op, boolean withOwner, ByteReader in) {
+      return new Decide(
+          op,
+          WorkspaceName.read(in),
+          in.bytes(),
+          Amounts.read(in),
+          in.varint(),
+          in.bool(),
+          in.varint(),
+          withOwner && op == Op.RESERVE ? Rules.decode(in.bytes()) : "");
+    }
+
+    /** Every field but the {@link #op}, in the order of the binary protocol. */
+    public void write(boolean withOwner, ByteWriter out) {
+      amounts.write(out.raw(workspace.encoded, 0, workspace.encoded.length).bytes(key));
+      out.varint(ttlMs).bool(finishOnly).varint(firstSentAtMs);
+      if (withOwner && op == Op.RESERVE) {
+        out.string(owner);
+      }
+    }
+
+    public Op op() {
+      return op;
+    }
+
+    @Override
+    public String workspace() {
+      return workspace.text;
+    }
+
+    public String key() {
+      String text = keyText;
+      if (text == null) {
+        text = new String(key, StandardCharsets.UTF_8);
+        keyText = text;
+      }
+      return text;
+    }
+
+    /** The key in UTF-8. It is not a copy, and must not be changed. */
+    public byte[] keyBytes() {
+      return key;
+    }
+
+    public Amounts amounts() {
+      return amounts;
+    }
+
+    public long ttlMs() {
+      return ttlMs;
+    }
+
+    public boolean finishOnly() {
+      return finishOnly;
+    }
+
+    public long firstSentAtMs() {
+      return firstSentAtMs;
+    }
+
+    public String owner() {
+      return owner;
+    }
+
     public Decide ownedBy(String newOwner) {
-      return new Decide(op, workspace, key, amounts, ttlMs, finishOnly, firstSentAtMs, newOwner);
+      return with(finishOnly, firstSentAtMs, newOwner);
     }
 
     public Decide asFinishOnly() {
-      return new Decide(op, workspace, key, amounts, ttlMs, true, firstSentAtMs, owner);
+      return with(true, firstSentAtMs, owner);
     }
 
     public Decide firstSentAt(long epochMs) {
-      return new Decide(op, workspace, key, amounts, ttlMs, finishOnly, epochMs, owner);
+      return with(finishOnly, epochMs, owner);
     }
 
     @Override
     public Position position() {
-      return op == Op.CHECK ? Position.home(workspace) : Position.of(workspace, key);
+      return op == Op.CHECK
+          ? new Position(workspace.hash, 0, 0)
+          : PositionHasher.position(workspace, key);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Decide that
+          && op == that.op
+          && Arrays.equals(key, that.key)
+          && workspace.text.equals(that.workspace.text)
+          && amounts.equals(that.amounts)
+          && ttlMs == that.ttlMs
+          && finishOnly == that.finishOnly
+          && firstSentAtMs == that.firstSentAtMs
+          && owner.equals(that.owner);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * (31 * Arrays.hashCode(key) + Long.hashCode(workspace.hash)) + op.ordinal();
+    }
+
+    @Override
+    public String toString() {
+      return "Decide[op=%s, workspace=%s, key=%s, amounts=%s, ttlMs=%s, finishOnly=%s, firstSentAtMs=%s, owner=%s]"
+          .formatted(op, workspace(), key(), amounts, ttlMs, finishOnly, firstSentAtMs, owner);
+    }
+
+    private Decide with(boolean newFinishOnly, long newFirstSentAtMs, String newOwner) {
+      Decide copy =
+          new Decide(op, workspace, key, amounts, ttlMs, newFinishOnly, newFirstSentAtMs, newOwner);
+      copy.keyText = keyText;
+      return copy;
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tallyhall.api;
 
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The bounds on every field of a request, checked wherever a request is made or decoded. */
@@ -43,6 +44,40 @@ public final class Rules {
       i += Character.charCount(point);
     }
     checkRange(field, bytes, 1, MAX_TEXT_BYTES, " bytes long");
+  }
+
+  /** The same for text as it came over the wire, which is decoded only if it is not plain. */
+  static void checkText(String field, byte[] utf8) {
+    int unprintable = 0;
+    for (byte b : utf8) {
+      unprintable |= (b - ' ') | ('~' - b);
+    }
+    if (unprintable < 0) {
+      checkText(field, decode(utf8));
+    } else {
+      checkRange(field, utf8.length, 1, MAX_TEXT_BYTES, " bytes long");
+    }
+  }
+
+  /** Refuses half a surrogate pair, which encoding would turn into a question mark. */
+  static byte[] encode(String field, String text) {
+    byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
+    for (byte b : utf8) {
+      if (b == '?') {
+        checkText(field, text);
+        break;
+      }
+    }
+    return utf8;
+  }
+
+  /** Refuses bad bytes. Replacing them, as decoding does, could make two texts one. */
+  public static String decode(byte[] utf8) {
+    String text = utf8.length == 0 ? "" : new String(utf8, StandardCharsets.UTF_8);
+    check(
+        text.indexOf(0xfffd) < 0 || Arrays.equals(text.getBytes(StandardCharsets.UTF_8), utf8),
+        "workspace, key and owner must be valid UTF-8");
+    return text;
   }
 
   static void checkOwner(String owner) {

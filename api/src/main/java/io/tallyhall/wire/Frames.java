@@ -54,7 +54,6 @@ public final class Frames {
   public static void readRequests(
       int version, byte[] body, int offset, int length, RequestHandler handler) {
     int end = offset + length;
-    Request.Decide like = null;
     for (int at = offset; at < end; ) {
       ByteReader header = new ByteReader(body, at, end - at);
       long id = header.varint();
@@ -71,13 +70,11 @@ public final class Frames {
         if (handler.answersUnread(id, timeoutMs, new ByteReader(body, start, size))) {
           continue;
         }
-        request = RequestCodec.readWhole(version, new ByteReader(body, start, size), like);
+        request = RequestCodec.readWhole(version, new ByteReader(body, start, size));
       } catch (InvalidRequestException | MalformedException e) {
         handler.invalid(id, new Answer.Refused(Status.INVALID, String.valueOf(e.getMessage())));
         continue;
       }
-      like =
-          request instanceof Request.Decide decide && !decide.amounts().isEmpty() ? decide : like;
       handler.request(id, timeoutMs, request);
     }
   }

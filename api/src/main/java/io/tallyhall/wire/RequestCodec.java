@@ -1,11 +1,11 @@
 package io.tallyhall.wire;
 
-import io.tallyhall.api.Amounts;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Rules;
 import io.tallyhall.api.UsageWindow;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
@@ -38,12 +38,7 @@ public final class RequestCodec {
   static void write(Request request, int version, ByteWriter out) {
     checkVersion(request, version);
     if (request instanceof Request.Decide r) {
-      out.u8(r.op().ordinal()).string(r.workspace()).string(r.key());
-      r.amounts().write(out);
-      out.varint(r.ttlMs()).bool(r.finishOnly()).varint(r.firstSentAtMs());
-      if (version >= 2 && r.op() == Op.RESERVE) {
-        out.string(r.owner());
-      }
+      r.write(version >= 2, out.u8(r.op().ordinal()));
     } else if (request instanceof Request.ReadUsage r) {
       out.u8(READ_USAGE).string(r.workspace());
       Fields.writeOptional(r.atMs(), out, Fields::writeNumber);
@@ -88,21 +83,13 @@ public final class RequestCodec {
 
   /** Throws {@link MalformedException} or {@link InvalidRequestException} on bad bytes. */
   public static Request read(ByteReader in) {
-    return read(Hello.VERSION, in, null);
+    return read(Hello.VERSION, in);
   }
 
-  private static Request read(int version, ByteReader in, Request.@Nullable Decide like) {
+  private static Request read(int version, ByteReader in) {
     int tag = in.u8();
     if (tag < OPS.length) {
-      return new Request.Decide(
-          OPS[tag],
-          like != null && in.skipIfNext(like.workspace()) ? like.workspace() : text(in),
-          text(in),
-          Amounts.read(in, like == null ? Amounts.NONE : like.amounts()),
-          in.varint(),
-          in.bool(),
-          in.varint(),
-          version >= 2 && OPS[tag] == Op.RESERVE ? text(in) : "");
+      return Request.Decide.read(OPS[tag], version >= 2, in);
     }
     return switch (tag) {
       case READ_USAGE ->
@@ -147,13 +134,9 @@ public final class RequestCodec {
     return tag < OPS.length ? OPS[tag] : null;
   }
 
-  /**
-   * Bytes left over would be a field that this version does not know, and must not ignore.
-   *
-   * @param like an earlier request, whose workspace and meters this one shares if it has the same
-   */
-  static Request readWhole(int version, ByteReader in, Request.@Nullable Decide like) {
-    Request request = read(version, in, like);
+  /** Bytes left over would be a field that this version does not know, and must not ignore. */
+  static Request readWhole(int version, ByteReader in) {
+    Request request = read(version, in);
     checkVersion(request, version);
     if (in.remaining() > 0) {
       throw new MalformedException("the request has bytes after its last field");
@@ -181,10 +164,6 @@ public final class RequestCodec {
   }
 
   private static String text(ByteReader in) {
-    String text = in.validString();
-    if (text == null) {
-      throw new InvalidRequestException("workspace, key and owner must be valid UTF-8");
-    }
-    return text;
+    return Rules.decode(in.bytes());
   }
 }

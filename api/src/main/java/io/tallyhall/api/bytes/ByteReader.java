@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link ByteWriter} wrote. Bad bytes throw {@link MalformedException}. */
 public final class ByteReader {
@@ -85,16 +84,25 @@ public final class ByteReader {
     return length == 0 ? "" : new String(buffer, take(length), length, StandardCharsets.UTF_8);
   }
 
-  /** Null unless it is valid UTF-8. Decoding replaces bad bytes, which can make two texts one. */
-  public @Nullable String validString() {
-    int length = count();
-    int from = take(length);
-    String text = length == 0 ? "" : new String(buffer, from, length, StandardCharsets.UTF_8);
-    if (text.indexOf(0xfffd) < 0) {
-      return text;
+  /** From its length and its last few bytes, where names mostly differ. Reads nothing. */
+  public int hashOfNextString() {
+    int start = at;
+    int hash = count();
+    int from = take(hash);
+    for (int i = Math.max(from, at - Integer.BYTES); i < at; i++) {
+      hash = 31 * hash + buffer[i];
     }
-    byte[] encoded = text.getBytes(StandardCharsets.UTF_8);
-    return Arrays.equals(encoded, 0, encoded.length, buffer, from, from + length) ? text : null;
+    at = start;
+    return hash;
+  }
+
+  /** Reads exactly those bytes if they come next, and otherwise reads nothing. */
+  public boolean skipIfNext(byte[] bytes) {
+    boolean same =
+        bytes.length <= remaining()
+            && Arrays.equals(buffer, at, at + bytes.length, bytes, 0, bytes.length);
+    at += same ? bytes.length : 0;
+    return same;
   }
 
   /** Reads a string if it is that short ASCII text, and otherwise reads nothing. */

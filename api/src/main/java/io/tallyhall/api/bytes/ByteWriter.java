@@ -95,11 +95,6 @@ public final class ByteWriter {
     size = 0;
   }
 
-  /** Drops what was written after the first {@code kept} bytes. */
-  public void truncate(int kept) {
-    size = Math.min(size, kept);
-  }
-
   private void makeRoom(int more) {
     if (more > buffer.length - size) {
       buffer = Arrays.copyOf(buffer, Math.max(size + more, 2 * buffer.length));

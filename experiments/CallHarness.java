@@ -1,0 +1,191 @@
+import io.tallyhall.api.*;
+import io.tallyhall.node.*;
+import io.tallyhall.platform.*;
+import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.server.runtime.*;
+import io.tallyhall.wire.*;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.*;
+import java.util.concurrent.*;
+import java.util.function.Consumer;
+
+/**
+ * Times each stage of a call on a cluster of one, with no sockets: a second thread decodes frames
+ * and encodes answers, and the two take turns. A turn is a simulated millisecond of hot-split's
+ * mix. Arguments: an empty folder, calls a turn, calls a frame, turns. The first third warms up.
+ */
+public final class CallHarness implements Clock, Workers {
+  enum Stage { DECODE, PROBE, ENCODE, START, TURN, DONE, LOG, READ, FLUSH, MERGE }
+
+  static final com.sun.management.ThreadMXBean THREADS =
+      (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+  static final String SHOP = "quillbyte-1a2b3c4d";
+  static final long START_MS = 1_800_000_000_000L;
+
+  final long[] cpu = new long[Stage.values().length];
+  final long[] bytes = new long[cpu.length];
+  final Queue<Runnable> jobs = new ArrayDeque<>();
+  final Queue<Runnable> callbacks = new ArrayDeque<>();
+  final SplittableRandom random = new SplittableRandom(1);
+  final List<List<Request>> later = new ArrayList<>();
+  final FrameWriter requests = new FrameWriter();
+  final FrameWriter replies = new FrameWriter();
+  final List<Attempt> decoded = new ArrayList<>();
+  final List<Attempt> answered = new ArrayList<>();
+  final List<Answer> answers = new ArrayList<>();
+  final long[] statuses = new long[Status.values().length];
+  RangeAttempt[] batch;
+  Node node;
+  long nanos;
+  long calls;
+  long readJobs;
+
+  final class Attempt extends RangeAttempt {
+    final long id;
+
+    Attempt(long id, Request request) {
+      super(request, request.position(), nanos + 100_000_000);
+      this.id = id;
+    }
+
+    @Override
+    public void reply(Answer answer) {
+      answered.add(this);
+      answers.add(answer);
+    }
+  }
+
+  final Frames.RequestHandler handler =
+      new Frames.RequestHandler() {
+        public void request(long id, long timeoutMs, Request request) {
+          decoded.add(new Attempt(id, request));
+        }
+
+        public void invalid(long id, Answer answer) {
+          throw new AssertionError(answer);
+        }
+      };
+
+  public static void main(String[] args) throws Exception {
+    new CallHarness().run(Path.of(args[0]), Integer.parseInt(args[1]), Integer.parseInt(args[2]), Integer.parseInt(args[3]));
+    System.exit(0);
+  }
+
+  void run(Path folder, int perTurn, int perFrame, int turns) throws Exception {
+    node =
+        Node.open(
+            new NodeSettings("a", "a:1", "a:2", "a:3", "z", "h", List.of(), 1, 3, NodeSettings.MIN_RETENTION_MS, false),
+            new Environment(this, new Timers(this), new Random(1), (_, _, _) -> {}, new FolderDisk(folder), this, new HugePages(), new JdkZones()));
+    var put = new Request.PutLimit(SHOP, "tokens", LimitSpec.of("tokens", PeriodKind.MONTH), 1L << 52, null, 1);
+    for (int i = 0; i < 3_000; i++) {
+      if (i == 2_000) node.attempt(put, put.position(), Long.MAX_VALUE, _ -> {});
+      turn();
+    }
+    for (int i = 0; i < turns + 20_001; i++) later.add(new ArrayList<>());
+    ExecutorService io = Executors.newSingleThreadExecutor(task -> new Thread(task, "io"));
+    for (int i = 0; i < turns; i++) {
+      if (i == turns / 3) {
+        Arrays.fill(cpu, 0);
+        Arrays.fill(bytes, 0);
+        calls = readJobs = 0;
+      }
+      int turn = i;
+      io.submit(() -> edge(turn, perTurn, perFrame)).get();
+      time(Stage.START, this::start);
+      turn();
+    }
+    for (Stage stage : Stage.values()) {
+      System.out.printf("%s %d/%d  ", stage.name().toLowerCase(), cpu[stage.ordinal()] / calls, bytes[stage.ordinal()] / calls);
+    }
+    System.out.printf("| io %d decision %d | reads %d jobs %d led %d retries %d%n",
+        (cpu[0] + cpu[1] + cpu[2]) / calls, (cpu[3] + cpu[4] + cpu[5]) / calls, node.stats().records().reads(), readJobs,
+        node.stats().leaders(), statuses[Status.BUSY.ordinal()] + statuses[Status.MOVING.ordinal()]);
+  }
+
+  void start() {
+    RangeAttempt.prefetch(batch);
+    for (RangeAttempt attempt : batch) node.attempt(attempt);
+  }
+
+  void edge(int turn, int perTurn, int perFrame) {
+    time(Stage.ENCODE, this::encode);
+    answers.forEach(answer -> statuses[answer.status().ordinal()]++);
+    answered.clear();
+    answers.clear();
+    List<byte[]> frames = frames(turn, perTurn, perFrame);
+    decoded.clear();
+    time(Stage.DECODE, () -> frames.forEach(frame -> Frames.readRequests(frame, 0, frame.length, handler)));
+    batch = decoded.toArray(new RangeAttempt[0]);
+    calls += batch.length;
+    time(Stage.PROBE, () -> node.prepare(batch));
+  }
+
+  void encode() {
+    for (int i = 0; i < answers.size(); i++) replies.answer(answered.get(i).id, answers.get(i));
+    replies.drainTo((_, _, _) -> {});
+  }
+
+  List<byte[]> frames(int turn, int perTurn, int perFrame) {
+    List<Request> due = later.set(turn, null);
+    for (int i = 0; i < perTurn / 1.47; i++) {
+      String key = new UUID(random.nextLong(), random.nextLong()).toString();
+      Amounts amounts = Amounts.of("tokens", 200 + random.nextInt(4_000));
+      boolean reserve = random.nextInt(10) < 4;
+      Request request =
+          (reserve ? Request.Decide.reserve(SHOP, key, amounts, 20_000) : Request.Decide.charge(SHOP, key, amounts)).firstSentAt(wallMillis());
+      due.add(request);
+      if (reserve && random.nextInt(100) > 0) {
+        later.get(turn + 20 + random.nextInt(5_000))
+            .add(random.nextInt(25) == 0 ? Request.Decide.release(SHOP, key) : Request.Decide.commit(SHOP, key, Amounts.of("tokens", 150)));
+      }
+      if (random.nextInt(100) < 7) later.get(turn + 1 + random.nextInt(random.nextInt(7) < 5 ? 20_000 : 2_000)).add(request);
+    }
+    Collections.shuffle(due, new Random(turn));
+    List<byte[]> frames = new ArrayList<>();
+    for (int i = 0; i < due.size(); i++) {
+      requests.request(turn * 1_000L + i, 100, due.get(i));
+      if (i % perFrame == perFrame - 1 || i == due.size() - 1) {
+        requests.drainTo((array, offset, length) -> frames.add(Arrays.copyOfRange(array, offset + Frames.LENGTH_BYTES, offset + length)));
+      }
+    }
+    return frames;
+  }
+
+  void turn() {
+    nanos += 1_000_000;
+    time(Stage.DONE, () -> { for (int left = callbacks.size(); left > 0; left--) callbacks.remove().run(); });
+    time(Stage.TURN, node::turn);
+    while (!jobs.isEmpty()) jobs.remove().run();
+  }
+
+  void time(Stage stage, Runnable work) {
+    long allocated = THREADS.getCurrentThreadAllocatedBytes();
+    long began = THREADS.getCurrentThreadCpuTime();
+    work.run();
+    cpu[stage.ordinal()] += THREADS.getCurrentThreadCpuTime() - began;
+    bytes[stage.ordinal()] += THREADS.getCurrentThreadAllocatedBytes() - allocated;
+  }
+
+  public long nanos() {
+    return nanos;
+  }
+
+  public long wallMillis() {
+    return START_MS + nanos / 1_000_000;
+  }
+
+  public <T> void submit(Lane lane, Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
+    readJobs += lane == Lane.READ ? 1 : 0;
+    Stage stage = Arrays.stream(Stage.values()).filter(s -> s.name().equals(lane.name())).findAny().orElse(Stage.FLUSH);
+    jobs.add(() -> time(stage, () -> {
+      try {
+        T result = job.run();
+        callbacks.add(() -> done.accept(result));
+      } catch (IOException e) {
+        throw new AssertionError(e);
+      }
+    }));
+  }
+}
