@@ -3,7 +3,6 @@ package io.tallyhall.range;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Status;
 import io.tallyhall.ledger.Accounts;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.range.calls.HoldSweeper;
@@ -12,10 +11,14 @@ import io.tallyhall.range.calls.KeysInFlight;
 import io.tallyhall.range.calls.RangeListings;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.Intake;
+import io.tallyhall.range.leader.LeaderContext;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.leader.RangeLoadMeter;
+import io.tallyhall.range.leader.RangeRefusals;
 import io.tallyhall.range.leader.Rate;
+import io.tallyhall.range.leader.ReadStep;
 import io.tallyhall.range.leader.TimeGate;
 import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.Replica;
@@ -24,8 +27,12 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /** A range while this node leads it: admits calls and hands each to the part that answers it. */
-final class RangeLeader implements LedRange {
+final class RangeLeader implements LedRange, Intake.Starter {
+  private final LeaderTerm term;
   private final ProposalPipeline pipeline;
+  private final Ledger ledger;
+  private final LeaderContext node;
+  private final RangeRefusals refusals;
   private final TimeGate timeGate;
   private final Intake intake;
   private final Escrow escrow;
@@ -36,16 +43,28 @@ final class RangeLeader implements LedRange {
   private RangeLoadMeter load;
   private long stalledUntilNanos = Long.MIN_VALUE;
 
-  RangeLeader(ProposalPipeline pipeline, Replica replica) {
-    timeGate = new TimeGate(pipeline, replica);
-    this.pipeline = pipeline;
-    intake = new Intake(pipeline, this::start);
-    escrow = new Escrow(pipeline);
-    keysInFlight = new KeysInFlight(pipeline, escrow);
-    sweeper = new HoldSweeper(pipeline, escrow, keysInFlight::isCommitting);
-    homeCalls = new HomeCalls(pipeline, escrow);
-    started = new Rate(pipeline.node().nanos());
-    load = new RangeLoadMeter(pipeline.node().nanos());
+  RangeLeader(LeaderTerm term, Replica replica) {
+    this.term = term;
+    pipeline = term.pipeline();
+    ledger = term.ledger();
+    node = term.node();
+    refusals = term.refusals();
+    timeGate = new TimeGate(term, replica);
+    intake = new Intake(term, this);
+    escrow = new Escrow(term);
+    keysInFlight = new KeysInFlight(term, escrow);
+    sweeper = new HoldSweeper(term, escrow, keysInFlight::isCommitting);
+    homeCalls = new HomeCalls(term, escrow);
+    started = new Rate(node.nanos());
+    load = new RangeLoadMeter(node.nanos());
+  }
+
+  Position first() {
+    return ledger.bounds().first();
+  }
+
+  long range() {
+    return term.range();
   }
 
   ProposalPipeline pipeline() {
@@ -53,23 +72,23 @@ final class RangeLeader implements LedRange {
   }
 
   /** For a step that no request stands behind. */
-  ProposalPipeline upgradedPipeline() {
+  LeaderTerm upgradedTerm() {
     escrow.upgradeIfDue();
-    return pipeline;
+    return term;
   }
 
   void accept(RangeAttempt attempt) {
     if (isLoading()) {
-      pipeline.refuseAsBusy(attempt, "busy: a restore is under way");
+      refusals.busy(attempt, "busy: a restore is under way");
       return;
     }
-    if (pipeline.node().nanos() < stalledUntilNanos) {
-      pipeline.refuse(attempt, Status.MOVING, stalledUntilNanos, "moving");
+    if (node.nanos() < stalledUntilNanos) {
+      refusals.moving(attempt, stalledUntilNanos);
       return;
     }
     load.count(attempt);
     if (pipeline.isCongested()) {
-      pipeline.refuseAsBusy(attempt, "busy: the range's log is behind");
+      refusals.busy(attempt, "busy: the range's log is behind");
     } else if (timeGate.isClosed()) {
       timeGate.hold(attempt, intake::offer);
     } else {
@@ -77,15 +96,24 @@ final class RangeLeader implements LedRange {
     }
   }
 
-  private void start(RangeAttempt attempt) {
+  @Override
+  public void prepare(Position[] positions, int count) {
+    if (pipeline.knowsTime() && pipeline.owns(ledger.bounds().first())) {
+      escrow.upgradeIfDue();
+      sweeper.sweep();
+    }
+    keysInFlight.prefetch(positions, count);
+    node.records().prefetch(positions, count);
+    ledger.prefetch(positions, count);
+  }
+
+  @Override
+  public void start(RangeAttempt attempt) {
     if (!pipeline.knowsTime()) {
-      pipeline.refuseAsBusy(attempt, ProposalPipeline.NO_TIME);
+      refusals.busy(attempt, RangeRefusals.NO_TIME);
       return;
     }
     started.count();
-    escrow.upgradeIfDue();
-    sweeper.sweep();
-    Ledger ledger = pipeline.ledger();
     switch (attempt.request()) {
       case Request.Decide check when check.op() == Op.CHECK -> homeCalls.check(attempt, check);
       case Request.Decide decide -> keysInFlight.accept(attempt, decide);
@@ -95,14 +123,14 @@ final class RangeLeader implements LedRange {
       case Request.ListLimits list -> homeCalls.listLimits(attempt, list);
       case Request.FindGrants find -> homeCalls.findGrants(attempt, find);
       case Request.ListHolds _ when escrow.hasInheritedClaims() ->
-          pipeline.refuseAsBusy(
-              attempt, "busy: a new leader is learning the outcome of earlier requests");
+          refusals.busy(attempt, "busy: a new leader is learning the outcome of earlier requests");
       case Request.ListHolds list ->
-          pipeline.read(attempt, () -> RangeListings.holds(ledger, list));
+          ReadStep.submit(term, attempt, () -> RangeListings.holds(ledger, list));
       case Request.ListWorkspaces list ->
-          pipeline.read(attempt, () -> RangeListings.workspaces(ledger, list));
+          ReadStep.submit(term, attempt, () -> RangeListings.workspaces(ledger, list));
       case Request.ReadAllotments read ->
-          pipeline.read(attempt, () -> RangeListings.allotments(ledger, pipeline.range(), read));
+          ReadStep.submit(
+              term, attempt, () -> RangeListings.allotments(ledger, term.range(), read));
       case Request.FindRoutes routes -> throw new AssertionError(routes + " is for the node");
     }
   }
@@ -124,10 +152,10 @@ final class RangeLeader implements LedRange {
 
   /** True while something here waits on a timer. */
   boolean tick() {
-    load.tick(pipeline.node().nanos());
-    started.tick(pipeline.node().nanos());
+    load.tick(node.nanos());
+    started.tick(node.nanos());
     // Not the rate of arrivals: refused callers would then call each other back ever sooner.
-    pipeline.retrySchedule().setSpareRate(started.recentPeak());
+    refusals.setSpareRate(started.recentPeak());
     if (!isLoading()) {
       sweeper.sweep();
     }
@@ -137,7 +165,7 @@ final class RangeLeader implements LedRange {
   }
 
   private boolean isLoading() {
-    return pipeline.ledger().restoreState().isLoading();
+    return ledger.restoreState().isLoading();
   }
 
   boolean hasInheritedClaims() {
@@ -154,7 +182,7 @@ final class RangeLeader implements LedRange {
   }
 
   void afterSplit() {
-    load = new RangeLoadMeter(pipeline.node().nanos());
+    load = new RangeLoadMeter(node.nanos());
     intake.redispatchAll();
     escrow.evictUnowned();
   }
@@ -186,12 +214,12 @@ final class RangeLeader implements LedRange {
 
   @Override
   public Optional<Position> accountsMidpoint(long aboveBytes) {
-    Accounts accounts = pipeline.ledger().accounts();
+    Accounts accounts = ledger.accounts();
     return accounts.footprint().bytes() > aboveBytes ? accounts.midpoint() : Optional.empty();
   }
 
   @Override
   public void stall(long millis) {
-    stalledUntilNanos = pipeline.node().nanos() + TimeUnit.MILLISECONDS.toNanos(millis);
+    stalledUntilNanos = node.nanos() + TimeUnit.MILLISECONDS.toNanos(millis);
   }
 }

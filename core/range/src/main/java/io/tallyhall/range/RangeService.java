@@ -15,8 +15,8 @@ import io.tallyhall.ledger.Version1;
 import io.tallyhall.ledger.table.SortedRun;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.MemoryGuard;
-import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.RangeMessenger;
@@ -153,9 +153,9 @@ public final class RangeService {
   }
 
   /** For commands that no caller's request stands behind. Null unless this node leads there. */
-  public @Nullable ProposalPipeline pipelineAt(Position position) {
+  public @Nullable LeaderTerm termAt(Position position) {
     RangeLeader leader = leaderOf(position);
-    return leader == null ? null : leader.upgradedPipeline();
+    return leader == null ? null : leader.upgradedTerm();
   }
 
   /** Whether the range's state may lack a verdict that an earlier leader told a caller. */
@@ -198,7 +198,7 @@ public final class RangeService {
   }
 
   RangeLeader lead(Ledger ledger, Replica replica) {
-    RangeLeader leader = new RangeLeader(new ProposalPipeline(ledger, replica, context), replica);
+    RangeLeader leader = new RangeLeader(LeaderTerm.begin(ledger, replica, context), replica);
     byFirstPosition.put(ledger.bounds().first(), leader);
     byRange.put(replica.group(), leader);
     leaderIndex = null;
@@ -208,8 +208,8 @@ public final class RangeService {
   }
 
   void resign(RangeLeader leader) {
-    byFirstPosition.remove(leader.pipeline().ledger().bounds().first(), leader);
-    byRange.remove(leader.pipeline().range());
+    byFirstPosition.remove(leader.first(), leader);
+    byRange.remove(leader.range());
     leaderIndex = null;
     leader.resign();
   }

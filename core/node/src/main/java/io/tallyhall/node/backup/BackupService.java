@@ -22,6 +22,7 @@ import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.range.RangeMachine;
 import io.tallyhall.range.RangeService;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.LogStep;
 import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.replication.Groups;
@@ -125,7 +126,7 @@ public final class BackupService {
    * The entry proves that it still leads.
    */
   private void barrier(Position position, Consumer<BackupReply> reply) {
-    ProposalPipeline leader = ranges.pipelineAt(position);
+    LeaderTerm leader = ranges.termAt(position);
     if (leader == null) {
       reply.accept(notLeader());
     } else if (ranges.hasInheritedClaims(position)) {
@@ -149,7 +150,7 @@ public final class BackupService {
     }
   }
 
-  private BackupReply applied(ProposalPipeline leader) {
+  private BackupReply applied(LeaderTerm leader) {
     return new BackupReply.Barrier(leader.range(), host.progress(leader.range()).applied());
   }
 
@@ -224,12 +225,12 @@ public final class BackupService {
       reply.accept(new BackupReply.Failed(Status.INVALID, "command: " + e.getMessage()));
       return;
     }
-    ProposalPipeline leader = ranges.pipelineAt(command.bounds().first());
+    LeaderTerm leader = ranges.termAt(command.bounds().first());
     if (leader == null) {
       reply.accept(notLeader());
-    } else if (!leader.knowsTime()) {
+    } else if (!leader.pipeline().knowsTime()) {
       reply.accept(busy(NO_TIME));
-    } else if (command.timeMs() > leader.nowMs() + MAX_CLOCK_LAG_MS) {
+    } else if (command.timeMs() > leader.pipeline().nowMs() + MAX_CLOCK_LAG_MS) {
       reply.accept(
           new BackupReply.Failed(
               Status.CONFLICT, "the cluster's time is before the backup's; put the clocks right"));
@@ -288,34 +289,37 @@ public final class BackupService {
   }
 
   private void log(
-      ProposalPipeline leader,
+      LeaderTerm leader,
       @Nullable Command command,
       Function<Outcome, BackupReply> answer,
       Consumer<BackupReply> reply) {
     long deadline = environment.clock().nanos() + ProposalPipeline.MAX_WAIT_NANOS;
-    leader.submit(
-        command,
-        new LogStep() {
-          @Override
-          public void applied(Outcome outcome) {
-            reply.accept(answer.apply(outcome));
-          }
+    leader
+        .pipeline()
+        .submit(
+            command,
+            new LogStep() {
+              @Override
+              public void applied(Outcome outcome) {
+                reply.accept(answer.apply(outcome));
+              }
 
-          @Override
-          public void abandoned(boolean proposed) {
-            reply.accept(notLeader());
-          }
+              @Override
+              public void abandoned(boolean proposed) {
+                reply.accept(notLeader());
+              }
 
-          @Override
-          public void shed() {
-            reply.accept(busy(leader.knowsTime() ? "the range's log is behind" : NO_TIME));
-          }
+              @Override
+              public void shed() {
+                reply.accept(
+                    busy(leader.pipeline().knowsTime() ? "the range's log is behind" : NO_TIME));
+              }
 
-          @Override
-          public long deadlineNanos() {
-            return deadline;
-          }
-        });
+              @Override
+              public long deadlineNanos() {
+                return deadline;
+              }
+            });
   }
 
   private static BackupReply notLeader() {

@@ -16,10 +16,11 @@ import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.escrow.Escrow;
 import io.tallyhall.range.leader.AttemptStep;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.MemoryGuard;
 import io.tallyhall.range.leader.PeriodOpener;
-import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.range.leader.RangeRefusals;
 import io.tallyhall.storage.KeyRecords;
 import java.util.List;
 import java.util.Set;
@@ -39,12 +40,12 @@ final class ChangeAttempt extends AttemptStep implements KeyRecords.Lookup {
 
   /** A change is {@code inFlight} from look-up to apply, so two copies cannot both find it new. */
   ChangeAttempt(
-      ProposalPipeline pipeline,
+      LeaderTerm term,
       Escrow escrow,
       Set<Position> inFlight,
       RangeAttempt attempt,
       Request.OnWorkspace request) {
-    super(pipeline, attempt, true);
+    super(term, attempt, true);
     this.escrow = escrow;
     this.inFlight = inFlight;
     this.request = request;
@@ -55,9 +56,9 @@ final class ChangeAttempt extends AttemptStep implements KeyRecords.Lookup {
     if (recordAt == null) {
       propose();
     } else if (inFlight.add(recordAt)) {
-      pipeline.node().records().find(recordAt, this);
+      term.node().records().find(recordAt, this);
     } else {
-      pipeline.refuseAsBusy(attempt, "busy: a copy of this change is under way");
+      term.refusals().busy(attempt, "busy: a copy of this change is under way");
     }
   }
 
@@ -83,8 +84,8 @@ final class ChangeAttempt extends AttemptStep implements KeyRecords.Lookup {
     }
     List<Position> older = PastChange.version1Positions(request);
     if (version1Lookups < older.size()) {
-      pipeline.node().records().find(older.get(version1Lookups++), this);
-    } else if (pipeline.node().records().hasRoomFor(attempt.position())) {
+      term.node().records().find(older.get(version1Lookups++), this);
+    } else if (term.node().records().hasRoomFor(attempt.position())) {
       propose();
     } else {
       refuse("busy: no room for more key records");
@@ -101,13 +102,13 @@ final class ChangeAttempt extends AttemptStep implements KeyRecords.Lookup {
     release();
     Account account = account();
     if (outcome == Outcome.Plain.NO_PERIOD && unknownZone != null) {
-      pipeline.refuseAsBusy(attempt, unknownZone);
+      term.refusals().busy(attempt, unknownZone);
     } else if (!(outcome instanceof Outcome.Changed changed)) {
-      pipeline.node().redispatch(attempt);
+      term.node().redispatch(attempt);
     } else if (account == null || account.settledVersion() >= changed.limitSetVersion()) {
       attempt.reply(changed.answer());
     } else {
-      escrow.home(account).await(new Acknowledgement(pipeline, attempt, changed));
+      escrow.home(account).await(new Acknowledgement(term, attempt, changed));
     }
   }
 
@@ -128,8 +129,8 @@ final class ChangeAttempt extends AttemptStep implements KeyRecords.Lookup {
     // A cut would stop above what expired holds still take.
     if (request instanceof Request.PutLimit
         && account != null
-        && pipeline.mayMeetOverdueHolds(attempt.position())) {
-      refuse(ProposalPipeline.EXPIRING);
+        && term.pipeline().mayMeetOverdueHolds(attempt.position())) {
+      refuse(RangeRefusals.EXPIRING);
       return;
     }
     Answer noMemory = admit(account);
@@ -140,40 +141,40 @@ final class ChangeAttempt extends AttemptStep implements KeyRecords.Lookup {
     }
     Period period = null;
     if (request instanceof Request.PutLimit put) {
-      period = pipeline.periods().find(account, put);
+      period = term.periods().find(account, put);
       unknownZone = period == null ? PeriodOpener.unknownZone(put.spec()) : null;
     } else if (request instanceof Request.Grant grant && account != null) {
       Limit live = account.limitSet().live(grant.name());
       unknownZone =
           live == null
               ? null
-              : pipeline.periods().openCurrent(account, live.id(), PeriodOpener.AHEAD_MS);
+              : term.periods().openCurrent(account, live.id(), PeriodOpener.AHEAD_MS);
     }
-    pipeline.submit(new Command.Change(attempt.position(), request, period, false), this);
+    term.pipeline().submit(new Command.Change(attempt.position(), request, period, false), this);
   }
 
   /** Null if there is memory for what the change may add, and otherwise the refusal. */
   private @Nullable Answer admit(@Nullable Account account) {
-    MemoryGuard memory = pipeline.node().memory();
+    MemoryGuard memory = term.node().memory();
     if (request instanceof Request.PutLimit put) {
       Limit live = account == null ? null : account.limitSet().live(put.name());
       if (account == null || live == null || !live.spec().equals(put.spec())) {
-        return memory.admitLimit(pipeline, account, put);
+        return memory.admitLimit(term, account, put);
       }
-      return live.size() == put.size() ? null : memory.admitResize(pipeline, account);
+      return live.size() == put.size() ? null : memory.admitResize(term, account);
     }
     return account != null && request instanceof Request.Grant
-        ? memory.admitGrant(pipeline, account)
+        ? memory.admitGrant(term, account)
         : null;
   }
 
   private @Nullable Account account() {
-    return pipeline.ledger().accounts().find(attempt.position(), request.workspace());
+    return term.ledger().accounts().find(attempt.position(), request.workspace());
   }
 
   /** A look-up is valid only while this leader still owns the position. */
   private boolean stillOwned() {
-    boolean owned = pipeline.owns(attempt.position());
+    boolean owned = term.pipeline().owns(attempt.position());
     if (!owned) {
       abandoned(false);
     }
@@ -182,7 +183,7 @@ final class ChangeAttempt extends AttemptStep implements KeyRecords.Lookup {
 
   private void refuse(String reason) {
     release();
-    pipeline.refuseAsBusy(attempt, reason);
+    term.refusals().busy(attempt, reason);
   }
 
   private void release() {
@@ -195,8 +196,8 @@ final class ChangeAttempt extends AttemptStep implements KeyRecords.Lookup {
   private static final class Acknowledgement extends CensusWaiter {
     private final Outcome.Changed changed;
 
-    Acknowledgement(ProposalPipeline pipeline, RangeAttempt attempt, Outcome.Changed changed) {
-      super(pipeline, attempt);
+    Acknowledgement(LeaderTerm term, RangeAttempt attempt, Outcome.Changed changed) {
+      super(term, attempt);
       this.changed = changed;
     }
 

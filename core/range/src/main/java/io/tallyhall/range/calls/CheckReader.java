@@ -12,7 +12,7 @@ import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
-import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
 import java.util.Arrays;
 import java.util.List;
@@ -23,20 +23,20 @@ import org.jspecify.annotations.Nullable;
 final class CheckReader extends CensusWaiter {
   private final Amounts amounts;
 
-  CheckReader(ProposalPipeline pipeline, RangeAttempt attempt, Amounts amounts) {
-    super(pipeline, attempt);
+  CheckReader(LeaderTerm term, RangeAttempt attempt, Amounts amounts) {
+    super(term, attempt);
     this.amounts = amounts;
   }
 
   /** What is free at home certainly fits, so most checks of a split workspace need no census. */
   boolean fitsInPool(Account account) {
     Cost cost = account.limitSet().costOf(amounts);
-    return cost != null && Ledger.hasFree(account, cost, pipeline.ledger().timeMs());
+    return cost != null && Ledger.hasFree(account, cost, term.ledger().timeMs());
   }
 
   /** An exact pool or the usage proof denies without a census. Null if neither does. */
   @Nullable Answer denialOn(DenialGrounds grounds, Account account) {
-    long timeMs = pipeline.ledger().timeMs();
+    long timeMs = term.ledger().timeMs();
     return account.limitSet().uncappedMeter(amounts) == null
         ? denial(account, timeMs, budget -> grounds.room(account, budget, timeMs))
         : null;

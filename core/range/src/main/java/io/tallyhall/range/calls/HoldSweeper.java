@@ -6,10 +6,13 @@ import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.HoldTerms;
 import io.tallyhall.ledger.Holds;
+import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.range.escrow.Claimant;
 import io.tallyhall.range.escrow.Escrow;
+import io.tallyhall.range.leader.LeaderContext;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.HashSet;
 import java.util.Set;
@@ -27,6 +30,8 @@ public final class HoldSweeper {
   private static final long LONGEST_REST_MS = Holds.GRACE_MS * 2 / 5;
 
   private final ProposalPipeline pipeline;
+  private final Ledger ledger;
+  private final LeaderContext node;
   private final Escrow escrow;
   private final Predicate<Position> isCommitting;
   private final Set<Position> expiring = new HashSet<>();
@@ -34,20 +39,21 @@ public final class HoldSweeper {
   private boolean behind;
 
   /** A hold whose commit is under way is left to it, since the commit may have come in time. */
-  public HoldSweeper(ProposalPipeline pipeline, Escrow escrow, Predicate<Position> isCommitting) {
+  public HoldSweeper(LeaderTerm term, Escrow escrow, Predicate<Position> isCommitting) {
+    pipeline = term.pipeline();
+    ledger = term.ledger();
+    node = term.node();
     this.escrow = escrow;
-    this.pipeline = pipeline;
     this.isCommitting = isCommitting;
   }
 
   public void sweep() {
     long nowMs = pipeline.nowMs();
-    if (behind || nowMs < nextSweepMs || !pipeline.owns(pipeline.ledger().bounds().first())) {
+    if (behind || nowMs < nextSweepMs || !pipeline.owns(ledger.bounds().first())) {
       return;
     }
-    pipeline.ledger().holds().scanDue(nowMs, this::expire);
-    long restMs =
-        Math.min(LONGEST_REST_MS, pipeline.ledger().holds().size() / HOLDS_PER_MS_OF_REST);
+    ledger.holds().scanDue(nowMs, this::expire);
+    long restMs = Math.min(LONGEST_REST_MS, ledger.holds().size() / HOLDS_PER_MS_OF_REST);
     nextSweepMs = behind ? 0 : nowMs + SWEEP_EVERY_MS + restMs;
   }
 
@@ -58,25 +64,25 @@ public final class HoldSweeper {
   /** False once the log has as many as it may. */
   private boolean expire(Position position) {
     if (!isCommitting.test(position)
-        && !pipeline.ledger().claims().isPending(position)
+        && !ledger.claims().isPending(position)
         && expiring.add(position)) {
-      HoldTerms hold = requireNonNull(pipeline.ledger().holds().terms(position));
-      Account gathered = pipeline.ledger().accountIfEndIsClaimed(hold, null);
+      HoldTerms hold = requireNonNull(ledger.holds().terms(position));
+      Account gathered = ledger.accountIfEndIsClaimed(hold, null);
       if (gathered == null) {
         pipeline.submit(new Command.Review(position), new Expiry(position));
       } else {
         escrow.holder(gathered).claim(new Command.Review(position), new Expiry(position));
       }
     }
-    behind = expiring.size() >= pipeline.node().expiringAtOnce();
+    behind = expiring.size() >= node.expiringAtOnce();
     return !behind;
   }
 
   private void expired(Position position) {
     expiring.remove(position);
-    if (behind && expiring.size() <= pipeline.node().expiringAtOnce() / 2) {
+    if (behind && expiring.size() <= node.expiringAtOnce() / 2) {
       behind = false;
-      pipeline.node().soon(this::sweep);
+      node.soon(this::sweep);
     }
   }
 

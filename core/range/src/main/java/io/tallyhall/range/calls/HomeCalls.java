@@ -4,14 +4,16 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.escrow.Escrow;
-import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.range.leader.ReadStep;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -20,24 +22,27 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls without a key, which go to the workspace's home: checks, usage and limits. */
 public final class HomeCalls {
-  private final ProposalPipeline pipeline;
+  private final LeaderTerm term;
+  private final Ledger ledger;
   private final Escrow escrow;
   private final Set<Position> changesInFlight = new HashSet<>();
 
-  public HomeCalls(ProposalPipeline pipeline, Escrow escrow) {
-    this.pipeline = pipeline;
+  public HomeCalls(LeaderTerm term, Escrow escrow) {
+    this.term = term;
+    ledger = term.ledger();
     this.escrow = escrow;
   }
 
   public void check(RangeAttempt attempt, Request.Decide request) {
-    CheckReader reader = new CheckReader(pipeline, attempt, request.amounts());
+    CheckReader reader = new CheckReader(term, attempt, request.amounts());
     Account known = account(attempt, request);
     if (known != null && !reader.openPeriods(known)) {
       return;
     }
     DenialGrounds grounds =
         known != null && known.isShared() ? escrow.home(known).grounds() : DenialGrounds.NONE;
-    pipeline.read(
+    ReadStep.submit(
+        term,
         attempt,
         () -> {
           Account account = account(attempt, request);
@@ -45,7 +50,7 @@ public final class HomeCalls {
             return Replies.noLimit(request.amounts().meter(0));
           } else if (reader.fitsInPool(account)
               && account.limitSet().uncappedMeter(request.amounts()) == null) {
-            return new Answer.Allowed(pipeline.ledger().timeMs(), null, false);
+            return new Answer.Allowed(ledger.timeMs(), null, false);
           }
           Answer denial = reader.denialOn(grounds, account);
           return denial != null ? denial : answerFromCensus(account, reader);
@@ -53,7 +58,7 @@ public final class HomeCalls {
   }
 
   public void usage(RangeAttempt attempt, Request.ReadUsage request) {
-    UsageReader reader = new UsageReader(pipeline, attempt, request);
+    UsageReader reader = new UsageReader(term, attempt, request);
     Account known = account(attempt, request);
     if (known != null && !reader.openPeriods(known)) {
       return;
@@ -63,7 +68,8 @@ public final class HomeCalls {
       escrow.home(known).await(reader);
       return;
     }
-    pipeline.read(
+    ReadStep.submit(
+        term,
         attempt,
         () -> {
           Account account = account(attempt, request);
@@ -72,7 +78,8 @@ public final class HomeCalls {
   }
 
   public void listLimits(RangeAttempt attempt, Request.ListLimits request) {
-    pipeline.read(
+    ReadStep.submit(
+        term,
         attempt,
         () -> {
           Account account = account(attempt, request);
@@ -83,7 +90,8 @@ public final class HomeCalls {
   }
 
   public void findGrants(RangeAttempt attempt, Request.FindGrants request) {
-    pipeline.read(
+    ReadStep.submit(
+        term,
         attempt,
         () -> {
           Account account = account(attempt, request);
@@ -92,7 +100,7 @@ public final class HomeCalls {
   }
 
   public void change(RangeAttempt attempt, Request.OnWorkspace request) {
-    new ChangeAttempt(pipeline, escrow, changesInFlight, attempt, request).start();
+    new ChangeAttempt(term, escrow, changesInFlight, attempt, request).start();
   }
 
   static Answer noSuchWorkspace() {
@@ -121,7 +129,7 @@ public final class HomeCalls {
   }
 
   private @Nullable Account account(RangeAttempt attempt, Request.OnWorkspace request) {
-    Account account = pipeline.ledger().accounts().find(attempt.position(), request.workspace());
+    Account account = ledger.accounts().find(attempt.position(), request.workspace());
     return account != null && account.hasHadLimits() ? account : null;
   }
 }

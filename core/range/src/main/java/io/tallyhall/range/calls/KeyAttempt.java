@@ -24,10 +24,9 @@ import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.escrow.Claimant;
 import io.tallyhall.range.leader.AttemptStep;
 import io.tallyhall.range.leader.PeriodOpener;
-import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.range.leader.RangeRefusals;
 import io.tallyhall.storage.KeyRecords;
-import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt on one key: look it up, then replay its record or log a command. */
@@ -42,19 +41,19 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
   private boolean tooOld;
 
   KeyAttempt(KeysInFlight keys, RangeAttempt attempt, Request.Decide request) {
-    super(keys.pipeline, attempt, true);
+    super(keys.term, attempt, true);
     this.keys = keys;
     this.request = request;
   }
 
   void lookUp() {
-    if (pipeline.ledger().claims().isPending(attempt.position())) {
+    if (term.ledger().claims().isPending(attempt.position())) {
       keys.escrow.holder(requireNonNull(account())).awaitCopy(attempt.position(), this);
       return;
     }
-    HoldTerms hold = pipeline.ledger().holds().terms(attempt.position());
+    HoldTerms hold = term.ledger().holds().terms(attempt.position());
     if (hold == null) {
-      pipeline.node().records().find(attempt.position(), attempt.filesRuledOut(), this);
+      term.node().records().find(attempt.position(), attempt.filesRuledOut(), this);
     } else {
       proposeOn(hold);
     }
@@ -70,7 +69,7 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
     if (record instanceof KeyRecord.Denied denied
         && denied.resetsAtMs() == KeyRecord.Denied.NOT_RECORDED) {
       Period period =
-          pipeline.periods().find(requireNonNull(account()), denied.limit(), denied.decidedAtMs());
+          term.periods().find(requireNonNull(account()), denied.limit(), denied.decidedAtMs());
       if (period == null) {
         refuse(PeriodOpener.unknownZone(limitSet().limit(denied.limit()).spec()));
         return;
@@ -85,8 +84,8 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
     if (!stillOwned()) {
       return;
     }
-    if (!pipeline.knowsTime()) {
-      refuse(ProposalPipeline.NO_TIME);
+    if (!term.pipeline().knowsTime()) {
+      refuse(RangeRefusals.NO_TIME);
     } else if (mayBeForgotten()) {
       tooOld = true;
       propose(null);
@@ -139,13 +138,13 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
   @Override
   public void refuse(String reason) {
     release();
-    pipeline.refuseAsBusy(attempt, reason);
+    term.refusals().busy(attempt, reason);
   }
 
   @Override
   public void giveUpInDoubt() {
     if (command instanceof Command.Review) {
-      refuse(ProposalPipeline.EXPIRING);
+      refuse(RangeRefusals.EXPIRING);
     } else {
       reply(inDoubt("the workspace's home range has not answered yet"));
     }
@@ -153,18 +152,17 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
 
   private void proposeOn(HoldTerms hold) {
     Command.OnKey next = commandFor(hold);
-    boolean due = hold.expiresAtMs() <= pipeline.nowMs();
+    boolean due = hold.expiresAtMs() <= term.pipeline().nowMs();
     Account gathered =
         due || next instanceof Command.Commit || next instanceof Command.Release
-            ? pipeline
-                .ledger()
+            ? term.ledger()
                 .accountIfEndIsClaimed(
                     hold, !due && next instanceof Command.Commit commit ? commit.asked() : null)
             : null;
     if (gathered == null) {
       propose(next);
     } else {
-      claim(gathered, next, pipeline.nowMs());
+      claim(gathered, next, term.pipeline().nowMs());
     }
   }
 
@@ -175,7 +173,7 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
             ? null
             : request.amounts().isEmpty() ? hold.cost() : limitSet().costOf(request.amounts());
     if (asked != null && asked.hasMetersOf(hold.cost())) {
-      return new Command.Commit(position, asked, false, pipeline.initialProof(position));
+      return new Command.Commit(position, asked, false, term.pipeline().initialProof(position));
     }
     return switch (request.op()) {
       case RELEASE -> new Command.Release(position);
@@ -196,7 +194,7 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
       reply(noMemory);
       return;
     }
-    String unknownZone = account.isHome() ? pipeline.periods().openCurrent(account, cost) : null;
+    String unknownZone = account.isHome() ? term.periods().openCurrent(account, cost) : null;
     if (unknownZone != null) {
       refuse(unknownZone);
       return;
@@ -207,19 +205,18 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
     if (ready != null) {
       proposeNew(ready);
     } else if (hasRoomForRecord()) {
-      claim(account, admit, pipeline.nowMs());
+      claim(account, admit, term.pipeline().nowMs());
     }
   }
 
   private Command.OnNewKey commandFor(Account account, Cost cost) {
     Position position = attempt.position();
     int rank = account.rank();
-    Proof proof = pipeline.initialProof(position);
+    Proof proof = term.pipeline().initialProof(position);
     if (request.op() == Op.RECORD) {
       return new Command.RecordWork(position, rank, cost, proof);
     }
-    byte[] key =
-        request.op() == Op.RESERVE ? request.key().getBytes(StandardCharsets.UTF_8) : NO_KEY;
+    byte[] key = request.op() == Op.RESERVE ? request.keyBytes() : NO_KEY;
     return new Command.Admit(position, rank, cost, request.ttlMs(), key, request.owner(), proof);
   }
 
@@ -251,18 +248,18 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
   }
 
   private @Nullable Answer admitHold(Account account, Cost cost) {
-    int textLength = request.key().length() + request.owner().length();
+    int textLength = request.keyBytes().length + request.owner().length();
     int bytes = Holds.heapBytesFor(textLength, account.limitSet().limitsOn(cost).length);
-    return pipeline.node().memory().admitHold(pipeline, account, bytes);
+    return term.node().memory().admitHold(term, account, bytes);
   }
 
   /** A sole holder is short only because its proof was withheld. */
   private void fellShort(Command.OnKey onKey) {
     Account account = requireNonNull(account());
     if (account.isShared()) {
-      claim(account, onKey, pipeline.ledger().timeMs());
-    } else if (pipeline.mayMeetOverdueHolds(attempt.position())) {
-      refuse(ProposalPipeline.EXPIRING);
+      claim(account, onKey, term.ledger().timeMs());
+    } else if (term.pipeline().mayMeetOverdueHolds(attempt.position())) {
+      refuse(RangeRefusals.EXPIRING);
     } else {
       startOver();
     }
@@ -272,7 +269,7 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
   private void claim(Account account, Command.OnKey onKey, long cameAtMs) {
     Command.OnKey next = onKey;
     if (onKey instanceof Command.Commit commit) {
-      HoldTerms hold = requireNonNull(pipeline.ledger().holds().terms(attempt.position()));
+      HoldTerms hold = requireNonNull(term.ledger().holds().terms(attempt.position()));
       next =
           new Command.Commit(
               attempt.position(), commit.asked(), cameAtMs < hold.expiresAtMs(), Proof.NONE);
@@ -289,7 +286,7 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
 
   /** Refuses the call if not. Settlements skip this check: they free budget and memory. */
   private boolean hasRoomForRecord() {
-    boolean hasRoom = pipeline.node().records().hasRoomFor(attempt.position());
+    boolean hasRoom = term.node().records().hasRoomFor(attempt.position());
     if (!hasRoom) {
       refuse("busy: no room for more key records");
     }
@@ -298,11 +295,11 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
 
   private void propose(@Nullable Command next) {
     command = next;
-    pipeline.submit(next, this);
+    term.pipeline().submit(next, this);
   }
 
   private boolean mayBeForgotten() {
-    RestoreState restore = pipeline.ledger().restoreState();
+    RestoreState restore = term.ledger().restoreState();
     if (request.firstSentAtMs() != 0) {
       return request.firstSentAtMs() < Math.max(remembersSinceMs(), restore.finishedAtMs());
     }
@@ -313,12 +310,12 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
   }
 
   private long remembersSinceMs() {
-    return pipeline.node().records().remembersSinceMs(pipeline.node().millis());
+    return term.node().records().remembersSinceMs(term.node().millis());
   }
 
   /** A look-up is valid only while this leader still owns the position. */
   private boolean stillOwned() {
-    boolean owned = pipeline.owns(attempt.position());
+    boolean owned = term.pipeline().owns(attempt.position());
     if (!owned) {
       startOver();
     }
@@ -326,7 +323,7 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
   }
 
   private void startOver() {
-    pipeline.node().redispatch(attempt);
+    term.node().redispatch(attempt);
     release();
   }
 
@@ -340,7 +337,7 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
   }
 
   private @Nullable Account account() {
-    return pipeline.ledger().accounts().find(attempt.position(), request.workspace());
+    return term.ledger().accounts().find(attempt.position(), request.workspace());
   }
 
   private LimitSet limitSet() {

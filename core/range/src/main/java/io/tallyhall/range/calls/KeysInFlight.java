@@ -4,10 +4,12 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.range.escrow.Escrow;
-import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.LeaderContext;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import io.tallyhall.range.leader.RangeRefusals;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,33 +21,43 @@ import java.util.List;
 public final class KeysInFlight {
   private static final int MAX_DUPLICATES = 1_000;
 
-  final ProposalPipeline pipeline;
+  final LeaderTerm term;
+  private final LeaderContext node;
+  private final RangeRefusals refusals;
   final Escrow escrow;
 
-  /**
-   * The call of each attempt in flight, by 64 bits of position: two keys that share them would
-   * merely take turns.
-   */
-  private final Long2IntOpenHashMap inFlight = new NeverShrinkingMap();
+  /** Commits are flagged. */
+  private final KeyMarks inFlight;
 
   private final Long2ObjectOpenHashMap<List<RangeAttempt>> duplicates =
       new Long2ObjectOpenHashMap<>();
 
   private Answer.Allowed lastCharged = new Answer.Allowed(0, null, false);
 
-  public KeysInFlight(ProposalPipeline pipeline, Escrow escrow) {
-    this.pipeline = pipeline;
+  public KeysInFlight(LeaderTerm term, Escrow escrow) {
+    this.term = term;
+    node = term.node();
+    refusals = term.refusals();
     this.escrow = escrow;
+    inFlight = new KeyMarks(node.random().nextLong());
   }
 
   public void accept(RangeAttempt attempt, Request.Decide request) {
-    long key = attempt.position().keyLow();
-    if (inFlight.containsKey(key)) {
-      keepWaiting(key, attempt);
-    } else {
-      inFlight.put(key, request.op().ordinal());
+    long key = KeyMarks.markOf(attempt.position().keyLow());
+    if (inFlight.add(key, request.op() == Op.COMMIT)) {
       new KeyAttempt(this, attempt, request).lookUp();
+    } else {
+      keepWaiting(key, attempt);
     }
+  }
+
+  /** A hint that attempts on these keys come next. */
+  public void prefetch(Position[] positions, int count) {
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += inFlight.touch(KeyMarks.markOf(positions[i].keyLow()));
+    }
+    Prefetch.keep(touched);
   }
 
   private void keepWaiting(long key, RangeAttempt duplicate) {
@@ -53,16 +65,17 @@ public final class KeysInFlight {
     if (waiting.size() < MAX_DUPLICATES) {
       waiting.add(duplicate);
     } else {
-      pipeline.refuseAsBusy(duplicate, "busy: too many copies of this key are waiting");
+      refusals.busy(duplicate, "busy: too many copies of this key are waiting");
     }
   }
 
   /** Lets the copies that waited for an attempt start over, now that its outcome can be found. */
   void release(Position position) {
-    inFlight.remove(position.keyLow());
-    List<RangeAttempt> waiting = duplicates.isEmpty() ? null : duplicates.remove(position.keyLow());
+    long key = KeyMarks.markOf(position.keyLow());
+    inFlight.remove(key);
+    List<RangeAttempt> waiting = duplicates.isEmpty() ? null : duplicates.remove(key);
     if (waiting != null) {
-      waiting.forEach(pipeline.node()::redispatch);
+      waiting.forEach(node::redispatch);
     }
   }
 
@@ -75,17 +88,6 @@ public final class KeysInFlight {
   }
 
   public boolean isCommitting(Position position) {
-    return inFlight.getOrDefault(position.keyLow(), -1) == Op.COMMIT.ordinal();
-  }
-
-  /** It fills and empties with every entry. The pipeline and the parked requests bound its size. */
-  @SuppressWarnings("serial")
-  private static final class NeverShrinkingMap extends Long2IntOpenHashMap {
-    @Override
-    protected void rehash(int slots) {
-      if (slots > n) {
-        super.rehash(slots);
-      }
-    }
+    return inFlight.isFlagged(KeyMarks.markOf(position.keyLow()));
   }
 }

@@ -15,8 +15,8 @@ import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.Period;
 import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.PeriodOpener;
-import io.tallyhall.range.leader.ProposalPipeline;
 import io.tallyhall.range.leader.RangeAttempt;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,8 +30,8 @@ final class UsageReader extends CensusWaiter {
   private final boolean includeDeleted;
   private final @Nullable UsageWindow window;
 
-  UsageReader(ProposalPipeline pipeline, RangeAttempt attempt, Request.ReadUsage request) {
-    super(pipeline, attempt);
+  UsageReader(LeaderTerm term, RangeAttempt attempt, Request.ReadUsage request) {
+    super(term, attempt);
     this.atMs = request.atMs();
     this.includeDeleted = request.includeDeleted();
     this.window = request.ended();
@@ -94,7 +94,7 @@ final class UsageReader extends CensusWaiter {
 
   /** If the zone is unknown here, opening the period refuses the call as busy. */
   private boolean isLiveAt(Account account, Limit limit, long instantMs) {
-    Period period = pipeline.periods().find(account, limit.id(), instantMs);
+    Period period = term.periods().find(account, limit.id(), instantMs);
     return period == null ? limit.live() : limit.isLiveIn(period);
   }
 
@@ -110,15 +110,14 @@ final class UsageReader extends CensusWaiter {
   }
 
   private EndedPeriods ended(Account account, UsageWindow ended, long timeMs) {
-    return new EndedPeriods(pipeline.periods(), account, limits(account), ended, timeMs);
+    return new EndedPeriods(term.periods(), account, limits(account), ended, timeMs);
   }
 
   /** Leaves out a limit for which the instant is not in a readable period. */
   private Stream<Limit> readable(Account account, long timeMs) {
     return limits(account).stream()
         .filter(
-            limit ->
-                atMs == null || isReadable(pipeline.periods(), account, limit.id(), atMs, timeMs));
+            limit -> atMs == null || isReadable(term.periods(), account, limit.id(), atMs, timeMs));
   }
 
   private List<Limit> limits(Account account) {

@@ -2,10 +2,14 @@ package io.tallyhall.range.escrow;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.range.leader.LeaderContext;
+import io.tallyhall.range.leader.LeaderTerm;
+import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -36,6 +40,9 @@ final class CensusTaker {
   private static final long READ_BURST_NANOS = 16 * READ_EVERY_NANOS;
 
   private final ProposalPipeline pipeline;
+  private final Ledger ledger;
+  private final LeaderContext node;
+  private final PeriodOpener periods;
   private final KnownHolders holders;
   private final GatherPolicy gathering;
   private final Exactness exactness;
@@ -55,18 +62,17 @@ final class CensusTaker {
    */
   private long roundTimeoutNanos = GIVE_UP_NANOS;
 
-  CensusTaker(
-      ProposalPipeline pipeline,
-      KnownHolders holders,
-      GatherPolicy gathering,
-      Exactness exactness) {
-    this.pipeline = pipeline;
+  CensusTaker(LeaderTerm term, KnownHolders holders, GatherPolicy gathering, Exactness exactness) {
+    pipeline = term.pipeline();
+    ledger = term.ledger();
+    node = term.node();
+    periods = term.periods();
     this.holders = holders;
     this.gathering = gathering;
     this.exactness = exactness;
-    readsPaidUntilNanos = pipeline.node().nanos();
+    readsPaidUntilNanos = node.nanos();
     // From a random start, so that no answer to another leader is taken for one to this.
-    nextCensusId = pipeline.node().random().nextLong(1, 1L << 62);
+    nextCensusId = node.random().nextLong(1, 1L << 62);
   }
 
   /** False if too many wait already, and the reader has been refused. */
@@ -94,9 +100,9 @@ final class CensusTaker {
 
   boolean shouldBegin(Account account) {
     return round == null
-        && ((!waiting.isEmpty() && readsPaidUntilNanos - pipeline.node().nanos() < READ_BURST_NANOS)
+        && ((!waiting.isEmpty() && readsPaidUntilNanos - node.nanos() < READ_BURST_NANOS)
             || gathering.wantsCensus()
-            || (debtsInDoubt && pipeline.ledger().isUpgraded())
+            || (debtsInDoubt && ledger.isUpgraded())
             || account.settledVersion() < account.limitSet().version());
   }
 
@@ -124,7 +130,7 @@ final class CensusTaker {
 
   /** Repeats the question to silent holders if that is due, and ends a round that is too old. */
   boolean askAgain(Account account) {
-    long now = pipeline.node().nanos();
+    long now = node.nanos();
     CensusRound current = round;
     if (current == null
         || current.isComplete()
@@ -144,7 +150,7 @@ final class CensusTaker {
   /** Ends a complete round, once the credits for its returns are submitted. */
   void finish(Account account, @Nullable CensusRound complete) {
     if (complete != null) {
-      long tookNanos = pipeline.node().nanos() - complete.startedAtNanos;
+      long tookNanos = node.nanos() - complete.startedAtNanos;
       roundTimeoutNanos = Math.clamp(2 * tookNanos, GIVE_UP_NANOS, LONGEST_ROUND_NANOS);
       Census sum = complete.sum(account);
       if (complete.countsDebts) {
@@ -152,14 +158,14 @@ final class CensusTaker {
       }
       exactness.censusEnded(account, complete, sum);
       gathering.censusEnded(account, exactness);
-      long timeMs = Math.max(sum.latestMs(), pipeline.ledger().timeMs());
+      long timeMs = Math.max(sum.latestMs(), ledger.timeMs());
       beingCounted.removeIf(reader -> reader.tryAnswer(account, sum, timeMs));
       endRound();
     }
   }
 
   void giveUpOnLateReaders() {
-    long now = pipeline.node().nanos();
+    long now = node.nanos();
     removeWhere(reader -> now - reader.sinceNanos > GIVE_UP_NANOS, CensusWaiter::giveUp);
   }
 
@@ -178,7 +184,7 @@ final class CensusTaker {
   void begin(Account account) {
     endRound();
     long nowMs = pipeline.nowMs();
-    askedAtNanos = pipeline.node().nanos();
+    askedAtNanos = node.nanos();
     if (!waiting.isEmpty()) {
       readsPaidUntilNanos =
           Math.clamp(readsPaidUntilNanos, askedAtNanos, askedAtNanos + READ_BURST_NANOS)
@@ -196,11 +202,7 @@ final class CensusTaker {
     exactness.censusBegan();
     CensusRound begun =
         new CensusRound(
-            nextCensusId++,
-            account,
-            askedAtNanos,
-            List.copyOf(budgets),
-            pipeline.ledger().isUpgraded());
+            nextCensusId++, account, askedAtNanos, List.copyOf(budgets), ledger.isUpgraded());
     round = begun;
     for (Position holder : holders.positions()) {
       begun.ask(holder);
@@ -217,11 +219,11 @@ final class CensusTaker {
       return List.of(budget);
     }
     int limit = budget.limit();
-    Period around = pipeline.periods().find(account, limit, budget.periodStartMs());
+    Period around = periods.find(account, limit, budget.periodStartMs());
     List<Budget> stored = new ArrayList<>();
     if (around != null) {
       for (long timeMs : List.of(around.startMs(), around.endMs())) {
-        pipeline.periods().open(account, limit, timeMs);
+        periods.open(account, limit, timeMs);
         if (account.hasPeriod(limit, timeMs)) {
           stored.add(account.budgetAt(limit, timeMs));
         }

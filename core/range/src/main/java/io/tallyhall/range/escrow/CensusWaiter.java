@@ -3,8 +3,9 @@ package io.tallyhall.range.escrow;
 import io.tallyhall.api.Answer;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Budget;
-import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.range.leader.RangeRefusals;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,14 +14,14 @@ public abstract class CensusWaiter {
   /** Names the period of that limit that holds the instant, whether it is stored yet or not. */
   public record PeriodRef(int limit, long timeMs) {}
 
-  protected final ProposalPipeline pipeline;
+  protected final LeaderTerm term;
   protected final RangeAttempt attempt;
   final long sinceNanos;
 
-  protected CensusWaiter(ProposalPipeline pipeline, RangeAttempt attempt) {
-    this.pipeline = pipeline;
+  protected CensusWaiter(LeaderTerm term, RangeAttempt attempt) {
+    this.term = term;
     this.attempt = attempt;
-    this.sinceNanos = pipeline.node().nanos();
+    this.sinceNanos = term.node().nanos();
   }
 
   /** What must be counted, if the call is answered at {@code timeMs}. */
@@ -36,10 +37,10 @@ public abstract class CensusWaiter {
 
   /** Logs the periods that the answer needs, so that they never change. False if it has refused. */
   public boolean openPeriods(Account account) {
-    for (PeriodRef periodRef : periodRefs(account, pipeline.nowMs())) {
-      String unknownZone = pipeline.periods().open(account, periodRef.limit(), periodRef.timeMs());
+    for (PeriodRef periodRef : periodRefs(account, term.pipeline().nowMs())) {
+      String unknownZone = term.periods().open(account, periodRef.limit(), periodRef.timeMs());
       if (unknownZone != null) {
-        pipeline.refuseAsBusy(attempt, unknownZone);
+        term.refusals().busy(attempt, unknownZone);
         return false;
       }
     }
@@ -51,12 +52,12 @@ public abstract class CensusWaiter {
 
   /** No census was complete in time. */
   protected void giveUp() {
-    pipeline.refuseAsBusy(attempt, "busy: one of the workspace's ranges does not answer");
+    term.refusals().busy(attempt, "busy: one of the workspace's ranges does not answer");
   }
 
   /** Home is elsewhere now. */
   protected void evict() {
-    pipeline.node().redispatch(attempt);
+    term.node().redispatch(attempt);
   }
 
   /**
@@ -64,13 +65,13 @@ public abstract class CensusWaiter {
    * the call has been refused instead.
    */
   public @Nullable Answer answerLocally(Account account) {
-    if (pipeline.hasOverdueHolds(attempt.position())) {
-      pipeline.refuseAsBusy(attempt, ProposalPipeline.EXPIRING);
+    if (term.pipeline().hasOverdueHolds(attempt.position())) {
+      term.refusals().busy(attempt, RangeRefusals.EXPIRING);
       return null;
     }
-    long timeMs = pipeline.ledger().timeMs();
+    long timeMs = term.ledger().timeMs();
     if (!hasPeriods(account, timeMs)) {
-      pipeline.node().redispatch(attempt);
+      term.node().redispatch(attempt);
       return null;
     }
     return answer(account, Census.local(account, budgets(account, timeMs), timeMs), timeMs);

@@ -5,10 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.KeyState;
+import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.PendingClaim;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.range.leader.LeaderContext;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.LogStep;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.ArrayDeque;
@@ -28,6 +31,8 @@ final class ClaimRequests {
   private static final int MIN_PARKED = 128;
 
   private final ProposalPipeline pipeline;
+  private final Ledger ledger;
+  private final LeaderContext node;
   private final Holder holder;
   private final ClaimSender sender;
   private final ArrayDeque<Waiting> parked = new ArrayDeque<>();
@@ -38,14 +43,16 @@ final class ClaimRequests {
   /** Commands that may become claims, submitted and not yet applied. */
   private int proposed;
 
-  ClaimRequests(ProposalPipeline pipeline, Holder holder, ClaimSender sender) {
-    this.pipeline = pipeline;
+  ClaimRequests(LeaderTerm term, Holder holder, ClaimSender sender) {
+    pipeline = term.pipeline();
+    ledger = term.ledger();
+    node = term.node();
     this.holder = holder;
     this.sender = sender;
   }
 
   void claim(Command.OnKey command, Claimant claimant) {
-    pipeline.node().noteClaim();
+    node.noteClaim();
     advance(new Waiting(command.position(), command, claimant));
   }
 
@@ -105,7 +112,7 @@ final class ClaimRequests {
     Command.OnKey command = request.command;
     if (account == null
         || !pipeline.owns(request.key)
-        || (command == null && !pipeline.ledger().claims().isPending(request.key))) {
+        || (command == null && !ledger.claims().isPending(request.key))) {
       request.claimant.applied(Outcome.Plain.MOVED);
     } else if (request.hasWaited(PARK_NANOS)) {
       request.refuse();
@@ -113,8 +120,7 @@ final class ClaimRequests {
       proposed += account.isHome() ? 0 : 1;
       request.counted = !account.isHome();
       pipeline.submit(holder.mayClaim(account, command), request);
-    } else if (parked.size()
-        >= Math.max(MIN_PARKED, MAX_PARKED_ON_NODE / pipeline.node().ledRanges())) {
+    } else if (parked.size() >= Math.max(MIN_PARKED, MAX_PARKED_ON_NODE / node.ledRanges())) {
       request.refuse();
     } else {
       parked.add(request);
@@ -131,7 +137,7 @@ final class ClaimRequests {
     final Command.@Nullable OnKey command;
 
     final Claimant claimant;
-    final long sinceNanos = pipeline.node().nanos();
+    final long sinceNanos = node.nanos();
     long number;
     boolean counted;
     boolean gotAgain;
@@ -161,7 +167,7 @@ final class ClaimRequests {
     }
 
     boolean hasWaited(long nanos) {
-      return pipeline.node().nanos() > Math.min(sinceNanos + nanos, claimant.deadlineNanos());
+      return node.nanos() > Math.min(sinceNanos + nanos, claimant.deadlineNanos());
     }
 
     void refuse() {

@@ -1,11 +1,14 @@
 package io.tallyhall.range.escrow;
 
 import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.PendingClaim;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.NumberedQueue;
 import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.range.leader.LeaderContext;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -32,6 +35,8 @@ final class ClaimSender {
   }
 
   private final ProposalPipeline pipeline;
+  private final Ledger ledger;
+  private final LeaderContext node;
   private final Holder holder;
 
   /**
@@ -47,8 +52,10 @@ final class ClaimSender {
   private long firstSentAtNanos;
   private long sentAtNanos;
 
-  ClaimSender(ProposalPipeline pipeline, Holder holder) {
-    this.pipeline = pipeline;
+  ClaimSender(LeaderTerm term, Holder holder) {
+    pipeline = term.pipeline();
+    ledger = term.ledger();
+    node = term.node();
     this.holder = holder;
     answered = pending().first();
     inheritedUpTo = pending().next();
@@ -59,7 +66,7 @@ final class ClaimSender {
 
   NumberedQueue<PendingClaim> pending() {
     Account account = holder.account();
-    return account == null ? new NumberedQueue<>() : pipeline.ledger().claims().pending(account);
+    return account == null ? new NumberedQueue<>() : ledger.claims().pending(account);
   }
 
   /** While this is true, the range's state may lack something that was acknowledged. */
@@ -84,22 +91,19 @@ final class ClaimSender {
     if (!(command instanceof Command.OnNewKey)) {
       return claims < MAX_PENDING_WITH_SETTLEMENTS;
     }
-    return claims < MAX_PENDING
-        && !(inFlight && pipeline.node().nanos() - firstSentAtNanos > MAX_AGE_NANOS);
+    return claims < MAX_PENDING && !(inFlight && node.nanos() - firstSentAtNanos > MAX_AGE_NANOS);
   }
 
   /** At the end of this turn, so that the claims of one entry share a batch. */
   void sendSoon() {
     if (!inFlight && !sendDue) {
       sendDue = true;
-      pipeline
-          .node()
-          .soon(
-              () -> {
-                sendDue = false;
-                firstSentAtNanos = pipeline.node().nanos();
-                send();
-              });
+      node.soon(
+          () -> {
+            sendDue = false;
+            firstSentAtNanos = node.nanos();
+            send();
+          });
     }
   }
 
@@ -129,7 +133,7 @@ final class ClaimSender {
 
   /** True while a batch waits for its verdicts. */
   boolean tick() {
-    if (inFlight && pipeline.node().nanos() - sentAtNanos >= RESEND_NANOS) {
+    if (inFlight && node.nanos() - sentAtNanos >= RESEND_NANOS) {
       send();
     }
     return inFlight;
@@ -147,7 +151,7 @@ final class ClaimSender {
     }
     inFlight = !claims.isEmpty();
     if (account != null && inFlight) {
-      sentAtNanos = pipeline.node().nanos();
+      sentAtNanos = node.nanos();
       var batch =
           new ClaimBatch(
               account.name(),
@@ -156,7 +160,7 @@ final class ClaimSender {
               pending.first(),
               answered,
               claims);
-      pipeline.node().messenger().send(holder.home, batch.encode());
+      node.messenger().send(holder.home, batch.encode());
     }
   }
 }

@@ -4,6 +4,8 @@ import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.range.leader.LeaderContext;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,16 +18,21 @@ public final class Escrow {
 
   private static final long PUT_OFF_NANOS = 400_000_000;
 
+  private final LeaderTerm term;
   private final ProposalPipeline pipeline;
+  private final Ledger ledger;
+  private final LeaderContext node;
   private final Map<String, Holder> holders = new LinkedHashMap<>();
   private final Map<String, Home> homes = new LinkedHashMap<>();
   private long drainUntilNanos = Long.MIN_VALUE;
   private boolean upgradeSubmitted;
 
   /** Takes up the limit changes and the claims that an earlier leader left half done. */
-  public Escrow(ProposalPipeline pipeline) {
-    this.pipeline = pipeline;
-    Ledger ledger = pipeline.ledger();
+  public Escrow(LeaderTerm term) {
+    this.term = term;
+    pipeline = term.pipeline();
+    ledger = term.ledger();
+    node = term.node();
     upgradeIfUsed();
     startHomes();
     for (Account account : ledger.accounts().sharingHash(ledger.bounds().first())) {
@@ -43,7 +50,7 @@ public final class Escrow {
   public Home home(Account account) {
     Home home = homes.get(account.name());
     if (home == null) {
-      home = new Home(pipeline, account.name(), account.holder());
+      home = new Home(term, account.name(), account.holder());
       homes.put(account.name(), home);
     }
     return home;
@@ -58,10 +65,10 @@ public final class Escrow {
     EscrowMessage message = EscrowMessage.decode(bytes);
     Position home = to.firstOfWorkspace();
     // Otherwise it is for the child of a split that this leader has yet to apply.
-    if (!to.equals(home) && !to.equals(pipeline.ledger().bounds().first())) {
+    if (!to.equals(home) && !to.equals(ledger.bounds().first())) {
       return;
     }
-    Account account = pipeline.ledger().accounts().find(home, message.workspace());
+    Account account = ledger.accounts().find(home, message.workspace());
     switch (message) {
       case EscrowMessage.Notice notice -> holder(notice.workspace(), home).receive(notice);
       case VerdictBatch verdicts when account != null -> holder(account).receive(verdicts);
@@ -76,19 +83,18 @@ public final class Escrow {
    * claims, and would decide their keys again. If not, new claims are kept back for a while.
    */
   public boolean mayLogSplit() {
-    long now = pipeline.node().nanos();
-    if (pipeline.ledger().claims().anyPending()
-        || holders.values().stream().anyMatch(Holder::mayAddClaims)) {
+    long now = node.nanos();
+    if (ledger.claims().anyPending() || holders.values().stream().anyMatch(Holder::mayAddClaims)) {
       drainUntilNanos = now - PUT_OFF_NANOS > drainUntilNanos ? now + DRAIN_NANOS : drainUntilNanos;
       return false;
     }
     drainUntilNanos = Long.MIN_VALUE;
-    pipeline.node().soon(() -> List.copyOf(holders.values()).forEach(Holder::retryParked));
+    node.soon(() -> List.copyOf(holders.values()).forEach(Holder::retryParked));
     return true;
   }
 
   public boolean isDrainingForSplit() {
-    return pipeline.node().nanos() < drainUntilNanos;
+    return node.nanos() < drainUntilNanos;
   }
 
   /**
@@ -120,16 +126,14 @@ public final class Escrow {
 
   /** An entry would give an unused range a time, and a new cluster's clocks may yet be set. */
   private void upgradeIfUsed() {
-    if (pipeline.ledger().timeMs() != 0) {
+    if (ledger.timeMs() != 0) {
       upgradeIfDue();
     }
   }
 
   /** It precedes the answer to any census of an upgraded home, whose frames raise the format. */
   public void upgradeIfDue() {
-    if (!upgradeSubmitted
-        && pipeline.node().clusterFormat() >= 3
-        && !pipeline.ledger().isUpgraded()) {
+    if (!upgradeSubmitted && node.clusterFormat() >= 3 && !ledger.isUpgraded()) {
       upgradeSubmitted = true;
       pipeline.submit(new Command.Upgrade());
     }
@@ -137,7 +141,6 @@ public final class Escrow {
 
   /** Even an idle home must look for debts, also if a split or a restore has just made it. */
   private void startHomes() {
-    Ledger ledger = pipeline.ledger();
     if (!ledger.restoreState().isLoading()) {
       for (Account account : ledger.accounts().sharingHash(ledger.bounds().last())) {
         if (account.isHome() && account.isShared()) {
@@ -150,7 +153,7 @@ public final class Escrow {
   private Holder holder(String workspace, Position home) {
     Holder holder = holders.get(workspace);
     if (holder == null) {
-      holder = new Holder(pipeline, this, workspace, home);
+      holder = new Holder(term, this, workspace, home);
       holders.put(workspace, holder);
     }
     return holder;

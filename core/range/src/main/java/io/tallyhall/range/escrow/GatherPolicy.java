@@ -5,6 +5,8 @@ import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.range.leader.LeaderContext;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -40,6 +42,7 @@ final class GatherPolicy {
   }
 
   private final ProposalPipeline pipeline;
+  private final LeaderContext node;
   private final KnownHolders holders;
   private final Map<Budget, BudgetActivity> active = new LinkedHashMap<>();
 
@@ -49,14 +52,15 @@ final class GatherPolicy {
   private boolean claimedSinceCensus;
   private long censusAtNanos;
 
-  GatherPolicy(ProposalPipeline pipeline, KnownHolders holders) {
-    this.pipeline = pipeline;
+  GatherPolicy(LeaderTerm term, KnownHolders holders) {
+    pipeline = term.pipeline();
+    node = term.node();
     this.holders = holders;
-    censusAtNanos = pipeline.node().nanos() - CENSUS_EVERY_NANOS;
+    censusAtNanos = node.nanos() - CENSUS_EVERY_NANOS;
   }
 
   void judged(Account account, Claim claim, Verdict verdict) {
-    long now = pipeline.node().nanos();
+    long now = node.nanos();
     for (int i = 0; i < claim.lines().size(); i++) {
       Claim.Line line = claim.lines().get(i);
       Budget budget = line.budget();
@@ -82,7 +86,7 @@ final class GatherPolicy {
 
   /** The budgets that claims have lately named, which a census must count. */
   List<Budget> claimed() {
-    long since = pipeline.node().nanos() - FORGET_NANOS;
+    long since = node.nanos() - FORGET_NANOS;
     return active.keySet().stream()
         .filter(budget -> activityOf(budget).claimedAtNanos > since)
         .toList();
@@ -99,7 +103,7 @@ final class GatherPolicy {
 
   boolean wantsCensus() {
     return awaitsExactness()
-        || (claimedSinceCensus && pipeline.node().nanos() - censusAtNanos >= CENSUS_EVERY_NANOS);
+        || (claimedSinceCensus && node.nanos() - censusAtNanos >= CENSUS_EVERY_NANOS);
   }
 
   boolean willWantCensus() {
@@ -108,7 +112,7 @@ final class GatherPolicy {
 
   void censusBegan() {
     claimedSinceCensus = false;
-    censusAtNanos = pipeline.node().nanos();
+    censusAtNanos = node.nanos();
   }
 
   void censusEnded(Account account, Exactness exactness) {
@@ -125,7 +129,7 @@ final class GatherPolicy {
    *     credited
    */
   List<Budget> toTurn(Account account, Map<Budget, Long> pools) {
-    long now = pipeline.node().nanos();
+    long now = node.nanos();
     active
         .entrySet()
         .removeIf(
@@ -163,7 +167,7 @@ final class GatherPolicy {
   }
 
   private boolean shouldScatter(Budget budget, Allotment pool, long free) {
-    long calmSince = pipeline.node().nanos() - STAY_NANOS;
+    long calmSince = node.nanos() - STAY_NANOS;
     BudgetActivity activity = activityOf(budget);
     boolean early =
         plentiful.contains(budget) && activity.oneClaimTookMost && !activity.mustBecomeExact;
@@ -193,7 +197,7 @@ final class GatherPolicy {
     BudgetActivity activity = active.get(budget);
     if (activity == null) {
       activity = new BudgetActivity();
-      activity.gatheredAtNanos = pipeline.node().nanos();
+      activity.gatheredAtNanos = node.nanos();
       activity.claimedAtNanos = activity.gatheredAtNanos - FORGET_NANOS;
       activity.shortAtNanos = activity.claimedAtNanos;
       active.put(budget, activity);

@@ -15,6 +15,9 @@ import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.range.leader.LeaderContext;
+import io.tallyhall.range.leader.LeaderTerm;
+import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +37,9 @@ public final class Holder {
   final Position home;
 
   private final ProposalPipeline pipeline;
+  private final Ledger ledger;
+  private final LeaderContext node;
+  private final PeriodOpener periods;
   private final String workspace;
   private final DemandEstimate demand = new DemandEstimate();
   private final ClaimSender sender;
@@ -47,15 +53,18 @@ public final class Holder {
   private long reportedAtNanos;
   private long tickedAtNanos;
 
-  Holder(ProposalPipeline pipeline, Escrow escrow, String workspace, Position home) {
-    this.pipeline = pipeline;
+  Holder(LeaderTerm term, Escrow escrow, String workspace, Position home) {
+    pipeline = term.pipeline();
+    ledger = term.ledger();
+    node = term.node();
+    periods = term.periods();
     this.escrow = escrow;
     this.workspace = workspace;
     this.home = home;
-    tickedAtNanos = pipeline.node().nanos();
+    tickedAtNanos = node.nanos();
     reportedAtNanos = tickedAtNanos - TOP_UP_NANOS;
-    sender = new ClaimSender(pipeline, this);
-    requests = new ClaimRequests(pipeline, this, sender);
+    sender = new ClaimSender(term, this);
+    requests = new ClaimRequests(term, this, sender);
   }
 
   /** The command to propose at once, or null if it should be given to {@link #claim} instead. */
@@ -85,7 +94,7 @@ public final class Holder {
   }
 
   boolean decidesAlone(Account account, Command.OnNewKey command) {
-    return pipeline.ledger().decidesAlone(account, command, usageProof, pipeline.nowMs());
+    return ledger.decidesAlone(account, command, usageProof, pipeline.nowMs());
   }
 
   Command.MayClaim mayClaim(Account account, Command.OnKey command) {
@@ -158,7 +167,7 @@ public final class Holder {
 
   /** True while something waits on a timer. */
   boolean tick() {
-    long now = pipeline.node().nanos();
+    long now = node.nanos();
     demand.fade(now - tickedAtNanos);
     tickedAtNanos = now;
     boolean waiting = requests.tick();
@@ -194,12 +203,12 @@ public final class Holder {
     if (!expectingNotice) {
       expectingNotice = true;
       lowWaterMarks = List.of();
-      pipeline.node().soon(() -> report(EscrowMessage.NO_CENSUS, List.of()));
+      node.soon(() -> report(EscrowMessage.NO_CENSUS, List.of()));
     }
   }
 
   @Nullable Account account() {
-    Account account = pipeline.ledger().accounts().find(home, workspace);
+    Account account = ledger.accounts().find(home, workspace);
     return account != null && pipeline.owns(account.holder()) ? account : null;
   }
 
@@ -218,7 +227,7 @@ public final class Holder {
   private void take(Account account, EscrowMessage.Funding funding) {
     Allotment own = account.peek(funding.budget());
     if (!own.period().equals(funding.period())) {
-      pipeline.periods().log(account, funding.limit(), funding.period());
+      periods.log(account, funding.limit(), funding.period());
     }
     if (own.link(home).dueFrom(funding.given()) > 0 || own.round() < funding.round()) {
       pipeline.submit(
@@ -244,7 +253,7 @@ public final class Holder {
     // told. Home asks again.
     if (notice.census() != EscrowMessage.NO_CENSUS
         && !pipeline.hasOverdueHolds(home)
-        && sender.soonestExpiryMs() > pipeline.ledger().timeMs() - Holds.GRACE_MS
+        && sender.soonestExpiryMs() > ledger.timeMs() - Holds.GRACE_MS
         && !sender.hasInherited()) {
       report(notice.census(), budgets);
     }
@@ -295,7 +304,6 @@ public final class Holder {
               new EscrowMessage.BudgetStatus(
                   budget, counters, allotment.link(home), allotment.round(), want));
         });
-    Ledger ledger = pipeline.ledger();
     Bounds bounds = new Bounds(account.holder(), ledger.bounds().last());
     var report =
         new EscrowMessage.Report(
@@ -306,13 +314,12 @@ public final class Holder {
             census,
             statuses,
             noExpiryBeforeMs);
-    pipeline.node().messenger().send(home, report.encode());
+    node.messenger().send(home, report.encode());
     expectingNotice = census == EscrowMessage.NO_CENSUS;
-    reportedAtNanos = pipeline.node().nanos();
+    reportedAtNanos = node.nanos();
   }
 
   private long noHoldExpiresBeforeMs() {
-    Ledger ledger = pipeline.ledger();
     for (long aheadMs : EXPIRY_PROBES_MS) {
       if (!ledger.holds().hasOverdue(home, ledger.timeMs() + aheadMs + Holds.GRACE_MS)) {
         return ledger.timeMs() + aheadMs;

@@ -2,6 +2,7 @@ package io.tallyhall.range.escrow;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
@@ -10,6 +11,9 @@ import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.claims.NumberedQueue;
 import io.tallyhall.ledger.claims.Verdict;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.range.leader.LeaderContext;
+import io.tallyhall.range.leader.LeaderTerm;
+import io.tallyhall.range.leader.PeriodOpener;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -34,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Home {
   private final ProposalPipeline pipeline;
+  private final Ledger ledger;
+  private final LeaderContext node;
+  private final PeriodOpener periods;
   private final String workspace;
   private final Position home;
   private final Map<Position, EscrowMessage.Report> unserved = new TreeMap<>();
@@ -51,18 +58,21 @@ public final class Home {
   private boolean stepping;
   private boolean stepWanted;
 
-  Home(ProposalPipeline pipeline, String workspace, Position home) {
-    this.pipeline = pipeline;
+  Home(LeaderTerm term, String workspace, Position home) {
+    pipeline = term.pipeline();
+    ledger = term.ledger();
+    node = term.node();
+    periods = term.periods();
     this.workspace = workspace;
     this.home = home;
-    holders = new KnownHolders(pipeline, home);
-    gathering = new GatherPolicy(pipeline, holders);
-    census = new CensusTaker(pipeline, holders, gathering, exactness);
+    holders = new KnownHolders(term, home);
+    gathering = new GatherPolicy(term, holders);
+    census = new CensusTaker(term, holders, gathering, exactness);
     // A census finds unknown holders one after the other, so a new leader starts from those on
     // record.
     Account account = account();
     if (account != null) {
-      pipeline.ledger().claims().claimingHolders(account).forEach(holders::add);
+      ledger.claims().claimingHolders(account).forEach(holders::add);
       CensusTaker.liveBudgets(account, pipeline.nowMs())
           .forEach(budget -> account.peek(budget).links().keySet().forEach(holders::add));
     }
@@ -90,9 +100,9 @@ public final class Home {
     if (account == null || batch.limitSetVersion() > account.limitSet().version()) {
       return;
     }
-    pipeline.node().noteClaim();
+    node.noteClaim();
     census.include(account, batch.holder());
-    long judged = pipeline.ledger().claims().verdicts(account, batch.holder()).next();
+    long judged = ledger.claims().verdicts(account, batch.holder()).next();
     if (judged > batch.first()) {
       sendVerdicts(account, batch);
     } else if (beingJudged.add(batch.holder())) {
@@ -177,21 +187,21 @@ public final class Home {
   }
 
   private List<Verdict> sendVerdicts(Account account, ClaimBatch batch) {
-    NumberedQueue<Verdict> stored = pipeline.ledger().claims().verdicts(account, batch.holder());
+    NumberedQueue<Verdict> stored = ledger.claims().verdicts(account, batch.holder());
     // Otherwise the batch is a late copy, whose verdicts the holder has.
     List<Verdict> verdicts =
         stored.first() <= batch.first() ? stored.from(batch.first()) : List.of();
     if (!verdicts.isEmpty()) {
       var message =
           new VerdictBatch(workspace, batch.first(), verdicts, exactness.usageProof(account));
-      pipeline.node().messenger().send(batch.holder(), message.encode());
+      node.messenger().send(batch.holder(), message.encode());
     }
     return verdicts;
   }
 
   private void stepSoon() {
     if (!stepWanted && !stepping) {
-      pipeline.node().soon(this::step);
+      node.soon(this::step);
     }
     stepWanted = true;
   }
@@ -203,7 +213,7 @@ public final class Home {
       return;
     }
     for (Limit limit : account.limitSet().live()) {
-      pipeline.periods().openCurrent(account, limit.id(), DemandEstimate.HORIZON_MS);
+      periods.openCurrent(account, limit.id(), DemandEstimate.HORIZON_MS);
     }
     List<EscrowMessage.Report> reports = List.copyOf(unserved.values());
     unserved.clear();
@@ -229,7 +239,7 @@ public final class Home {
     }
     stepping = true;
     Runnable end = () -> endStep(reports, settling ? complete : null, turns);
-    if (commands.isEmpty() && !pipeline.periods().isLogging()) {
+    if (commands.isEmpty() && !periods.isLogging()) {
       end.run();
     } else {
       pipeline.afterLog(end);
@@ -290,7 +300,7 @@ public final class Home {
       census.begin(account);
     }
     if (stepWanted) {
-      pipeline.node().soon(this::step);
+      node.soon(this::step);
     }
   }
 
@@ -330,6 +340,6 @@ public final class Home {
   }
 
   private @Nullable Account account() {
-    return pipeline.owns(home) ? pipeline.ledger().accounts().find(home, workspace) : null;
+    return pipeline.owns(home) ? ledger.accounts().find(home, workspace) : null;
   }
 }

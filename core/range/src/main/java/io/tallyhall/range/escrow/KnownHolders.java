@@ -7,6 +7,8 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.range.leader.LeaderContext;
+import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.ProposalPipeline;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,10 +30,12 @@ final class KnownHolders {
   }
 
   private final ProposalPipeline pipeline;
+  private final LeaderContext node;
   private final Map<Position, HolderState> holders = new TreeMap<>();
 
-  KnownHolders(ProposalPipeline pipeline, Position home) {
-    this.pipeline = pipeline;
+  KnownHolders(LeaderTerm term, Position home) {
+    pipeline = term.pipeline();
+    node = term.node();
     holders.put(home, new HolderState());
   }
 
@@ -52,7 +56,7 @@ final class KnownHolders {
   void heardFrom(EscrowMessage.Report report) {
     HolderState state = stateOf(report.holder());
     state.limitSetVersion = Math.max(state.limitSetVersion, report.limitSetVersion());
-    state.heardAtNanos = pipeline.node().nanos();
+    state.heardAtNanos = node.nanos();
     state.statuses = report.statuses();
   }
 
@@ -60,7 +64,7 @@ final class KnownHolders {
     if (verdict.kind() == Verdict.Kind.GRANTED) {
       HolderState state = stateOf(holder);
       state.lastGranted = claim.lines();
-      state.grantedAtNanos = pipeline.node().nanos();
+      state.grantedAtNanos = node.nanos();
     }
   }
 
@@ -68,7 +72,7 @@ final class KnownHolders {
   long wantOf(Position holder, EscrowMessage.BudgetStatus status) {
     HolderState state = stateOf(holder);
     long want = status.want();
-    if (pipeline.node().nanos() - state.grantedAtNanos < DEMAND_KEPT_NANOS) {
+    if (node.nanos() - state.grantedAtNanos < DEMAND_KEPT_NANOS) {
       for (Claim.Line line : state.lastGranted) {
         if (line.limit() == status.budget().limit()) {
           want = Math.max(want, DemandEstimate.wantAfter((double) line.need()));
@@ -84,7 +88,7 @@ final class KnownHolders {
     for (HolderState state : holders.values()) {
       for (EscrowMessage.BudgetStatus status : state.statuses) {
         if (status.budget().equals(budget)
-            && pipeline.node().nanos() - state.heardAtNanos < DEMAND_KEPT_NANOS) {
+            && node.nanos() - state.heardAtNanos < DEMAND_KEPT_NANOS) {
           wanted += (double) status.want();
         }
       }
@@ -119,7 +123,7 @@ final class KnownHolders {
             fundings,
             usage,
             claimAgain);
-    pipeline.node().messenger().send(holder, notice.encode());
+    node.messenger().send(holder, notice.encode());
   }
 
   private HolderState stateOf(Position holder) {

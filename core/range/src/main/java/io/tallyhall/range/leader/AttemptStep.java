@@ -7,12 +7,12 @@ import io.tallyhall.api.Status;
  * A step that a caller waits for. If it fails, the answer says whether it may have been applied.
  */
 public abstract class AttemptStep implements LogStep {
-  protected final ProposalPipeline pipeline;
+  protected final LeaderTerm term;
   protected final RangeAttempt attempt;
   private final boolean changesState;
 
-  protected AttemptStep(ProposalPipeline pipeline, RangeAttempt attempt, boolean changesState) {
-    this.pipeline = pipeline;
+  protected AttemptStep(LeaderTerm term, RangeAttempt attempt, boolean changesState) {
+    this.term = term;
     this.attempt = attempt;
     this.changesState = changesState;
   }
@@ -27,13 +27,13 @@ public abstract class AttemptStep implements LogStep {
     if (proposed && changesState) {
       attempt.reply(inDoubt("the leader changed while this attempt was under way"));
     } else {
-      pipeline.node().redispatch(attempt);
+      term.node().redispatch(attempt);
     }
   }
 
   @Override
   public void shed() {
-    pipeline.refuseAsBusy(attempt, "busy: the range's log is behind");
+    term.refusals().busy(attempt, "busy: the range's log is behind");
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Position;
-import java.util.function.Consumer;
 
 /**
  * Starts calls only as fast as the range's log takes them, and a bounded number in each turn. What
@@ -10,10 +9,20 @@ import java.util.function.Consumer;
  */
 public final class Intake {
 
+  /** Takes the calls whose turn has come. */
+  public interface Starter {
+    /** Before a group is started: what need not be done again for each of its calls. */
+    void prepare(Position[] positions, int count);
+
+    void start(RangeAttempt attempt);
+  }
+
   private static final int GROUP = 64;
 
   private final ProposalPipeline pipeline;
-  private final Consumer<RangeAttempt> start;
+  private final LeaderContext node;
+  private final RangeRefusals refusals;
+  private final Starter starter;
   private final Backlog backlog;
   private final RangeAttempt[] group = new RangeAttempt[GROUP];
   private final Position[] positions = new Position[GROUP];
@@ -24,15 +33,16 @@ public final class Intake {
   private int startedInTurn;
   private boolean drainDue;
 
-  public Intake(ProposalPipeline pipeline, Consumer<RangeAttempt> start) {
-    this.pipeline = pipeline;
-    this.start = start;
+  public Intake(LeaderTerm term, Starter starter) {
+    pipeline = term.pipeline();
+    node = term.node();
+    refusals = term.refusals();
+    this.starter = starter;
     backlog =
         new Backlog(
             attempt -> {
-              pipeline.node().noteOverload();
-              pipeline.refuseAsBusy(
-                  attempt, "busy: the range has more requests than it can decide");
+              node.noteOverload();
+              refusals.busy(attempt, "busy: the range has more requests than it can decide");
             });
     pipeline.whenRoomReturns(this::drainSoon);
   }
@@ -41,38 +51,36 @@ public final class Intake {
     if (backlog.isEmpty() && takeSlot()) {
       gather(attempt);
     } else {
-      backlog.add(attempt, pipeline.node().nanos());
+      backlog.add(attempt, node.nanos());
       drainSoon();
     }
   }
 
   /** True while calls wait. */
   public boolean tick() {
-    backlog.refuseOverdue(pipeline.node().nanos());
+    backlog.refuseOverdue(node.nanos());
     drainSoon();
     return !backlog.isEmpty();
   }
 
   /** After a split, or the end of the term: every waiting call finds its owner afresh. */
   public void redispatchAll() {
-    for (RangeAttempt attempt; (attempt = backlog.poll(pipeline.node().nanos())) != null; ) {
-      pipeline.node().redispatch(attempt);
+    for (RangeAttempt attempt; (attempt = backlog.poll(node.nanos())) != null; ) {
+      node.redispatch(attempt);
     }
   }
 
   private void drainSoon() {
     if (!drainDue && !backlog.isEmpty() && pipeline.hasRoom()) {
       drainDue = true;
-      pipeline.node().nextTurn(this::drain);
+      node.nextTurn(this::drain);
     }
   }
 
   private void drain() {
     drainDue = false;
     for (RangeAttempt attempt;
-        !backlog.isEmpty()
-            && takeSlot()
-            && (attempt = backlog.poll(pipeline.node().nanos())) != null; ) {
+        !backlog.isEmpty() && takeSlot() && (attempt = backlog.poll(node.nanos())) != null; ) {
       gather(attempt);
     }
     drainSoon();
@@ -80,7 +88,7 @@ public final class Intake {
 
   private void gather(RangeAttempt attempt) {
     if (grouped == 0) {
-      pipeline.node().soon(startGroup);
+      node.soon(startGroup);
     }
     group[grouped++] = attempt;
     if (grouped == GROUP) {
@@ -94,28 +102,30 @@ public final class Intake {
    */
   private void startGroup() {
     int count = grouped;
+    if (count == 0) {
+      return;
+    }
     grouped = 0;
     // These calls may have come after the process was frozen in mid-turn.
-    pipeline.node().forgetClocks();
+    node.forgetClocks();
     for (int i = 0; i < count; i++) {
       positions[i] = group[i].position();
     }
-    pipeline.node().records().prefetch(positions, count);
-    pipeline.ledger().prefetch(positions, count);
+    starter.prepare(positions, count);
     for (int i = 0; i < count; i++) {
       if (pipeline.owns(positions[i])) {
-        start.accept(group[i]);
+        starter.start(group[i]);
       } else {
-        pipeline.node().redispatch(group[i]);
+        node.redispatch(group[i]);
       }
     }
   }
 
   private boolean takeSlot() {
-    if (turn != pipeline.node().turn()) {
-      turn = pipeline.node().turn();
+    if (turn != node.turn()) {
+      turn = node.turn();
       startedInTurn = 0;
     }
-    return pipeline.hasRoom() && pipeline.node().tryStart(startedInTurn++);
+    return pipeline.hasRoom() && node.tryStart(startedInTurn++);
   }
 }

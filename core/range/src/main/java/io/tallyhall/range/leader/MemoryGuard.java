@@ -57,11 +57,19 @@ public final class MemoryGuard {
 
   private static final long SMALL_BYTES = 64 << 10;
 
+  /** A workspace's figures in one range. They serve for a turn, or until an entry is applied. */
+  private record HoldRoom(
+      long turn, long range, long workspace, long mostTakenBytes, long freeBytes) {
+    static final HoldRoom UNKNOWN = new HoldRoom(-1, 0, 0, 0, 0);
+  }
+
   private final StateBudget budget;
   private final Map<Growth, Long> refusals = new EnumMap<>(Growth.class);
 
   /** Admitted by this node's leaders, and not yet applied. */
   private long promisedBytes;
+
+  private HoldRoom lastHold = HoldRoom.UNKNOWN;
 
   public MemoryGuard(StateBudget budget) {
     this.budget = budget;
@@ -72,9 +80,9 @@ public final class MemoryGuard {
 
   /** Null if the limit may be made, and otherwise the refusal. Every range will get a copy. */
   public @Nullable Answer admitLimit(
-      ProposalPipeline pipeline, @Nullable Account account, Request.PutLimit put) {
+      LeaderTerm term, @Nullable Account account, Request.PutLimit put) {
     Position home = put.position();
-    Spread spread = budget.spread(pipeline.range(), home);
+    Spread spread = budget.spread(term.range(), home);
     boolean shared = spread.ranges() > 1;
     long newAccount = Footprint.ofAccount(put.workspace(), 0).bytes();
     long inEach =
@@ -82,36 +90,45 @@ public final class MemoryGuard {
     long bytes = spread.ranges() * inEach + Footprint.CHANGE_BYTES;
     long copy = inEach + (account == null ? 0 : account.copyBytes());
     long toCome = shared ? spread.bytesToCome(spread.ranges(), copy) : bytes;
-    long taken = takenBytes(pipeline, account, home);
-    if (account == null && !fitsBudget(pipeline, SHARE_FOR_NEW_WORKSPACES, bytes)) {
-      return refuse(pipeline, Growth.WORKSPACE);
-    } else if ((account != null || shared) && !fits(pipeline, taken, toCome, spread.freeBytes())) {
-      return refuse(pipeline, Growth.LIMIT);
+    long taken = takenBytes(term, account, home);
+    if (account == null && !fitsBudget(term, SHARE_FOR_NEW_WORKSPACES, bytes)) {
+      return refuse(term, Growth.WORKSPACE);
+    } else if ((account != null || shared) && !fits(term, taken, toCome, spread.freeBytes())) {
+      return refuse(term, Growth.LIMIT);
     }
-    pipeline.promiseLimit(home, Footprint.limitBytes(put.spec().period(), true));
-    return promise(pipeline, bytes);
+    term.pipeline().promiseLimit(home, Footprint.limitBytes(put.spec().period(), true));
+    return promise(term, bytes);
   }
 
   /** Only home's account counts here, so that a workspace that has used its share can be cut. */
-  public @Nullable Answer admitResize(ProposalPipeline pipeline, Account account) {
-    return admit(pipeline, Growth.LIMIT, account.footprint().bytes(), Footprint.CHANGE_BYTES);
+  public @Nullable Answer admitResize(LeaderTerm term, Account account) {
+    return admit(term, Growth.LIMIT, account.footprint().bytes(), Footprint.CHANGE_BYTES);
   }
 
-  public @Nullable Answer admitGrant(ProposalPipeline pipeline, Account account) {
+  public @Nullable Answer admitGrant(LeaderTerm term, Account account) {
     return admit(
-        pipeline,
-        Growth.GRANT,
-        takenBytes(pipeline, account, account.slot()),
-        Footprint.GRANT_BYTES);
+        term, Growth.GRANT, takenBytes(term, account, account.slot()), Footprint.GRANT_BYTES);
   }
 
-  public @Nullable Answer admitHold(ProposalPipeline pipeline, Account account, long bytes) {
+  public @Nullable Answer admitHold(LeaderTerm term, Account account, long bytes) {
+    long turn = term.node().turn();
+    long workspace = account.slot().workspace();
+    if (turn != lastHold.turn()
+        || term.range() != lastHold.range()
+        || workspace != lastHold.workspace()) {
+      long allHolds = term.ledger().holds().heapBytes();
+      lastHold =
+          new HoldRoom(
+              turn,
+              term.range(),
+              workspace,
+              takenBytes(term, account, account.slot(), allHolds),
+              budget.freeBytes(term.range(), 1));
+    }
     // If it would fit were all the range's holds its own, they need not be searched for.
-    long most =
-        takenBytes(pipeline, account, account.slot(), pipeline.ledger().holds().heapBytes());
-    return fitsShare(most, bytes, budget.freeBytes(pipeline.range(), 1))
-        ? promise(pipeline, bytes)
-        : admit(pipeline, Growth.HOLD, takenBytes(pipeline, account, account.slot()), bytes);
+    return fitsShare(lastHold.mostTakenBytes(), bytes, lastHold.freeBytes())
+        ? promise(term, bytes)
+        : admit(term, Growth.HOLD, takenBytes(term, account, account.slot()), bytes);
   }
 
   public Map<Growth, Long> refusals() {
@@ -120,33 +137,33 @@ public final class MemoryGuard {
 
   void release(long bytes) {
     promisedBytes -= bytes;
+    lastHold = HoldRoom.UNKNOWN;
   }
 
-  private long takenBytes(ProposalPipeline pipeline, @Nullable Account account, Position home) {
-    return takenBytes(pipeline, account, home, pipeline.ledger().holds().heapBytesOf(home));
+  private long takenBytes(LeaderTerm term, @Nullable Account account, Position home) {
+    return takenBytes(term, account, home, term.ledger().holds().heapBytesOf(home));
   }
 
   private long takenBytes(
-      ProposalPipeline pipeline, @Nullable Account account, Position home, long holdsBytes) {
+      LeaderTerm term, @Nullable Account account, Position home, long holdsBytes) {
     long inRange = holdsBytes + (account == null ? 0 : account.footprint().bytes());
-    return budget.workspaceBytes(pipeline.range(), home, inRange);
+    return budget.workspaceBytes(term.range(), home, inRange);
   }
 
-  private @Nullable Answer admit(
-      ProposalPipeline pipeline, Growth growth, long takenBytes, long bytes) {
-    return fits(pipeline, takenBytes, bytes, budget.freeBytes(pipeline.range(), 1))
-        ? promise(pipeline, bytes)
-        : refuse(pipeline, growth);
+  private @Nullable Answer admit(LeaderTerm term, Growth growth, long takenBytes, long bytes) {
+    return fits(term, takenBytes, bytes, budget.freeBytes(term.range(), 1))
+        ? promise(term, bytes)
+        : refuse(term, growth);
   }
 
-  private boolean fits(ProposalPipeline pipeline, long takenBytes, long bytes, long freeBytes) {
+  private boolean fits(LeaderTerm term, long takenBytes, long bytes, long freeBytes) {
     return takenBytes + bytes <= SMALL_BYTES
-        ? fitsBudget(pipeline, SHARE_FOR_SMALL_WORKSPACES, bytes)
+        ? fitsBudget(term, SHARE_FOR_SMALL_WORKSPACES, bytes)
         : fitsShare(takenBytes, bytes, freeBytes);
   }
 
-  private boolean fitsBudget(ProposalPipeline pipeline, double share, long bytes) {
-    return promisedBytes + bytes <= budget.freeBytes(pipeline.range(), share);
+  private boolean fitsBudget(LeaderTerm term, double share, long bytes) {
+    return promisedBytes + bytes <= budget.freeBytes(term.range(), share);
   }
 
   /** All that is not yet applied may be this workspace's own. */
@@ -154,16 +171,16 @@ public final class MemoryGuard {
     return StateBudget.fitsShare(takenBytes, promisedBytes + bytes, freeBytes);
   }
 
-  private @Nullable Answer promise(ProposalPipeline pipeline, long bytes) {
+  private @Nullable Answer promise(LeaderTerm term, long bytes) {
     promisedBytes += bytes;
-    pipeline.promise(bytes);
+    term.pipeline().promise(bytes);
     return null;
   }
 
-  private Answer refuse(ProposalPipeline pipeline, Growth growth) {
+  private Answer refuse(LeaderTerm term, Growth growth) {
     refusals.merge(growth, 1L, Long::sum);
     // Not from the range's return times, which would put its neighbours' further off.
-    long waitMs = pipeline.node().random().nextLong(growth.retryAfterMs, 2 * growth.retryAfterMs);
+    long waitMs = term.node().random().nextLong(growth.retryAfterMs, 2 * growth.retryAfterMs);
     return new Answer.Retry(Status.BUSY, growth.message, waitMs, null);
   }
 }

@@ -7,6 +7,7 @@ import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Periods;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Period;
+import io.tallyhall.range.periods.NodeCalendar;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +21,11 @@ public final class PeriodOpener {
   public static final long AHEAD_MS = 2 * ProposalPipeline.MAX_WAIT_NANOS / 1_000_000;
 
   private final ProposalPipeline pipeline;
+  private final NodeCalendar calendar;
   private final Set<Command.Open> inFlight = new HashSet<>();
 
-  PeriodOpener(ProposalPipeline pipeline) {
+  PeriodOpener(ProposalPipeline pipeline, NodeCalendar calendar) {
+    this.calendar = calendar;
     this.pipeline = pipeline;
   }
 
@@ -75,17 +78,12 @@ public final class PeriodOpener {
 
   /** The stored period, or the one that would be opened; null if that needs an unknown zone. */
   public @Nullable Period find(Account account, int limit, long timeMs) {
-    return pipeline
-        .node()
-        .calendar()
-        .periodAt(account.limitSet().limit(limit).spec(), account.periods(limit), timeMs);
+    return calendar.periodAt(
+        account.limitSet().limit(limit).spec(), account.periods(limit), timeMs);
   }
 
   /** The current period of the limit that the PUT changes or makes, as {@link #find} gives it. */
   public @Nullable Period find(@Nullable Account account, Request.PutLimit put) {
-    return pipeline
-        .node()
-        .calendar()
-        .periodAt(put.spec(), Periods.changedBy(put, account), pipeline.nowMs());
+    return calendar.periodAt(put.spec(), Periods.changedBy(put, account), pipeline.nowMs());
   }
 }

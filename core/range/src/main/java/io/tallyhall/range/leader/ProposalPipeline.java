@@ -1,19 +1,14 @@
 package io.tallyhall.range.leader;
 
-import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
-import io.tallyhall.api.Status;
-import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.Holds;
 import io.tallyhall.ledger.Ledger;
-import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.replication.Replica;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,29 +20,16 @@ public final class ProposalPipeline {
   /** A step that has not been proposed by then is answered busy. */
   public static final long MAX_WAIT_NANOS = 500_000_000;
 
-  public static final String NO_TIME = "busy: this node and its peers have not agreed on the time";
-
-  public static final String EXPIRING = "busy: expired holds are being released";
-
-  private static final int BATCH_STEPS = 1_024;
-  private static final int BATCH_BYTES = 128 << 10;
-
   /** Beyond this, steps gather until an entry returns, so batches grow with the load. */
   private static final int SPARSE_ENTRIES_IN_FLIGHT = 2;
 
   private static final int FULL_ENTRIES_IN_FLIGHT = 8;
 
-  /** A step without a command only waits for its place in the log. */
-  private record Queued(@Nullable Command command, LogStep step, long queuedAtNanos) {}
-
   private final Ledger ledger;
   private final Replica replica;
   private final LeaderContext node;
-  private final RetrySchedule retrySchedule = new RetrySchedule();
-  private final PeriodOpener periods = new PeriodOpener(this);
-  private final ArrayDeque<Queued> queued = new ArrayDeque<>();
+  private final StepQueue queued = new StepQueue();
   private final ArrayDeque<StepBatch> inFlight = new ArrayDeque<>();
-  private final ByteWriter entry = new ByteWriter();
   private Runnable roomListener = () -> {};
   private long floorMs;
   private long soonestExpiryInFlightMs = Long.MAX_VALUE;
@@ -64,26 +46,10 @@ public final class ProposalPipeline {
   private boolean awake;
   private boolean ended;
 
-  public ProposalPipeline(Ledger ledger, Replica replica, LeaderContext node) {
+  ProposalPipeline(Ledger ledger, Replica replica, LeaderContext node) {
     this.ledger = ledger;
     this.replica = replica;
     this.node = node;
-  }
-
-  public Ledger ledger() {
-    return ledger;
-  }
-
-  public LeaderContext node() {
-    return node;
-  }
-
-  public PeriodOpener periods() {
-    return periods;
-  }
-
-  public long range() {
-    return replica.group();
   }
 
   public boolean owns(Position position) {
@@ -123,7 +89,7 @@ public final class ProposalPipeline {
   }
 
   public void submit(@Nullable Command command, LogStep step) {
-    queued.add(new Queued(command, step, node.nanos()));
+    queued.add(command, step, node.nanos());
     wake();
   }
 
@@ -136,25 +102,6 @@ public final class ProposalPipeline {
   public void afterLog(Runnable action) {
     urgent = true;
     submit(null, _ -> action.run());
-  }
-
-  /** Gives a linearizable answer. If {@code read} returns null it has taken the call over. */
-  public void read(RangeAttempt attempt, Supplier<@Nullable Answer> read) {
-    submit(
-        null,
-        new AttemptStep(this, attempt, false) {
-          @Override
-          public void applied(Outcome outcome) {
-            if (!owns(attempt.position())) {
-              node.redispatch(attempt);
-              return;
-            }
-            Answer answer = read.get();
-            if (answer != null) {
-              attempt.reply(answer);
-            }
-          }
-        });
   }
 
   void promise(long bytes) {
@@ -177,7 +124,7 @@ public final class ProposalPipeline {
 
   /** Whether a call started now would go into one of the next two entries. */
   boolean hasRoom() {
-    return queued.size() < 2 * BATCH_STEPS;
+    return queued.size() < 2 * StepBatch.MOST_STEPS;
   }
 
   void whenRoomReturns(Runnable listener) {
@@ -186,21 +133,7 @@ public final class ProposalPipeline {
 
   /** Whether more work would only wait too long. */
   public boolean isCongested() {
-    Queued oldest = queued.peek();
-    return oldest != null && node.nanos() - oldest.queuedAtNanos() > MAX_WAIT_NANOS;
-  }
-
-  /** Refuses a call that changed nothing, with its own time to come back. */
-  public void refuse(RangeAttempt attempt, Status status, long notBeforeNanos, String reason) {
-    attempt.reply(retrySchedule.refusal(status, reason, node.nanos(), notBeforeNanos));
-  }
-
-  public void refuseAsBusy(RangeAttempt attempt, String reason) {
-    refuse(attempt, Status.BUSY, node.nanos(), reason);
-  }
-
-  public RetrySchedule retrySchedule() {
-    return retrySchedule;
+    return !queued.isEmpty() && node.nanos() - queued.oldestNanos() > MAX_WAIT_NANOS;
   }
 
   public void flush() {
@@ -218,12 +151,7 @@ public final class ProposalPipeline {
   /** Sheds the steps that have waited too long for a stalled log, and proposes again. */
   public boolean tick() {
     if (isCongested()) {
-      for (int left = queued.size(); left > 0; left--) {
-        Queued item = queued.remove();
-        if (!shedIfLate(item)) {
-          queued.add(item);
-        }
-      }
+      queued.shedLate(node.nanos());
     }
     flush();
     if (queued.isEmpty()) {
@@ -235,11 +163,11 @@ public final class ProposalPipeline {
 
   public void apply(StepBatch batch) {
     if (!batch.equals(inFlight.poll())) {
-      throw new AssertionError("range " + range() + " applied its proposals out of order");
+      throw new AssertionError("range " + replica.group() + " applied its proposals out of order");
     }
     soonestExpiryInFlightMs = Long.MAX_VALUE;
     for (StepBatch later : inFlight) {
-      soonestExpiryInFlightMs = Math.min(soonestExpiryInFlightMs, later.soonestExpiryMs);
+      soonestExpiryInFlightMs = Math.min(soonestExpiryInFlightMs, later.soonestExpiryMs());
     }
     node.memory().release(batch.promisedBytes);
     batch.applyTo(ledger);
@@ -253,10 +181,10 @@ public final class ProposalPipeline {
     node.memory().release(takePromised());
     inFlight.forEach(batch -> node.memory().release(batch.promisedBytes));
     while (!inFlight.isEmpty()) {
-      inFlight.remove().abandon();
+      inFlight.remove().abandon(true);
     }
     while (!queued.isEmpty()) {
-      queued.remove().step().abandoned(false);
+      queued.remove().abandon(false);
     }
   }
 
@@ -267,38 +195,21 @@ public final class ProposalPipeline {
   }
 
   private int mostInFlight() {
-    return urgent || queued.size() >= BATCH_STEPS
+    return urgent || queued.size() >= StepBatch.MOST_STEPS
         ? FULL_ENTRIES_IN_FLIGHT
         : SPARSE_ENTRIES_IN_FLIGHT;
   }
 
   private void propose() {
-    int capacity = Math.min(queued.size(), BATCH_STEPS);
-    StepBatch batch = new StepBatch(nowMs(), capacity, entry);
-    while (!queued.isEmpty() && batch.size() < capacity && entry.size() < BATCH_BYTES) {
-      Queued item = queued.remove();
-      if (!shedIfLate(item)) {
-        batch.add(item.command(), item.step(), entry);
-      }
-    }
-    if (batch.size() > 0) {
+    queued.shedLate(node.nanos());
+    if (!queued.isEmpty()) {
+      StepBatch batch = queued.remove();
+      byte[] entry = batch.stamp(nowMs());
       batch.promisedBytes = takePromised();
       inFlight.add(batch);
-      soonestExpiryInFlightMs = Math.min(soonestExpiryInFlightMs, batch.soonestExpiryMs);
-      replica.propose(entry.toArray(), batch);
+      soonestExpiryInFlightMs = Math.min(soonestExpiryInFlightMs, batch.soonestExpiryMs());
+      replica.propose(entry, batch);
     }
-  }
-
-  private boolean shedIfLate(Queued item) {
-    long deadline = item.step().deadlineNanos();
-    long now = node.nanos();
-    boolean late =
-        deadline != Long.MAX_VALUE
-            && (now > deadline || now - item.queuedAtNanos() > MAX_WAIT_NANOS);
-    if (late) {
-      item.step().shed();
-    }
-    return late;
   }
 
   private void wake() {

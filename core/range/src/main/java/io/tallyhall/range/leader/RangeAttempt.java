@@ -89,7 +89,8 @@ public abstract class RangeAttempt {
     for (RangeAttempt attempt : attempts) {
       touched += attempt.position.keyLow();
       if (attempt.request instanceof Request.Decide decide) {
-        touched += decide.workspace().length() + decide.amounts().size();
+        touched += decide.ttlMs() + decide.keyBytes().length + decide.amounts().size();
+        touched += decide.workspace().length();
       }
     }
     Prefetch.keep(touched);

@@ -9,50 +9,111 @@ import io.tallyhall.ledger.CommandCodec;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.Outcome;
 import io.tallyhall.ledger.Version1;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one log entry: a format, a stamp, then the commands. */
 public final class StepBatch {
+  static final int MOST_STEPS = 1_024;
+
   private static final int FORMAT = 2;
 
   /** Commands are applied this many at a time, so that their cache misses can overlap. */
   private static final int GROUP = 64;
 
-  private final long stampMs;
+  private static final int MOST_BYTES = 128 << 10;
+  private static final int LEAST_CAPACITY = 4;
+
+  /** A format and a stamp. */
+  private static final int MOST_HEAD_BYTES = 11;
+
+  /** The commands, encoded. Another batch may use it once this one's entry is made. */
+  private final ByteWriter encoded;
 
   /** Null for a step that only waits for its place in the log. */
-  private final @Nullable Command[] commands;
+  private @Nullable Command[] commands;
 
-  private final LogStep[] steps;
+  private LogStep[] steps;
+  private long[] queuedAtNanos;
   private int size;
+  private long firstLateAfterNanos = Long.MAX_VALUE;
+  private long shortestTtlMs = Long.MAX_VALUE;
+  private long stampMs;
 
   /** The heap that {@link MemoryGuard} set aside for these commands. */
   long promisedBytes;
 
-  /** When the first of the holds that this entry may open will expire. */
-  long soonestExpiryMs = Long.MAX_VALUE;
-
-  StepBatch(long stampMs, int capacity, ByteWriter out) {
-    this.stampMs = stampMs;
+  StepBatch(int expectedSteps, ByteWriter buffer) {
+    int capacity = Math.min(MOST_STEPS, LEAST_CAPACITY + expectedSteps + expectedSteps / 4);
     commands = new Command[capacity];
     steps = new LogStep[capacity];
-    out.clear();
-    out.u8(FORMAT).varint(stampMs);
+    queuedAtNanos = new long[capacity];
+    encoded = buffer;
+    encoded.clear();
   }
 
   int size() {
     return size;
   }
 
-  void add(@Nullable Command command, LogStep step, ByteWriter out) {
+  boolean isFull() {
+    return size == MOST_STEPS || encoded.size() >= MOST_BYTES;
+  }
+
+  ByteWriter buffer() {
+    return encoded;
+  }
+
+  @Nullable Command command(int index) {
+    return commands[index];
+  }
+
+  LogStep step(int index) {
+    return steps[index];
+  }
+
+  long queuedAtNanos(int index) {
+    return queuedAtNanos[index];
+  }
+
+  void add(@Nullable Command command, LogStep step, long cameAtNanos) {
+    if (size == steps.length) {
+      commands = Arrays.copyOf(commands, 2 * size);
+      steps = Arrays.copyOf(steps, 2 * size);
+      queuedAtNanos = Arrays.copyOf(queuedAtNanos, 2 * size);
+    }
     commands[size] = command;
-    steps[size++] = step;
+    steps[size] = step;
+    queuedAtNanos[size++] = cameAtNanos;
+    firstLateAfterNanos = Math.min(firstLateAfterNanos, lateAfterNanos(step, cameAtNanos));
     if (command instanceof Command.Admit admit && admit.ttlMs() != 0) {
-      soonestExpiryMs = Math.min(soonestExpiryMs, stampMs + admit.ttlMs());
+      shortestTtlMs = Math.min(shortestTtlMs, admit.ttlMs());
     }
     if (command != null) {
-      CommandCodec.write(command, out);
+      CommandCodec.write(command, encoded);
     }
+  }
+
+  boolean hasLateStep(long nowNanos) {
+    return nowNanos > firstLateAfterNanos;
+  }
+
+  boolean isLate(int index, long nowNanos) {
+    return nowNanos > lateAfterNanos(steps[index], queuedAtNanos[index]);
+  }
+
+  /** Makes the entry. No step may be added afterwards. */
+  byte[] stamp(long timeMs) {
+    stampMs = timeMs;
+    ByteWriter head = new ByteWriter(MOST_HEAD_BYTES).u8(FORMAT).varint(timeMs);
+    byte[] entry = Arrays.copyOf(head.array(), head.size() + encoded.size());
+    System.arraycopy(encoded.array(), 0, entry, head.size(), encoded.size());
+    return entry;
+  }
+
+  /** When the first of the holds that this entry may open will expire. */
+  long soonestExpiryMs() {
+    return shortestTtlMs == Long.MAX_VALUE ? Long.MAX_VALUE : stampMs + shortestTtlMs;
   }
 
   /** On the proposer, which still has the commands and somebody waiting for each. */
@@ -77,10 +138,17 @@ public final class StepBatch {
     ledger.prefetch(commands, from, to);
   }
 
-  void abandon() {
+  void abandon(boolean proposed) {
     for (int i = 0; i < size; i++) {
-      steps[i].abandoned(true);
+      steps[i].abandoned(proposed);
     }
+  }
+
+  private static long lateAfterNanos(LogStep step, long cameAtNanos) {
+    long deadline = step.deadlineNanos();
+    return deadline == Long.MAX_VALUE
+        ? deadline
+        : Math.min(deadline, cameAtNanos + ProposalPipeline.MAX_WAIT_NANOS);
   }
 
   public static long stampOf(byte[] entry) {

@@ -3,6 +3,7 @@ package io.tallyhall.range.leader;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.ledger.Ledger;
 import io.tallyhall.replication.Replica;
 import io.tallyhall.storage.KeyRecords;
 import java.util.function.BiConsumer;
@@ -17,12 +18,18 @@ public final class TimeGate {
   private static final int MAX_MESSAGE_BYTES = 4 << 20;
 
   private final ProposalPipeline pipeline;
+  private final Ledger ledger;
+  private final LeaderContext node;
+  private final RangeRefusals refusals;
   private final Replica replica;
   private int attempts;
   private int messageBytes;
 
-  public TimeGate(ProposalPipeline pipeline, Replica replica) {
-    this.pipeline = pipeline;
+  public TimeGate(LeaderTerm term, Replica replica) {
+    pipeline = term.pipeline();
+    ledger = term.ledger();
+    node = term.node();
+    refusals = term.refusals();
     this.replica = replica;
   }
 
@@ -34,7 +41,7 @@ public final class TimeGate {
   public void hold(RangeAttempt attempt, Consumer<RangeAttempt> start) {
     if (!(attempt.request() instanceof Request.Decide decide)
         || decide.op() == Op.CHECK
-        || pipeline.ledger().holds().terms(attempt.position()) != null) {
+        || ledger.holds().terms(attempt.position()) != null) {
       await(attempt, start);
       return;
     }
@@ -55,7 +62,7 @@ public final class TimeGate {
             await(attempt, start);
           }
         };
-    pipeline.node().records().find(attempt.position(), attempt.filesRuledOut(), lookup);
+    node.records().find(attempt.position(), attempt.filesRuledOut(), lookup);
   }
 
   private void await(RangeAttempt attempt, Consumer<RangeAttempt> start) {
@@ -64,16 +71,16 @@ public final class TimeGate {
       return;
     }
     if (!pipeline.knowsTime() || attempts == MAX_CALLS) {
-      pipeline.refuseAsBusy(attempt, ProposalPipeline.NO_TIME);
+      refusals.busy(attempt, RangeRefusals.NO_TIME);
       return;
     }
     attempts++;
-    long heldAt = pipeline.node().nanos();
+    long heldAt = node.nanos();
     replica.afterTimeIsConfirmed(
         () -> {
           attempts--;
           // Over a link slower than the caller's patience, every attempt would be shed as late.
-          resume(postponed(attempt, pipeline.node().nanos() - heldAt), start);
+          resume(postponed(attempt, node.nanos() - heldAt), start);
         });
   }
 
@@ -81,7 +88,7 @@ public final class TimeGate {
     if (pipeline.owns(attempt.position())) {
       start.accept(attempt);
     } else {
-      pipeline.node().redispatch(attempt);
+      node.redispatch(attempt);
     }
   }
 

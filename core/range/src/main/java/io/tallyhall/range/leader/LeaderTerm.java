@@ -1,0 +1,20 @@
+package io.tallyhall.range.leader;
+
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.replication.Replica;
+
+/** The parts that all of a leader's work shares, for one range and one Raft term. */
+public record LeaderTerm(
+    long range,
+    Ledger ledger,
+    LeaderContext node,
+    ProposalPipeline pipeline,
+    PeriodOpener periods,
+    RangeRefusals refusals) {
+  public static LeaderTerm begin(Ledger ledger, Replica replica, LeaderContext node) {
+    ProposalPipeline pipeline = new ProposalPipeline(ledger, replica, node);
+    PeriodOpener periods = new PeriodOpener(pipeline, node.calendar());
+    return new LeaderTerm(
+        replica.group(), ledger, node, pipeline, periods, new RangeRefusals(node));
+  }
+}

@@ -1,0 +1,80 @@
+package io.tallyhall.range.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.CommandCodec;
+import io.tallyhall.ledger.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class StepQueueTest {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final StepQueue queue = new StepQueue();
+  private final List<Long> shed = new ArrayList<>();
+
+  @Test
+  void cutsStepsIntoEntriesInOrder() {
+    LongStream.range(0, 2_500).forEach(key -> add(key, 0, NEVER));
+
+    List<Long> keys = new ArrayList<>(takeEntry());
+    assertThat(keys).hasSize(StepBatch.MOST_STEPS);
+    LongStream.range(2_500, 3_500).forEach(key -> add(key, 0, NEVER));
+    while (!queue.isEmpty()) {
+      keys.addAll(takeEntry());
+    }
+
+    assertThat(keys).isEqualTo(LongStream.range(0, 3_500).boxed().toList());
+  }
+
+  @Test
+  void leavesShedCommandsOutOfTheEntry() {
+    long now = ProposalPipeline.MAX_WAIT_NANOS + 10;
+    add(1, 0, NEVER - 1);
+    add(2, 5, NEVER);
+    add(3, 20, now - 1);
+    add(4, 20, now);
+
+    queue.shedLate(now);
+
+    assertThat(shed).containsExactly(1L, 3L);
+    assertThat(queue.size()).isEqualTo(2);
+    assertThat(queue.oldestNanos()).isEqualTo(5);
+    assertThat(takeEntry()).containsExactly(2L, 4L);
+  }
+
+  private void add(long key, long nowNanos, long deadlineNanos) {
+    var step =
+        new LogStep() {
+          @Override
+          public void applied(Outcome outcome) {}
+
+          @Override
+          public void shed() {
+            shed.add(key);
+          }
+
+          @Override
+          public long deadlineNanos() {
+            return deadlineNanos;
+          }
+        };
+    queue.add(new Command.Close(new Position(0, 0, key)), step, nowNanos);
+  }
+
+  private List<Long> takeEntry() {
+    byte[] entry = queue.remove().stamp(7);
+    assertThat(StepBatch.stampOf(entry)).isEqualTo(7);
+    ByteReader in = new ByteReader(entry, 2, entry.length - 2);
+    List<Long> keys = new ArrayList<>();
+    while (in.remaining() > 0) {
+      keys.add(((Command.Close) CommandCodec.read(in)).position().keyLow());
+    }
+    return keys;
+  }
+}
