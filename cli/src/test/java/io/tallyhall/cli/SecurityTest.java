@@ -153,7 +153,8 @@ class SecurityTest {
                 dir.resolve("theirs/node/node.pem").toFile(),
                 dir.resolve("theirs/node/node-key.pem").toFile())
             .build();
-    assertThat(receiptFromPeerPort(Credentials.read(dir.resolve("ours/node")).toNodes())).isZero();
+    assertThat(receiptFromPeerPort(Credentials.read(dir.resolve("ours/node")).toNodes()))
+        .isEqualTo('T');
     assertThatThrownBy(() -> receiptFromPeerPort(trust))
         .isInstanceOfAny(SSLException.class, SocketException.class);
     assertThatThrownBy(() -> receiptFromPeerPort(stranger))

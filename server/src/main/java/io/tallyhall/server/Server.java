@@ -21,7 +21,6 @@ import io.tallyhall.server.net.Address;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.ConnectionLimit;
 import io.tallyhall.server.net.PeerNetwork;
-import io.tallyhall.server.net.PeerReceiver;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.runtime.DecisionThread;
@@ -82,6 +81,7 @@ public final class Server {
   private final Metrics metrics;
   private final Sockets clientSockets;
   private final Sockets peerSockets;
+  private final PeerNetwork peers;
   private final RunningNode node;
   private final HttpApi http;
 
@@ -119,6 +119,7 @@ public final class Server {
     clientSockets = Sockets.onThreads("io", settings.ioThreads());
     // Not on the I/O threads, so that replication never waits behind clients.
     peerSockets = clientSockets.servedBy(thread.sockets());
+    peers = openNetwork(thread);
     node = openNode(thread);
     warmUp.join();
     http = new HttpApi(node, tokens, metrics);
@@ -138,19 +139,25 @@ public final class Server {
     log.info("Stopped");
   }
 
-  private RunningNode openNode(DecisionThread thread) throws IOException {
+  private PeerNetwork openNetwork(DecisionThread thread) throws IOException {
     PeerNetwork network =
         new PeerNetwork(
             thread.sockets(),
+            settings.node().peer(),
             tls(Credentials::toNodes),
+            paths.fromPeers(frame -> node.receive(frame)),
             paths.fromPeers(address -> node.connectionLost(address)));
     metrics.gauge("peer_unsent_bytes", "Frames that wait for peers", network::unsentBytes);
+    return network;
+  }
+
+  private RunningNode openNode(DecisionThread thread) throws IOException {
     Environment environment =
         new Environment(
             clock,
             new Timers(clock),
             new SplittableRandom(new SecureRandom().nextLong()),
-            paths.toPeers(network, thread.sockets()),
+            paths.toPeers(peers, thread.sockets()),
             disk,
             paths.workers(new WorkerThreads(thread, metrics::timeLogWrite)),
             new HugePages(),
@@ -190,7 +197,7 @@ public final class Server {
         tls(Credentials::forPeers),
         (channel, admitted) -> {
           if (admitted) {
-            PeerReceiver.serve(channel, paths.fromPeers(node::receive));
+            peers.serve(channel);
           } else {
             Sockets.abort(channel);
           }

@@ -3,32 +3,34 @@ package io.tallyhall.server.net;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
-import io.netty.util.ReferenceCountUtil;
 import io.tallyhall.platform.Network;
 import java.net.ConnectException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The sending end of one peer connection. All of it runs on one event loop. A connection whose
- * frames get no receipt is dropped and made again, because after a partition TCP's own back-off
- * could keep it silent for minutes.
+ * The way to one peer on one lane. All of it runs on one event loop. A connection whose frames get
+ * no receipt is dropped and made again, because after a partition TCP's own back-off could keep it
+ * silent for minutes.
+ *
+ * <p>While the link is used, it invites the peer once a second to send over its connection too. A
+ * link that is invited keeps its own connection, whose end alone shows that the peer is gone.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is seen.
 final class PeerLink {
   private static final Logger log = LoggerFactory.getLogger(PeerLink.class);
   private static final long MAX_UNSENT_BYTES = 2L * Network.MAX_FRAME_BYTES;
   private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final int CHECK_SECONDS = 1;
+  static final int CHECK_SECONDS = 1;
   private static final int MAX_CHECKS_WITHOUT_RECEIPT = 4;
 
   /**
@@ -37,10 +39,13 @@ final class PeerLink {
   private static final int ROUND_TRIPS_TO_RECEIPT = 3;
 
   private static final int MAX_IDLE_CHECKS = 60;
+  private static final int MAX_CHECKS_WITHOUT_INVITATION = 2;
 
   private final EventLoop loop;
   private final String address;
+  private final String invitation;
   private final @Nullable SslContext tls;
+  private final Consumer<byte[]> frames;
   private final Runnable lost;
   private final Queue<byte[]> outbox = new ArrayDeque<>();
   private final BoundedCounter unsentBytes = new BoundedCounter(MAX_UNSENT_BYTES);
@@ -48,7 +53,16 @@ final class PeerLink {
   private long nextDialNanos = System.nanoTime();
   private boolean warned;
 
-  PeerLink(EventLoop loop, String address, @Nullable SslContext tls, Runnable lost) {
+  /** {@code invitation} is this node's address, or empty to invite nobody. */
+  PeerLink(
+      EventLoop loop,
+      String address,
+      String invitation,
+      @Nullable SslContext tls,
+      Consumer<byte[]> frames,
+      Runnable lost) {
+    this.invitation = invitation;
+    this.frames = frames;
     this.loop = loop;
     this.address = address;
     this.tls = tls;
@@ -64,6 +78,23 @@ final class PeerLink {
 
   long unsentBytes() {
     return unsentBytes.taken();
+  }
+
+  void invitedTo(PeerConnection peers) {
+    if (connection != null) {
+      connection.shared = peers;
+      connection.checksWithoutInvitation = 0;
+    }
+  }
+
+  /** A connection that was full has room again. */
+  void resume() {
+    loop.execute(
+        () -> {
+          if (connection != null) {
+            connection.writeOutbox();
+          }
+        });
   }
 
   private void drain() {
@@ -84,13 +115,19 @@ final class PeerLink {
     }
   }
 
-  private final class Connection extends ChannelInboundHandlerAdapter {
+  private final class Connection extends PeerConnection {
     private @Nullable Channel channel;
+    private @Nullable PeerConnection shared;
+    private int checksWithoutInvitation;
     private boolean awaitsReceipt;
     private int checksWithoutReceipt;
     private int idleChecks;
     private long maxChecksWithoutReceipt;
     private final long dialledNanos = System.nanoTime();
+
+    Connection() {
+      super(frames);
+    }
 
     void dial() {
       Sockets.dial(
@@ -110,8 +147,7 @@ final class PeerLink {
       long margin = ROUND_TRIPS_TO_RECEIPT * (System.nanoTime() - dialledNanos);
       maxChecksWithoutReceipt =
           MAX_CHECKS_WITHOUT_RECEIPT + TimeUnit.NANOSECONDS.toSeconds(margin) / CHECK_SECONDS;
-      channel.config().setWriteBufferHighWaterMark(1 << 20);
-      context.write(context.alloc().ioBuffer(Long.BYTES).writeLong(PeerNetwork.GREETING));
+      writeGreeting();
       writeOutbox();
       Sockets.whileOpen(channel, CHECK_SECONDS, this::check);
     }
@@ -120,40 +156,46 @@ final class PeerLink {
       if (channel == null || connection != this) {
         return;
       }
+      PeerConnection way = shared != null && shared.channel().isActive() ? shared : this;
       byte[] frame;
-      while (channel.isWritable() && (frame = outbox.poll()) != null) {
+      while (way.channel().isWritable() && (frame = outbox.poll()) != null) {
         unsentBytes.giveBack(frame.length);
         try {
-          ByteBuf bytes = channel.alloc().ioBuffer(Integer.BYTES + frame.length);
-          channel.write(bytes.writeInt(frame.length).writeBytes(frame), channel.voidPromise());
+          way.writeFrame(frame);
         } catch (OutOfMemoryError e) {
           log.warn("Closing the link to {}: {}", address, e.getMessage());
           end(false);
           return;
         }
-        awaitsReceipt = true;
+        awaitsReceipt |= way == this;
         idleChecks = 0;
       }
-      channel.flush();
+      way.channel().flush();
     }
 
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
       if (context.channel().isWritable()) {
-        loop.execute(this::writeOutbox);
+        resume();
       }
     }
 
     @Override
-    public void channelRead(ChannelHandlerContext context, Object receipt) {
-      ReferenceCountUtil.release(receipt);
+    void noted(String receipt) {}
+
+    @Override
+    void heard(ByteBuf in) {
+      while (!isGreeted() && in.isReadable() && in.getByte(in.readerIndex()) == 0) {
+        in.skipBytes(1);
+      }
       awaitsReceipt = false;
       checksWithoutReceipt = 0;
       warned = false;
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext context) {
+    public void channelInactive(ChannelHandlerContext context) throws Exception {
+      super.channelInactive(context);
       end(true);
     }
 
@@ -173,6 +215,15 @@ final class PeerLink {
       if (++idleChecks > MAX_IDLE_CHECKS
           || (awaitsReceipt && ++checksWithoutReceipt > maxChecksWithoutReceipt)) {
         end(false);
+        return;
+      }
+      if (idleChecks == 1 && isGreeted() && !invitation.isEmpty()) {
+        sendNote(invitation);
+        awaitsReceipt = true;
+      }
+      if (shared != null && ++checksWithoutInvitation > MAX_CHECKS_WITHOUT_INVITATION) {
+        shared = null;
+        writeOutbox();
       }
     }
 

@@ -1,5 +1,6 @@
 package io.tallyhall.server.net;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.tallyhall.platform.Network;
@@ -12,22 +13,30 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends frames to peers over one connection for each peer and lane, made on first use. Connections
- * carry frames one way; {@link PeerReceiver} is the other end.
+ * Sends frames to peers over one link for each peer and lane, made on first use, and takes theirs.
+ *
+ * <p>TCP answers each frame on a one-way connection with a packet of its own. So two peers send
+ * their urgent frames over the same connection: the one that the lower address dialled.
  */
 public final class PeerNetwork implements Network {
-  /** "TALLYP", then the version of the peer protocol. */
-  static final long GREETING = 0x54414c4c5950_0001L;
-
   private final Map<Lane, Map<String, PeerLink>> links = new EnumMap<>(Lane.class);
   private final EventLoop loop;
+  private final String ownAddress;
   private final @Nullable SslContext tls;
+  private final Consumer<byte[]> frames;
   private final Consumer<String> connectionLost;
   private final List<PeerLink> everyLink = new CopyOnWriteArrayList<>();
 
-  /** {@code connectionLost} runs on {@code loop}, and so must every call of {@link #send}. */
-  public PeerNetwork(EventLoop loop, @Nullable SslContext tls, Consumer<String> connectionLost) {
+  /** The listeners run on {@code loop}, and so must every call of {@link #send}. */
+  public PeerNetwork(
+      EventLoop loop,
+      String ownAddress,
+      @Nullable SslContext tls,
+      Consumer<byte[]> frames,
+      Consumer<String> connectionLost) {
     this.loop = loop;
+    this.ownAddress = ownAddress;
+    this.frames = frames;
     this.tls = tls;
     this.connectionLost = connectionLost;
   }
@@ -37,16 +46,34 @@ public final class PeerNetwork implements Network {
     Map<String, PeerLink> ofLane = links.computeIfAbsent(lane, _ -> new HashMap<>());
     PeerLink link = ofLane.get(address);
     if (link == null) {
-      link = new PeerLink(loop, address, tls, () -> lost(address, lane));
+      link =
+          new PeerLink(
+              loop,
+              address,
+              lane == Lane.URGENT ? ownAddress : "",
+              tls,
+              frames,
+              () -> lost(address, lane));
       ofLane.put(address, link);
       everyLink.add(link);
     }
     link.send(frame);
   }
 
+  /** Serves a connection that a peer has made, and that this network's loop runs. */
+  public void serve(Channel accepted) {
+    accepted.pipeline().addLast(new PeerReceiver(frames, this::linkToInvite));
+  }
+
   /** From any thread: the frames that wait for all peers. */
   public long unsentBytes() {
     return everyLink.stream().mapToLong(PeerLink::unsentBytes).sum();
+  }
+
+  private @Nullable PeerLink linkToInvite(String address) {
+    return address.compareTo(ownAddress) < 0
+        ? links.getOrDefault(Lane.URGENT, Map.of()).get(address)
+        : null;
   }
 
   private void lost(String address, Lane lane) {

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
 import io.tallyhall.platform.Network;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,18 +22,27 @@ class PeerNetworkTest {
   private final Sockets senders = Sockets.onThreads("sender", 1);
   private final Sockets receivers = Sockets.onThreads("receiver", 1);
   private final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
+  private final BlockingQueue<byte[]> replies = new LinkedBlockingQueue<>();
   private final BlockingQueue<String> lost = new LinkedBlockingQueue<>();
   private final EventLoop loop = senders.loops().getFirst();
-  private final Network links = new PeerNetwork(loop, null, lost::add);
-  private final Network network =
-      (to, lane, frame) -> loop.execute(() -> links.send(to, lane, frame));
+  private final BlockingQueue<byte[]> overOwnConnection = new LinkedBlockingQueue<>();
+  private final EventLoop farLoop = receivers.loops().getFirst();
+  private Network network;
+  private PeerNetwork far;
+  private String nearAddress;
   private String address;
 
   @BeforeEach
-  void findPort() throws IOException {
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      address = "127.0.0.1:" + free.getLocalPort();
+  void findPorts() throws IOException {
+    try (ServerSocket one = freePort();
+        ServerSocket other = freePort()) {
+      List<String> sorted = Stream.of(one, other).map(PeerNetworkTest::addressOf).sorted().toList();
+      nearAddress = sorted.getFirst();
+      address = sorted.getLast();
     }
+    Network near = new PeerNetwork(loop, nearAddress, null, replies::add, lost::add);
+    network = (to, lane, frame) -> loop.execute(() -> near.send(to, lane, frame));
+    far = new PeerNetwork(farLoop, address, null, frames::add, lost::add);
   }
 
   @AfterEach
@@ -63,10 +75,56 @@ class PeerNetworkTest {
     assertThat(lost.poll(1, TimeUnit.MINUTES)).isEqualTo(address);
   }
 
+  @Test
+  void twoPeersComeToShareAConnectionAndStillNoticeALoss() throws Exception {
+    listen();
+    var accepting = new PeerNetwork(loop, nearAddress, null, overOwnConnection::add, _ -> {});
+    senders.listen(Address.parse(nearAddress).resolve(), null, accepting::serve);
+
+    for (int i = 0; i < 3_000 && replies.isEmpty(); i++) {
+      network.send(address, Network.Lane.URGENT, new byte[1]);
+      farLoop.execute(() -> far.send(nearAddress, Network.Lane.URGENT, new byte[2]));
+      Thread.sleep(20);
+    }
+    assertThat(overOwnConnection.poll()).hasSize(2);
+    assertThat(replies.poll()).hasSize(2);
+    assertThat(frames).isNotEmpty().allMatch(frame -> frame.length == 1);
+
+    senders.close();
+    assertThat(lost.poll(1, TimeUnit.MINUTES)).isIn(address, nearAddress);
+    assertThat(lost.poll(1, TimeUnit.MINUTES)).isIn(address, nearAddress);
+  }
+
+  @Test
+  void aPeerThatOnlySendsZerosGetsNoNotes() throws Exception {
+    try (ServerSocket old = freePort()) {
+      network.send(addressOf(old), Network.Lane.URGENT, new byte[1]);
+      try (Socket socket = old.accept()) {
+        socket.setSoTimeout(60_000);
+        var in = new DataInputStream(socket.getInputStream());
+        assertThat(in.readNBytes(Long.BYTES)).asString().startsWith("TALLYP");
+        for (int i = 0; i < 25; i++) {
+          assertThat(in.readInt()).isOne();
+          in.readByte();
+          socket.getOutputStream().write(0);
+          Thread.sleep(100);
+          network.send(addressOf(old), Network.Lane.URGENT, new byte[1]);
+        }
+        assertThat(replies).isEmpty();
+        assertThat(lost).isEmpty();
+      }
+    }
+  }
+
+  private static ServerSocket freePort() throws IOException {
+    return new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+  }
+
+  private static String addressOf(ServerSocket socket) {
+    return "127.0.0.1:" + socket.getLocalPort();
+  }
+
   private void listen() throws IOException {
-    receivers.listen(
-        Address.parse(address).resolve(),
-        null,
-        channel -> PeerReceiver.serve(channel, frames::add));
+    receivers.listen(Address.parse(address).resolve(), null, far::serve);
   }
 }
