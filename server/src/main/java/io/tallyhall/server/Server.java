@@ -159,7 +159,13 @@ public final class Server {
             new SplittableRandom(new SecureRandom().nextLong()),
             paths.toPeers(peers, thread.sockets()),
             disk,
-            paths.workers(new WorkerThreads(thread, metrics::timeLogWrite)),
+            paths.workers(
+                new WorkerThreads(
+                    thread,
+                    nanos -> {
+                      thread.linger().syncTook(nanos);
+                      metrics.timeLogWrite(nanos);
+                    })),
             new HugePages(),
             new JdkZones());
     long heapBytes = Runtime.getRuntime().maxMemory();

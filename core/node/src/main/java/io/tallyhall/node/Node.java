@@ -222,6 +222,23 @@ public final class Node {
     host.stopCleanly(done);
   }
 
+  /** Optional, early in a turn: has what peers sent synced while the turn does its other work. */
+  public void startSync() {
+    resources.working();
+    host.startSync();
+  }
+
+  /**
+   * Optional, before {@link #turn}: applies what is committed, and sends no frame yet. Returns
+   * whether a sync is under way, whose results this turn could still send if it waited.
+   */
+  public boolean applyCommitted() {
+    resources.working();
+    host.step();
+    resources.turnEnded();
+    return host.isSyncing();
+  }
+
   /** Does all that is due, and returns the {@link Clock#nanos} by which it must run again. */
   public long turn() {
     resources.working();

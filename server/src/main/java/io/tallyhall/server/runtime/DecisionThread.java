@@ -12,16 +12,17 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one thread that owns a node's logic, and its peers' sockets. Peers' frames are handled as
- * they are read. Each turn then runs workers' callbacks, a bounded number of clients' requests,
- * then the logic's own turn, and then hands the results over. It waits until there is input or the
- * logic is due.
+ * they are read. A turn starts the sync of what they brought, and meanwhile starts a bounded number
+ * of clients' requests and applies what is committed. On a beat it then waits a moment for the
+ * sync, so that the acknowledgements leave with this turn's frames and not with the next's. After
+ * the turn it waits until there is input or the logic is due.
  */
 public final class DecisionThread implements Executor {
 
@@ -32,6 +33,20 @@ public final class DecisionThread implements Executor {
 
   /** Keeps the loop's own sums of nanoseconds from overflowing. */
   private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
+
+  /** The steps of a turn; see {@link io.tallyhall.node.Node}. */
+  public interface Logic {
+    void startSync();
+
+    /** Returns whether a sync is under way. */
+    boolean applyCommitted();
+
+    /** Returns the {@link Clock#nanos} at which it must next run. */
+    long turn();
+
+    /** For how many other nodes a turn should gather messages. */
+    int peers();
+  }
 
   /** Requests that {@code action} starts. */
   record Batch(int requests, Runnable action) {}
@@ -45,6 +60,7 @@ public final class DecisionThread implements Executor {
 
   private final AtomicInteger waitingRequests = new AtomicInteger();
   private final AtomicBoolean asleep = new AtomicBoolean();
+  private final AtomicReference<@Nullable Thread> awaitingSync = new AtomicReference<>();
   private final Queue<Runnable> handovers = new ArrayDeque<>();
 
   public DecisionThread(Clock clock, Linger linger) {
@@ -57,17 +73,13 @@ public final class DecisionThread implements Executor {
     return sockets;
   }
 
-  /**
-   * @param turn returns the {@link Clock#nanos} at which it must next run
-   * @param peers for how many other nodes a turn should gather messages
-   */
-  public void start(LongSupplier turn, IntSupplier peers) {
+  public void start(Logic logic) {
     Thread thread =
         Thread.ofPlatform()
             .name("decision")
             .daemon()
             .uncaughtExceptionHandler(Halt::because)
-            .unstarted(() -> loop(turn, peers));
+            .unstarted(() -> loop(logic));
     sockets.setOwningThread(thread);
     thread.start();
   }
@@ -76,6 +88,9 @@ public final class DecisionThread implements Executor {
   @Override
   public void execute(Runnable task) {
     urgent.add(task);
+    if (awaitingSync.get() != null) {
+      LockSupport.unpark(awaitingSync.getAndSet(null));
+    }
     wake();
   }
 
@@ -100,25 +115,55 @@ public final class DecisionThread implements Executor {
     return threads.getCurrentThreadCpuTime();
   }
 
-  Linger linger() {
+  public Linger linger() {
     return linger;
   }
 
-  private void loop(LongSupplier turn, IntSupplier peers) {
+  private void loop(Logic logic) {
     while (true) {
       long startNanos = clock.nanos();
       runUrgent();
-      waitingRequests.addAndGet(-runRequests());
-      long dueNanos = turn.getAsLong();
+      logic.startSync();
+      int taken = runRequests(REQUESTS_PER_TURN);
+      applyAroundSync(logic, startNanos + linger.syncWaitNanos());
+      taken += runRequests(REQUESTS_PER_TURN - taken);
+      waitingRequests.addAndGet(-taken);
+      long dueNanos = logic.turn();
       sockets.runNonBlockingTasks(0);
       while (!handovers.isEmpty()) {
         handovers.remove().run();
       }
-      long endNanos = clock.nanos();
-      long nextNanos = linger.endTurn(startNanos, endNanos, peers.getAsInt());
-      // Unannounced, so that nobody pays for a wake-up.
-      LockSupport.parkNanos(nextNanos - endNanos);
+      sleepUntil(linger.endTurn(startNanos, clock.nanos(), logic.peers()));
       readSockets(dueNanos - clock.nanos());
+    }
+  }
+
+  /** A sync that has ended is taken even after the deadline, but only once. */
+  private void applyAroundSync(Logic logic, long deadlineNanos) {
+    boolean inTime = true;
+    while (logic.applyCommitted() && inTime && awaitWorker(deadlineNanos)) {
+      runUrgent();
+      inTime = clock.nanos() < deadlineNanos;
+    }
+  }
+
+  /** Returns whether a task has come, which it waits for no longer than that. */
+  private boolean awaitWorker(long deadlineNanos) {
+    long leftNanos = deadlineNanos - clock.nanos();
+    if (leftNanos > 0) {
+      awaitingSync.set(Thread.currentThread());
+      for (; urgent.isEmpty() && leftNanos > 0; leftNanos = deadlineNanos - clock.nanos()) {
+        LockSupport.parkNanos(leftNanos);
+      }
+      awaitingSync.set(null);
+    }
+    return !urgent.isEmpty();
+  }
+
+  /** Unannounced, so that nobody pays for a wake-up. A late one for the sync may still come. */
+  private void sleepUntil(long nanos) {
+    for (long left; (left = nanos - clock.nanos()) > 0; ) {
+      LockSupport.parkNanos(left);
     }
   }
 
@@ -130,9 +175,9 @@ public final class DecisionThread implements Executor {
   }
 
   /** Returns how many it took. */
-  private int runRequests() {
+  private int runRequests(int most) {
     int taken = 0;
-    for (Batch batch; taken < REQUESTS_PER_TURN && (batch = batches.poll()) != null; ) {
+    for (Batch batch; taken < most && (batch = batches.poll()) != null; ) {
       taken += batch.requests();
       batch.action().run();
     }

@@ -24,8 +24,12 @@ public final class Linger {
   private static final long MAX_GAP_NANOS = 1_500_000;
   private static final long WINDOW_NANOS = 20_000_000;
 
+  /** Each sync moves the estimate of their median by this fraction of it. */
+  private static final int SYNC_STEPS = 16;
+
   private final int turnMicros;
   private final long minGapNanos;
+  private volatile long usualSyncNanos = MIN_GAP_NANOS;
   private long gapNanos;
   private int underWay;
   private long overlapping;
@@ -43,6 +47,17 @@ public final class Linger {
 
   void requestAnswered() {
     underWay--;
+  }
+
+  /** From the log's thread. */
+  public void syncTook(long nanos) {
+    long usual = usualSyncNanos;
+    usualSyncNanos = usual + Long.signum(nanos - usual) * (usual / SYNC_STEPS);
+  }
+
+  /** How far into a turn it may wait for its sync. A slow one is better left to the next turn. */
+  long syncWaitNanos() {
+    return usualSyncNanos < gapNanos / 2 ? gapNanos / 2 : 0;
   }
 
   /** Ends a turn, and returns the earliest time for the next. */

@@ -19,6 +19,29 @@ public final class RunningNode {
   /** The node at one instant. */
   public record State(boolean ready, NodeStats stats, int waitingRequests, long busyNanos) {}
 
+  private record Turns(Node node) implements DecisionThread.Logic {
+    @Override
+    public void startSync() {
+      node.startSync();
+    }
+
+    @Override
+    public boolean applyCommitted() {
+      return node.applyCommitted();
+    }
+
+    @Override
+    public long turn() {
+      return node.turn();
+    }
+
+    /** A census pays every delay many times over, so fuller frames are not worth the wait then. */
+    @Override
+    public int peers() {
+      return node.awaitsVerdicts() ? 0 : node.peers();
+    }
+  }
+
   private final Node node;
   private final DecisionThread thread;
   private volatile boolean stopping;
@@ -38,8 +61,7 @@ public final class RunningNode {
                   restoring = RestoreMark.isUnfinished(settings);
                   settingsListener.accept(settings);
                 }));
-    // A census pays every delay many times over, so fuller frames are not worth waiting for then.
-    thread.start(node::turn, () -> node.awaitsVerdicts() ? 0 : node.peers());
+    thread.start(new Turns(node));
   }
 
   /** The listener runs on the decision thread. */

@@ -12,6 +12,42 @@ class DecisionThreadTest {
   private final DecisionThread thread = new DecisionThread(new SystemClock(), new Linger(200, 8));
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
 
+  private class Recorded implements DecisionThread.Logic {
+    private final boolean records;
+
+    Recorded(boolean records) {
+      this.records = records;
+    }
+
+    @Override
+    public void startSync() {
+      record("sync");
+    }
+
+    @Override
+    public boolean applyCommitted() {
+      record("apply");
+      return false;
+    }
+
+    @Override
+    public long turn() {
+      record("turn");
+      return Long.MAX_VALUE;
+    }
+
+    @Override
+    public int peers() {
+      return 0;
+    }
+
+    private void record(String step) {
+      if (records) {
+        events.add(step);
+      }
+    }
+  }
+
   @Test
   void workersGoBeforeClientsAndResultsLeaveAfterTheTurn() throws InterruptedException {
 
@@ -22,20 +58,16 @@ class DecisionThreadTest {
         };
     thread.submit(new DecisionThread.Batch(1, request));
     thread.execute(() -> events.add("callback"));
-    thread.start(
-        () -> {
-          events.add("turn");
-          return Long.MAX_VALUE;
-        },
-        () -> 0);
-    for (String expected : List.of("callback", "request", "turn", "answer")) {
+    thread.start(new Recorded(true));
+
+    for (String expected : List.of("callback", "sync", "request", "apply", "turn", "answer")) {
       assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo(expected);
     }
   }
 
   @Test
   void noWakeUpIsLost() throws InterruptedException {
-    thread.start(() -> Long.MAX_VALUE, () -> 0);
+    thread.start(new Recorded(false));
     for (int i = 0; i < 20_000; i++) {
       thread.execute(() -> events.add("ran"));
       assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo("ran");

@@ -190,11 +190,24 @@ public final class ReplicaHost {
     replicas.found(group, bounds, voters, newIdentity);
   }
 
-  /** Ends a turn: applies, sends, tells the listener, and starts the log's sync. */
+  /** Ends a turn: steps, and starts the log's sync. */
   public void flush() {
+    step();
+    startSync();
+  }
+
+  /** Applies, sends, and tells the listener. */
+  public void step() {
     replicas.step();
     memory.replicasStepped();
+  }
+
+  public void startSync() {
     log.sync();
+  }
+
+  public boolean isSyncing() {
+    return log.isSyncing();
   }
 
   /** True if {@link #flush} has more to do at once, so the thread must not sleep. */

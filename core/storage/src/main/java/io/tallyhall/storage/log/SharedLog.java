@@ -118,6 +118,11 @@ public final class SharedLog {
     writeIfWanted();
   }
 
+  /** Whether a worker is writing or syncing now. */
+  public boolean isSyncing() {
+    return busy && !full;
+  }
+
   /** The listener is given each new {@link #durableEnd}. */
   public void onDurable(LongConsumer listener) {
     listeners.add(listener);

@@ -139,6 +139,7 @@ public final class SimulatedProcess implements Workers, Clock {
     run(
         () -> {
           input.accept(node());
+          takeEarlySteps();
           turnSoon();
         });
   }
@@ -245,6 +246,16 @@ public final class SimulatedProcess implements Workers, Clock {
       step.run();
     } catch (RuntimeException | AssertionError e) {
       machine.stoppedBy(e);
+    }
+  }
+
+  /** A real turn takes these before its end, with further inputs in between. */
+  private void takeEarlySteps() {
+    if (alive && random.between(0, 3) == 0) {
+      node().startSync();
+    }
+    if (alive && random.between(0, 3) == 0) {
+      node().applyCommitted();
     }
   }
 
