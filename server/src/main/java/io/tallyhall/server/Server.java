@@ -200,10 +200,10 @@ public final class Server {
         peerSockets,
         "peer",
         self.peer(),
-        tls(Credentials::forPeers),
+        null,
         (channel, admitted) -> {
           if (admitted) {
-            peers.serve(channel);
+            peers.serve(channel, tls(Credentials::forPeers));
           } else {
             Sockets.abort(channel);
           }

@@ -1,107 +1,116 @@
 package io.tallyhall.server.net;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.FastThreadLocal;
+import io.tallyhall.client.socket.DirectSocket;
+import io.tallyhall.client.socket.FrameSplitter;
 import io.tallyhall.platform.Network;
-import java.util.List;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Either end of a connection between peers. Each sends a greeting, then frames and notes:
+ * Either end of a connection between peers. Each sends a greeting, and then frames, each after its
+ * 32-bit length. A frame that begins with the greeting is a note to the other end of the
+ * connection.
  *
- * <pre>
- * length:4 frame | ~length:4 note
- * </pre>
- *
- * <p>A node of 0.2.0 reads no notes. As the end that accepted, it sends nothing but zeros for
- * receipts. As the end that dialled, it takes any bytes for a receipt.
+ * <p>A node of 0.2.0 reads no notes. Where it has accepted, it sends only zeros, as receipts. Where
+ * it has dialled, it takes any bytes for a receipt.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is seen.
-abstract class PeerConnection extends ByteToMessageDecoder {
-  /** "TALLYP", then the version of the peer protocol. */
-  private static final long GREETING = 0x54414c4c5950_0001L;
+abstract class PeerConnection implements DirectSocket.Listener {
+  /** Ends with the version of the peer protocol. */
+  private static final String GREETING = "TALLYP\0\1";
 
-  private static final int WRITE_BUFFER_BYTES = 1 << 20;
+  private static final byte[] GREETING_BYTES = GREETING.getBytes(UTF_8);
+  private static final int MAX_QUEUED_BYTES = 1 << 20;
+  private static final int BUFFER_BYTES = 64 << 10;
 
+  /** Joins a length to its frame, so that they leave in one packet. */
+  private static final FastThreadLocal<byte[]> OUTPUT =
+      new FastThreadLocal<>() {
+        @Override
+        protected byte[] initialValue() {
+          return new byte[BUFFER_BYTES];
+        }
+      };
+
+  final Channel channel;
+
+  private final DirectSocket socket;
   private final Consumer<byte[]> frames;
-  private @Nullable Channel channel;
-  private boolean greeted;
+  private final FrameSplitter splitter =
+      new FrameSplitter(Network.MAX_FRAME_BYTES, this::take, _ -> {});
+  private int greetingBytesRead;
 
-  PeerConnection(Consumer<byte[]> frames) {
+  PeerConnection(Channel channel, @Nullable SslContext tls, Consumer<byte[]> frames) {
+    this.channel = channel;
     this.frames = frames;
+    channel.config().setWriteBufferHighWaterMark(MAX_QUEUED_BYTES);
+    socket =
+        new DirectSocket(
+            channel, tls == null ? null : tls.newEngine(channel.alloc()), BUFFER_BYTES, this);
   }
 
   /** Bytes have arrived, which may be less than a frame. */
-  abstract void heard(ByteBuf in);
+  abstract void heard();
 
   abstract void noted(String note);
 
-  final Channel channel() {
-    return requireNonNull(channel);
-  }
-
   final boolean isGreeted() {
-    return greeted;
+    return greetingBytesRead == GREETING_BYTES.length;
   }
 
-  @Override
-  public void handlerAdded(ChannelHandlerContext context) {
-    channel = context.channel();
-    channel.config().setWriteBufferHighWaterMark(WRITE_BUFFER_BYTES);
+  final boolean isOpen() {
+    return socket.isOpen();
   }
 
-  final void writeGreeting() {
-    channel().write(channel().alloc().ioBuffer(Long.BYTES).writeLong(GREETING));
+  final void close() {
+    socket.close();
   }
 
-  final void writeFrame(byte[] frame) {
-    write(frame.length, frame);
+  final void sendGreeting() {
+    socket.write(GREETING_BYTES, 0, GREETING_BYTES.length);
   }
 
   final void sendNote(String note) {
-    byte[] bytes = note.getBytes(UTF_8);
-    write(~bytes.length, bytes);
-    channel().flush();
+    send((GREETING + note).getBytes(UTF_8));
+  }
+
+  final void send(byte[] frame) {
+    byte[] output = OUTPUT.get();
+    int first = Math.min(frame.length, output.length - Integer.BYTES);
+    ByteBuffer.wrap(output).putInt(frame.length).put(frame, 0, first);
+    socket.write(output, 0, Integer.BYTES + first);
+    if (first < frame.length) {
+      socket.write(frame, first, frame.length - first);
+    }
   }
 
   @Override
-  protected final void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-    heard(in);
-    if (!greeted && in.readableBytes() >= Long.BYTES) {
-      if (in.getLong(in.readerIndex()) != GREETING) {
+  public final void received(byte[] bytes, int offset, int length) {
+    heard();
+    int at = offset;
+    for (; !isGreeted() && at < offset + length; at++) {
+      if (bytes[at] == GREETING_BYTES[greetingBytesRead]) {
+        greetingBytesRead++;
+      } else if (bytes[at] != 0 || greetingBytesRead > 0) {
         throw new CorruptedFrameException("not version 1 of the peer protocol");
       }
-      in.skipBytes(Long.BYTES);
-      greeted = true;
     }
-    while (greeted && in.readableBytes() >= Integer.BYTES) {
-      int header = in.getInt(in.readerIndex());
-      int length = header < 0 ? ~header : header;
-      if (length > Network.MAX_FRAME_BYTES) {
-        throw new CorruptedFrameException("a frame of " + length + " bytes");
-      }
-      if (in.readableBytes() < Integer.BYTES + length) {
-        return;
-      }
-      byte[] body = new byte[length];
-      in.skipBytes(Integer.BYTES).readBytes(body);
-      if (header < 0) {
-        noted(new String(body, UTF_8));
-      } else {
-        frames.accept(body);
-      }
-    }
+    splitter.write(bytes, at, offset + length - at);
   }
 
-  private void write(int header, byte[] body) {
-    ByteBuf bytes = channel().alloc().ioBuffer(Integer.BYTES + body.length);
-    channel().write(bytes.writeInt(header).writeBytes(body), channel().voidPromise());
+  private void take(byte[] bytes, int offset, int length) {
+    int mark = GREETING_BYTES.length;
+    if (length >= mark && Arrays.equals(bytes, offset, offset + mark, GREETING_BYTES, 0, mark)) {
+      noted(new String(bytes, offset + mark, length - mark, UTF_8));
+    } else {
+      frames.accept(Arrays.copyOfRange(bytes, offset, offset + length));
+    }
   }
 }

@@ -1,8 +1,6 @@
 package io.tallyhall.server.net;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
@@ -25,7 +23,6 @@ import org.slf4j.LoggerFactory;
  * <p>While the link is used, it invites the peer once a second to send over its connection too. A
  * link that is invited keeps its own connection, whose end alone shows that the peer is gone.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is seen.
 final class PeerLink {
   private static final Logger log = LoggerFactory.getLogger(PeerLink.class);
   private static final long MAX_UNSENT_BYTES = 2L * Network.MAX_FRAME_BYTES;
@@ -37,6 +34,9 @@ final class PeerLink {
    * A slow link gets this many times its time to connect on top, for TLS and the receipt's trip.
    */
   private static final int ROUND_TRIPS_TO_RECEIPT = 3;
+
+  /** For the TLS handshake and the greeting. */
+  static final int MAX_CHECKS_TO_OPEN = 10;
 
   private static final int MAX_IDLE_CHECKS = 60;
   private static final int MAX_CHECKS_WITHOUT_INVITATION = 2;
@@ -50,7 +50,8 @@ final class PeerLink {
   private final Queue<byte[]> outbox = new ArrayDeque<>();
   private final BoundedCounter unsentBytes = new BoundedCounter(MAX_UNSENT_BYTES);
   private @Nullable Connection connection;
-  private long nextDialNanos = System.nanoTime();
+  private long dialledNanos = System.nanoTime() - REDIAL_NANOS;
+  private boolean dialled;
   private boolean warned;
 
   /** {@code invitation} is this node's address, or empty to invite nobody. */
@@ -70,9 +71,12 @@ final class PeerLink {
   }
 
   void send(byte[] frame) {
-    if (unsentBytes.tryTake(frame.length)) {
+    if (!dialled && System.nanoTime() - dialledNanos >= REDIAL_NANOS) {
+      dial();
+    }
+    if (dialled && unsentBytes.tryTake(frame.length)) {
       outbox.add(frame);
-      drain();
+      writeOutbox();
     }
   }
 
@@ -87,157 +91,131 @@ final class PeerLink {
     }
   }
 
-  /** A connection that was full has room again. */
-  void resume() {
-    loop.execute(
-        () -> {
-          if (connection != null) {
-            connection.writeOutbox();
+  void writeOutbox() {
+    if (connection != null && connection.opened) {
+      connection.writeOutbox();
+    }
+  }
+
+  private void dial() {
+    dialled = true;
+    long began = System.nanoTime();
+    dialledNanos = began;
+    Sockets.dial(
+        loop,
+        Address.parse(address),
+        null,
+        channel -> connection = new Connection(channel),
+        cause -> {
+          if (dialled && dialledNanos == began) {
+            end(cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException));
           }
         });
   }
 
-  private void drain() {
-    if (connection != null) {
-      connection.writeOutbox();
-    } else if (System.nanoTime() - nextDialNanos >= 0) {
-      nextDialNanos = System.nanoTime() + REDIAL_NANOS;
-      connection = new Connection();
-      connection.dial();
-    } else {
-      dropOutbox();
+  private void end(boolean byPeer) {
+    Connection ended = connection;
+    connection = null;
+    dialled = false;
+    if (ended != null) {
+      ended.close();
     }
-  }
-
-  private void dropOutbox() {
     for (byte[] frame = outbox.poll(); frame != null; frame = outbox.poll()) {
       unsentBytes.giveBack(frame.length);
+    }
+    if (byPeer) {
+      lost.run();
     }
   }
 
   private final class Connection extends PeerConnection {
-    private @Nullable Channel channel;
     private @Nullable PeerConnection shared;
-    private int checksWithoutInvitation;
+    private boolean opened;
     private boolean awaitsReceipt;
+    private int checksWithoutInvitation;
     private int checksWithoutReceipt;
     private int idleChecks;
     private long maxChecksWithoutReceipt;
-    private final long dialledNanos = System.nanoTime();
 
-    Connection() {
-      super(frames);
-    }
-
-    void dial() {
-      Sockets.dial(
-          loop,
-          Address.parse(address),
-          tls,
-          made -> made.pipeline().addLast(this),
-          cause ->
-              end(
-                  cause instanceof ConnectException
-                      && !(cause instanceof ConnectTimeoutException)));
-    }
-
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-      channel = context.channel();
-      long margin = ROUND_TRIPS_TO_RECEIPT * (System.nanoTime() - dialledNanos);
-      maxChecksWithoutReceipt =
-          MAX_CHECKS_WITHOUT_RECEIPT + TimeUnit.NANOSECONDS.toSeconds(margin) / CHECK_SECONDS;
-      writeGreeting();
-      writeOutbox();
+    Connection(Channel channel) {
+      super(channel, tls, frames);
       Sockets.whileOpen(channel, CHECK_SECONDS, this::check);
     }
 
+    @Override
+    public void opened() {
+      opened = true;
+      long margin = ROUND_TRIPS_TO_RECEIPT * (System.nanoTime() - dialledNanos);
+      maxChecksWithoutReceipt =
+          MAX_CHECKS_WITHOUT_RECEIPT + TimeUnit.NANOSECONDS.toSeconds(margin) / CHECK_SECONDS;
+      sendGreeting();
+      writeOutbox();
+    }
+
     void writeOutbox() {
-      if (channel == null || connection != this) {
-        return;
-      }
-      PeerConnection way = shared != null && shared.channel().isActive() ? shared : this;
       byte[] frame;
-      while (way.channel().isWritable() && (frame = outbox.poll()) != null) {
+      for (PeerConnection way = way();
+          way.channel.isWritable() && (frame = outbox.poll()) != null;
+          way = way()) {
         unsentBytes.giveBack(frame.length);
-        try {
-          way.writeFrame(frame);
-        } catch (OutOfMemoryError e) {
-          log.warn("Closing the link to {}: {}", address, e.getMessage());
-          end(false);
-          return;
-        }
         awaitsReceipt |= way == this;
         idleChecks = 0;
-      }
-      way.channel().flush();
-    }
-
-    @Override
-    public void channelWritabilityChanged(ChannelHandlerContext context) {
-      if (context.channel().isWritable()) {
-        resume();
+        way.send(frame);
       }
     }
 
     @Override
-    void noted(String receipt) {}
+    public void writabilityChanged() {
+      PeerLink.this.writeOutbox();
+    }
 
     @Override
-    void heard(ByteBuf in) {
-      while (!isGreeted() && in.isReadable() && in.getByte(in.readerIndex()) == 0) {
-        in.skipBytes(1);
-      }
+    void heard() {
       awaitsReceipt = false;
       checksWithoutReceipt = 0;
       warned = false;
     }
 
     @Override
-    public void channelInactive(ChannelHandlerContext context) throws Exception {
-      super.channelInactive(context);
-      end(true);
-    }
+    void noted(String receipt) {}
 
     @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      if (!warned && cause.getCause() instanceof SSLException failure) {
+    public void closed(@Nullable Throwable cause) {
+      if (connection != this) {
+        return;
+      }
+      if (cause instanceof OutOfMemoryError) {
+        log.warn("Closing the link to {}: {}", address, cause.getMessage());
+      } else if (!warned && cause instanceof SSLException) {
         warned = true;
         log.warn(
             "TLS with {} failed; both nodes need credentials of one cluster: {}",
             address,
-            failure.getMessage());
+            cause.getMessage());
       }
-      end(true);
+      end(!(cause instanceof OutOfMemoryError));
+    }
+
+    private PeerConnection way() {
+      return shared != null && shared.isOpen() ? shared : this;
     }
 
     private void check() {
-      if (++idleChecks > MAX_IDLE_CHECKS
+      if (connection != this || !channel.isActive()) {
+        return;
+      }
+      if (++idleChecks > (opened ? MAX_IDLE_CHECKS : MAX_CHECKS_TO_OPEN)
           || (awaitsReceipt && ++checksWithoutReceipt > maxChecksWithoutReceipt)) {
         end(false);
         return;
       }
       if (idleChecks == 1 && isGreeted() && !invitation.isEmpty()) {
-        sendNote(invitation);
         awaitsReceipt = true;
+        sendNote(invitation);
       }
       if (shared != null && ++checksWithoutInvitation > MAX_CHECKS_WITHOUT_INVITATION) {
         shared = null;
         writeOutbox();
-      }
-    }
-
-    private void end(boolean byPeer) {
-      if (connection != this) {
-        return;
-      }
-      connection = null;
-      if (channel != null) {
-        channel.close();
-      }
-      dropOutbox();
-      if (byPeer) {
-        lost.run();
       }
     }
   }

@@ -61,8 +61,8 @@ public final class PeerNetwork implements Network {
   }
 
   /** Serves a connection that a peer has made, and that this network's loop runs. */
-  public void serve(Channel accepted) {
-    accepted.pipeline().addLast(new PeerReceiver(frames, this::linkToInvite));
+  public void serve(Channel accepted, @Nullable SslContext acceptingTls) {
+    var _ = new PeerReceiver(accepted, acceptingTls, frames, this::linkToInvite);
   }
 
   /** From any thread: the frames that wait for all peers. */

@@ -1,7 +1,7 @@
 package io.tallyhall.server.net;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslContext;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +12,6 @@ import org.slf4j.LoggerFactory;
  * The end of a peer connection that accepted it. Within a second of hearing anything it sends a
  * receipt: first its greeting, and later an empty note.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a close.
 final class PeerReceiver extends PeerConnection {
   private static final Logger log = LoggerFactory.getLogger(PeerReceiver.class);
 
@@ -26,19 +25,18 @@ final class PeerReceiver extends PeerConnection {
   private int silentChecks;
 
   /** {@code linkToInvite} gives the link that should send here, by the address of the other end. */
-  PeerReceiver(Consumer<byte[]> frames, Function<String, @Nullable PeerLink> linkToInvite) {
-    super(frames);
+  PeerReceiver(
+      Channel channel,
+      @Nullable SslContext tls,
+      Consumer<byte[]> frames,
+      Function<String, @Nullable PeerLink> linkToInvite) {
+    super(channel, tls, frames);
     this.linkToInvite = linkToInvite;
+    Sockets.whileOpen(channel, PeerLink.CHECK_SECONDS, this::check);
   }
 
   @Override
-  public void handlerAdded(ChannelHandlerContext context) {
-    super.handlerAdded(context);
-    Sockets.whileOpen(channel(), PeerLink.CHECK_SECONDS, this::check);
-  }
-
-  @Override
-  void heard(ByteBuf in) {
+  void heard() {
     receiptDue = true;
     silentChecks = 0;
   }
@@ -52,21 +50,20 @@ final class PeerReceiver extends PeerConnection {
   }
 
   @Override
-  public void channelWritabilityChanged(ChannelHandlerContext context) {
-    if (invited != null && channel().isWritable()) {
-      invited.resume();
+  public void writabilityChanged() {
+    if (invited != null) {
+      invited.writeOutbox();
     }
   }
 
   @Override
-  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    log.debug("Closing the peer connection from {}", context.channel().remoteAddress(), cause);
-    context.close();
+  public void closed(@Nullable Throwable cause) {
+    log.debug("The peer connection from {} has ended", channel.remoteAddress(), cause);
   }
 
   private void check() {
-    if (++silentChecks > MAX_SILENT_CHECKS) {
-      channel().close();
+    if (++silentChecks > (isGreeted() ? MAX_SILENT_CHECKS : PeerLink.MAX_CHECKS_TO_OPEN)) {
+      close();
     } else if (receiptDue && isGreeted()) {
       receiptDue = false;
       sendReceipt();
@@ -78,8 +75,7 @@ final class PeerReceiver extends PeerConnection {
       sendNote("");
     } else {
       hasGreeted = true;
-      writeGreeting();
-      channel().flush();
+      sendGreeting();
     }
   }
 }

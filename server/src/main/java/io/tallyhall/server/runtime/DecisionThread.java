@@ -31,6 +31,9 @@ public final class DecisionThread implements Executor {
 
   private static final int URGENT_TASKS_PER_TURN = 1_024;
 
+  /** Each reads up to 64 KiB from every socket. */
+  private static final int READ_ROUNDS = 16;
+
   /** Keeps the loop's own sums of nanoseconds from overflowing. */
   private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
 
@@ -189,10 +192,11 @@ public final class DecisionThread implements Executor {
     asleep.set(true);
     if (waitNanos > 0 && !hasInput()) {
       sockets.run(Math.min(waitNanos, LONGEST_SLEEP_NANOS));
-      asleep.set(false);
-    } else {
-      asleep.set(false);
-      sockets.runNow();
+    }
+    asleep.set(false);
+    int rounds = 1;
+    while (sockets.runNow() > 0 && rounds < READ_ROUNDS) {
+      rounds++;
     }
   }
 

@@ -79,7 +79,8 @@ class PeerNetworkTest {
   void twoPeersComeToShareAConnectionAndStillNoticeALoss() throws Exception {
     listen();
     var accepting = new PeerNetwork(loop, nearAddress, null, overOwnConnection::add, _ -> {});
-    senders.listen(Address.parse(nearAddress).resolve(), null, accepting::serve);
+    senders.listen(
+        Address.parse(nearAddress).resolve(), null, channel -> accepting.serve(channel, null));
 
     for (int i = 0; i < 3_000 && replies.isEmpty(); i++) {
       network.send(address, Network.Lane.URGENT, new byte[1]);
@@ -125,6 +126,6 @@ class PeerNetworkTest {
   }
 
   private void listen() throws IOException {
-    receivers.listen(Address.parse(address).resolve(), null, far::serve);
+    receivers.listen(Address.parse(address).resolve(), null, channel -> far.serve(channel, null));
   }
 }
