@@ -156,7 +156,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--turn-micros",
       paramLabel = "N",
       description =
-          "How long a busy node gathers work; more saves CPU and adds delay (200 to 1500, by cores, peers and load).")
+          "How long a busy node gathers work; more saves CPU and adds delay (200 to 2000, by cores, peers and load).")
   @Nullable Integer turnMicros;
 
   @Option(

@@ -21,6 +21,14 @@ public final class Linger {
   private static final int FEW_CORES = 4;
 
   private static final long MIN_GAP_ON_FEW_CORES_NANOS = 1_200_000;
+
+  /**
+   * Syncs this quick fit inside a turn. A commit then takes one turn less, so turns can be longer.
+   */
+  private static final long QUICK_SYNC_NANOS = 750_000;
+
+  private static final long GAP_ON_FEW_CORES_WITH_QUICK_SYNCS_NANOS = 2_000_000;
+
   private static final long MAX_GAP_NANOS = 1_500_000;
   private static final long WINDOW_NANOS = 20_000_000;
 
@@ -28,7 +36,7 @@ public final class Linger {
   private static final int SYNC_STEPS = 16;
 
   private final int turnMicros;
-  private final long minGapNanos;
+  private final boolean hasFewCores;
   private volatile long usualSyncNanos = MIN_GAP_NANOS;
   private long gapNanos;
   private int underWay;
@@ -36,7 +44,7 @@ public final class Linger {
   private long windowStartNanos;
 
   public Linger(int turnMicros, int cores) {
-    this.minGapNanos = cores <= FEW_CORES ? MIN_GAP_ON_FEW_CORES_NANOS : MIN_GAP_NANOS;
+    this.hasFewCores = cores <= FEW_CORES;
     this.turnMicros = turnMicros;
   }
 
@@ -77,6 +85,10 @@ public final class Linger {
   }
 
   private long gapFor(int peers, double requestsPerSecond) {
+    if (hasFewCores && usualSyncNanos < QUICK_SYNC_NANOS) {
+      return GAP_ON_FEW_CORES_WITH_QUICK_SYNCS_NANOS;
+    }
+    long minGapNanos = hasFewCores ? MIN_GAP_ON_FEW_CORES_NANOS : MIN_GAP_NANOS;
     long forRate =
         Math.min(MAX_GAP_FOR_RATE_NANOS, (long) (requestsPerSecond * NANOS_PER_REQUEST_A_SECOND));
     return Math.clamp(Math.max(forRate, peers * NANOS_PER_PEER), minGapNanos, MAX_GAP_NANOS);

@@ -2,10 +2,10 @@ package io.tallyhall.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class DecisionThreadTest {
@@ -48,6 +48,12 @@ class DecisionThreadTest {
     }
   }
 
+  private void expect(String... steps) throws InterruptedException {
+    for (String expected : steps) {
+      assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo(expected);
+    }
+  }
+
   @Test
   void workersGoBeforeClientsAndResultsLeaveAfterTheTurn() throws InterruptedException {
 
@@ -60,9 +66,33 @@ class DecisionThreadTest {
     thread.execute(() -> events.add("callback"));
     thread.start(new Recorded(true));
 
-    for (String expected : List.of("callback", "sync", "request", "apply", "turn", "answer")) {
-      assertThat(events.poll(1, TimeUnit.MINUTES)).isEqualTo(expected);
-    }
+    expect("callback", "sync", "request", "apply", "turn", "answer");
+  }
+
+  @Test
+  void aTurnOnTheBeatWaitsForItsSync() throws InterruptedException {
+    var patient = new Linger(Integer.MAX_VALUE, 8);
+    patient.requestStarted();
+    patient.requestStarted();
+    patient.endTurn(0, TimeUnit.SECONDS.toNanos(1), 0);
+    var waiting = new DecisionThread(new SystemClock(), patient);
+    var syncing = new AtomicBoolean(true);
+    waiting.start(
+        new Recorded(true) {
+          @Override
+          public boolean applyCommitted() {
+            boolean underWay = syncing.get();
+            super.applyCommitted();
+            return underWay;
+          }
+        });
+    expect("sync", "apply");
+
+    waiting.execute(() -> events.add("read"));
+    expect("read", "apply");
+
+    waiting.execute(() -> syncing.set(false));
+    expect("apply", "turn");
   }
 
   @Test

@@ -21,6 +21,7 @@ class LingerTest {
       gap = turn(7);
     }
     assertThat(gap).isZero();
+    assertThat(linger.syncWaitNanos()).isZero();
   }
 
   @Test
@@ -33,15 +34,28 @@ class LingerTest {
   }
 
   @Test
-  void aSmallMachineTakesLongerTurns() {
+  void aSmallMachineTakesLongerTurnsAndWaitsOnlyForQuickSyncs() {
     linger = new Linger(Linger.AUTOMATIC, 4);
+
+    syncsTake(300_000, 300_000, 50_000_000);
+    assertThat(gapAt(20, 2)).isEqualTo(2_000_000);
+    assertThat(linger.syncWaitNanos()).isEqualTo(1_000_000);
+
+    syncsTake(2_000_000);
     assertThat(gapAt(20, 2)).isEqualTo(1_200_000);
+    assertThat(linger.syncWaitNanos()).isZero();
   }
 
   @Test
   void aGivenGapIsKept() {
     linger = new Linger(3_000, 8);
     assertThat(gapAt(20, 2)).isEqualTo(3_000_000);
+  }
+
+  private void syncsTake(long... nanos) {
+    for (int i = 0; i < 300; i++) {
+      linger.syncTook(nanos[i % nanos.length]);
+    }
   }
 
   private long gapAt(int requestsPerStep, int peers) {
