@@ -8,6 +8,7 @@ import io.tallyhall.server.net.Address;
 import io.tallyhall.server.runtime.BackgroundThreads;
 import io.tallyhall.server.runtime.HeapTarget;
 import io.tallyhall.server.runtime.Linger;
+import io.tallyhall.server.runtime.WarmUp;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -163,8 +164,8 @@ final class NodeCommand implements Callable<Integer> {
       names = "--warm-up-seconds",
       paramLabel = "N",
       description =
-          "The most time spent before starting on a rehearsal that keeps the first split from stalling; 0 for none (${DEFAULT-VALUE}).")
-  int warmUpSeconds = 4;
+          "The most time spent on a rehearsal that keeps the first split from stalling, mostly while serving; 0 for none (${DEFAULT-VALUE}).")
+  int warmUpSeconds = 12;
 
   @Option(
       names = "--max-connections",
@@ -181,10 +182,11 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ServerSettings settings = settings();
-    HeapTarget heap = HeapTarget.start();
-    Server server = Server.start(settings);
+    WarmUp warmUp = new WarmUp(settings.warmUp(), Runtime.getRuntime().maxMemory());
+    HeapTarget heap = HeapTarget.start(warmUp::allocatedBytes);
+    Server server = Server.start(settings, warmUp);
     heap.startedServing();
-    BackgroundThreads.giveWayFromNowOn();
+    warmUp.firstRound().thenRun(BackgroundThreads::giveWayFromNowOn);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server), "stop"));
     Thread.currentThread().join();
     return 0;

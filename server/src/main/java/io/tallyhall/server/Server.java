@@ -43,7 +43,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -86,13 +85,13 @@ public final class Server {
   private final HttpApi http;
 
   /** Recovers from the data folder, and returns once the ports are open. */
-  public static Server start(ServerSettings settings) throws IOException {
-    Server server = new Server(settings);
+  public static Server start(ServerSettings settings, WarmUp warmUp) throws IOException {
+    Server server = new Server(settings, warmUp);
     server.listen();
     return server;
   }
 
-  private Server(ServerSettings settings) throws IOException {
+  private Server(ServerSettings settings, WarmUp warmUp) throws IOException {
     this.settings = settings;
     credentials =
         settings.credentials() == null
@@ -102,10 +101,8 @@ public final class Server {
     tokens = new Tokens(credentials);
     paths = settings.node().testing() ? new FaultyPaths(clock, tokens) : TrafficPaths.DIRECT;
     disk = new FolderDisk(settings.data());
-    CompletableFuture<Void> warmUp =
-        settings.warmUp().isPositive()
-            ? WarmUp.start(settings.warmUp()).thenAccept(HttpWarmUp::json)
-            : CompletableFuture.completedFuture(null);
+    boolean hasData = !disk.list().isEmpty();
+    warmUp.start(HttpWarmUp::json);
     metrics = new Metrics(disk, settings.indexMemoryBytes());
     if (credentials != null) {
       metrics.gauge(
@@ -121,7 +118,7 @@ public final class Server {
     peerSockets = clientSockets.servedBy(thread.sockets());
     peers = openNetwork(thread);
     node = openNode(thread);
-    warmUp.join();
+    warmUp.awaitTurnToServe(hasData);
     http = new HttpApi(node, tokens, metrics);
     paths.addControls(http, clientSockets.loops());
   }

@@ -21,8 +21,11 @@ import java.util.stream.Collectors;
 public final class BackgroundThreads {
   private static final Path OWN_THREADS = Path.of("/proc/self/task");
 
-  /** The optimizing compiler, the old generation's collector, merges and {@link HeapTarget}. */
-  private static final Pattern NAMES = Pattern.compile("C2 Compiler|ZWorkerOld|merge-|heap$");
+  /**
+   * The optimizing compiler, the old generation's collector, merges, the rehearsal and heap growth.
+   */
+  private static final Pattern NAMES =
+      Pattern.compile("C2 Compiler|ZWorkerOld|merge-|warm-up|heap$");
 
   /**
    * They keep a tenth of a contested core. With less, one that the JVM's next pause must wait for

@@ -8,6 +8,7 @@ import java.lang.management.MemoryType;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps the heap in proportion to the load. Left alone, a concurrent collector fills all that it
@@ -50,7 +51,9 @@ public final class HeapTarget {
           .filter(pool -> pool.getType() == MemoryType.HEAP)
           .toList();
   private final double maxBytes = (double) Runtime.getRuntime().maxMemory();
+  private final LongSupplier rehearsalBytes;
   private volatile boolean serving;
+  private long rehearsedBytes;
   private long allocatedBytes = threads.getTotalThreadAllocatedBytes();
   private long adjustedNanos = System.nanoTime();
   private double servingBytesPerSecond;
@@ -60,11 +63,14 @@ public final class HeapTarget {
   @SuppressWarnings("UnusedVariable")
   private byte[] ballast = {};
 
-  private HeapTarget() {}
+  private HeapTarget(LongSupplier rehearsalBytes) {
+    this.rehearsalBytes = rehearsalBytes;
+  }
 
+  /** {@code rehearsalBytes} is the part of all allocation that says nothing about the load. */
   @SuppressWarnings("FutureReturnValueIgnored") // It runs for as long as the process does.
-  public static HeapTarget start() {
-    HeapTarget target = new HeapTarget();
+  public static HeapTarget start(LongSupplier rehearsalBytes) {
+    HeapTarget target = new HeapTarget(rehearsalBytes);
     Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("heap").daemon().factory())
         .scheduleWithFixedDelay(
             target::adjust, ADJUST_EVERY_MS, ADJUST_EVERY_MS, TimeUnit.MILLISECONDS);
@@ -79,11 +85,17 @@ public final class HeapTarget {
   private void adjust() {
     long allocated =
         threads.getTotalThreadAllocatedBytes() - threads.getCurrentThreadAllocatedBytes();
+    long rehearsed = rehearsalBytes.getAsLong();
     long now = System.nanoTime();
-    double bytesPerSecond = (allocated - allocatedBytes) * 1e9 / (now - adjustedNanos);
+    double seconds = (now - adjustedNanos) / 1e9;
+    double bytesPerSecond = (allocated - allocatedBytes) / seconds;
+    double loadBytesPerSecond = bytesPerSecond - (rehearsed - rehearsedBytes) / seconds;
     adjustedNanos = now;
     allocatedBytes = allocated;
-    servingBytesPerSecond += serving ? SMOOTHING * (bytesPerSecond - servingBytesPerSecond) : 0;
+    rehearsedBytes = rehearsed;
+    if (serving) {
+      servingBytesPerSecond += SMOOTHING * (loadBytesPerSecond - servingBytesPerSecond);
+    }
     long survivingBytes =
         pools.stream().mapToLong(pool -> pool.getCollectionUsage().getUsed()).sum();
     double needed =

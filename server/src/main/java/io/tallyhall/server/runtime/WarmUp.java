@@ -1,5 +1,6 @@
 package io.tallyhall.server.runtime;
 
+import com.sun.management.ThreadMXBean;
 import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.node.rehearsal.Rehearsal;
 import java.io.FilterOutputStream;
@@ -7,40 +8,107 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs the {@link Rehearsal} on a thread of its own, while the node reads its data folder. */
+/**
+ * Plays the {@link Rehearsal} on a thread of its own. The first round loads and links its code,
+ * while the node reads its data folder. The later ones call it often enough to have it compiled,
+ * while the node already serves.
+ */
 public final class WarmUp {
   private static final Logger log = LoggerFactory.getLogger(WarmUp.class);
 
-  private WarmUp() {}
+  /** Further rounds leave little more compiled; see journal/warm-up.md. */
+  private static final int MOST_ROUNDS = 16;
 
-  /** Completes with the replies to its admin calls. */
-  public static CompletableFuture<List<AdminReply>> start(Duration limit) {
-    return CompletableFuture.supplyAsync(
-        () -> run(limit), task -> Thread.ofPlatform().name("warm-up").daemon().start(task));
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(4);
+
+  /** A smaller heap has no room for a rehearsal beside the node's own work. */
+  private static final long ROOMY_HEAP_BYTES = 512 << 20;
+
+  private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+  private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
+  private final long startNanos = System.nanoTime();
+  private final Duration limit;
+  private final boolean besideNode;
+  private volatile long allocatedBytes;
+
+  /** With a {@code limit} of zero there is no rehearsal. */
+  public WarmUp(Duration limit, long heapBytes) {
+    besideNode = heapBytes >= ROOMY_HEAP_BYTES;
+    this.limit = besideNode ? limit : Collections.min(List.of(limit, LONGEST_WAIT));
   }
 
-  private static List<AdminReply> run(Duration limit) {
-    long start = System.nanoTime();
+  /** {@code replies} gets the first round's replies to admin calls, on the rehearsal's thread. */
+  public void start(Consumer<List<AdminReply>> replies) {
+    if (limit.isPositive()) {
+      Thread.ofPlatform()
+          .name("warm-up")
+          .daemon()
+          .uncaughtExceptionHandler(Halt::because)
+          .start(() -> runMuted(replies));
+    } else {
+      firstRound.complete(null);
+    }
+  }
+
+  /**
+   * A node that has data waits only if it must, since its ranges may have no majority without it.
+   */
+  public void awaitTurnToServe(boolean hasData) {
+    if (!besideNode) {
+      firstRound.join();
+    } else if (!hasData) {
+      firstRound
+          .copy()
+          .completeOnTimeout(null, nanosUntil(LONGEST_WAIT), TimeUnit.NANOSECONDS)
+          .join();
+    }
+  }
+
+  public CompletionStage<Void> firstRound() {
+    return firstRound;
+  }
+
+  /** What the rehearsal has allocated so far. */
+  public long allocatedBytes() {
+    return allocatedBytes;
+  }
+
+  private void runMuted(Consumer<List<AdminReply>> replies) {
     PrintStream logStream = System.err;
     // The rehearsal's nodes share their loggers with the real one, and would read as news of it.
     System.setErr(muting(Thread.currentThread(), logStream));
-    List<AdminReply> replies;
     try {
-      replies = Rehearsal.run(() -> System.nanoTime() - start < limit.toNanos()).replies();
+      replies.accept(Rehearsal.run(this::goesOn).replies());
+      firstRound.complete(null);
+      for (int round = 1; besideNode && round < MOST_ROUNDS && goesOn(); round++) {
+        var _ = Rehearsal.run(this::goesOn);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } finally {
       System.setErr(logStream);
     }
-    log.info("Warmed up for {} ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start));
-    return replies;
+    log.info("Warmed up for {} ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+  }
+
+  private boolean goesOn() {
+    allocatedBytes = threads.getCurrentThreadAllocatedBytes();
+    return nanosUntil(limit) > 0;
+  }
+
+  private long nanosUntil(Duration afterStart) {
+    return startNanos + afterStart.toNanos() - System.nanoTime();
   }
 
   private static PrintStream muting(Thread muted, PrintStream stream) {

@@ -33,6 +33,7 @@ public final class Rehearsal {
   private static final int CALLS_PER_STEP = 12;
   private static final int STEPS_PER_SCENE = 100;
   private static final int SCENES_OF_BALANCING = 10;
+  private static final int MOVES = 8;
   private static final int CALLS_PER_BURST = 1_200;
   private static final long STALL_MS = 40;
   private static final long IMPATIENT_TIMEOUT_MS = 12;
@@ -95,7 +96,7 @@ public final class Rehearsal {
       burst(i % 2 == 0 ? SCARCE : "quiet");
     }
     if (split instanceof AdminReply.Ranges(List<AdminReply.RangeInfo> ranges, _)) {
-      moveLeader(ranges.getLast());
+      ranges.reversed().stream().limit(MOVES).forEach(this::moveLeader);
     }
     send(Decide.commit(SCARCE, "most", Amounts.NONE));
     send(new Request.Grant(SCARCE, METER, "grant", 20_000));
@@ -164,6 +165,7 @@ public final class Rehearsal {
         later(random.nextBoolean() ? charge : charge.asFinishOnly());
       }
       case 5 -> send(charge.asFinishOnly());
+      case 13, 14 -> send(Decide.lookup(workspace, "key-" + random.nextInt(keys)));
       case 6, 7, 8, 9, 10, 11, 12 -> {
         send(Decide.reserve(workspace, key, amounts, SHORT_TTL_MS));
         later(settlement(workspace, key));
