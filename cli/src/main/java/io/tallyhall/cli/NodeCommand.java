@@ -165,7 +165,7 @@ final class NodeCommand implements Callable<Integer> {
       paramLabel = "N",
       description =
           "The most time spent on a rehearsal that keeps the first split from stalling, mostly while serving; 0 for none (${DEFAULT-VALUE}).")
-  int warmUpSeconds = 12;
+  int warmUpSeconds = 16;
 
   @Option(
       names = "--max-connections",

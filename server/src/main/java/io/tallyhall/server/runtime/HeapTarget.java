@@ -23,6 +23,9 @@ public final class HeapTarget {
   private static final long ADJUST_EVERY_MS = 250;
   private static final long MIN_HEADROOM_BYTES = 48 << 20;
 
+  /** Enough to keep the rehearsal to a few collections a second. An idle node keeps it. */
+  private static final long REHEARSAL_HEADROOM_BYTES = 96 << 20;
+
   /** Room for this much allocation is needed, or the collector would never rest. */
   private static final double NEEDED_SECONDS = 0.7;
 
@@ -30,6 +33,9 @@ public final class HeapTarget {
 
   /** Roughly a thousand requests a second. Below it, a small heap matters more. */
   private static final double BUSY_BYTES_PER_SECOND = 6 << 20;
+
+  /** Founding a cluster or a first scrape allocates as fast, but not for this long. */
+  private static final long BUSY_FOR_MS = 1_500;
 
   /** Enough for all that one decision thread can do, while it sends and takes snapshots. */
   private static final long BUSY_HEAP_BYTES = 2L << 30;
@@ -53,10 +59,11 @@ public final class HeapTarget {
   private final double maxBytes = (double) Runtime.getRuntime().maxMemory();
   private final LongSupplier rehearsalBytes;
   private volatile boolean serving;
-  private long rehearsedBytes;
   private long allocatedBytes = threads.getTotalThreadAllocatedBytes();
   private long adjustedNanos = System.nanoTime();
   private double servingBytesPerSecond;
+  private long rehearsedBytes;
+  private long busyMs;
   private double grownBytes;
 
   /** Never read: storing it keeps the compiler from removing the allocation. */
@@ -72,8 +79,7 @@ public final class HeapTarget {
   public static HeapTarget start(LongSupplier rehearsalBytes) {
     HeapTarget target = new HeapTarget(rehearsalBytes);
     Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("heap").daemon().factory())
-        .scheduleWithFixedDelay(
-            target::adjust, ADJUST_EVERY_MS, ADJUST_EVERY_MS, TimeUnit.MILLISECONDS);
+        .scheduleWithFixedDelay(target::adjust, 0, ADJUST_EVERY_MS, TimeUnit.MILLISECONDS);
     return target;
   }
 
@@ -83,28 +89,27 @@ public final class HeapTarget {
   }
 
   private void adjust() {
-    long allocated =
-        threads.getTotalThreadAllocatedBytes() - threads.getCurrentThreadAllocatedBytes();
     long rehearsed = rehearsalBytes.getAsLong();
+    double leastHeadroom =
+        rehearsed > rehearsedBytes ? REHEARSAL_HEADROOM_BYTES : MIN_HEADROOM_BYTES;
+    rehearsedBytes = rehearsed;
+    long allocated =
+        threads.getTotalThreadAllocatedBytes()
+            - threads.getCurrentThreadAllocatedBytes()
+            - rehearsed;
     long now = System.nanoTime();
-    double seconds = (now - adjustedNanos) / 1e9;
-    double bytesPerSecond = (allocated - allocatedBytes) / seconds;
-    double loadBytesPerSecond = bytesPerSecond - (rehearsed - rehearsedBytes) / seconds;
+    double bytesPerSecond = (allocated - allocatedBytes) * 1e9 / (now - adjustedNanos);
     adjustedNanos = now;
     allocatedBytes = allocated;
-    rehearsedBytes = rehearsed;
-    if (serving) {
-      servingBytesPerSecond += SMOOTHING * (loadBytesPerSecond - servingBytesPerSecond);
-    }
+    servingBytesPerSecond += serving ? SMOOTHING * (bytesPerSecond - servingBytesPerSecond) : 0;
+    busyMs = serving && bytesPerSecond > BUSY_BYTES_PER_SECOND ? busyMs + ADJUST_EVERY_MS : 0;
     long survivingBytes =
         pools.stream().mapToLong(pool -> pool.getCollectionUsage().getUsed()).sum();
-    double needed =
-        1.5 * survivingBytes + Math.max(MIN_HEADROOM_BYTES, NEEDED_SECONDS * bytesPerSecond);
+    double needed = 1.5 * survivingBytes + Math.max(leastHeadroom, NEEDED_SECONDS * bytesPerSecond);
     double ahead = AHEAD_SECONDS * servingBytesPerSecond;
     double wanted = Math.min(needed + ahead, Math.min(BUSY_HEAP_BYTES, maxBytes / 3));
     // Not by the heap's size alone, or a collector that does not grow would be asked for ever.
-    if (servingBytesPerSecond > BUSY_BYTES_PER_SECOND
-        && wanted > LEAST_GROWTH * Math.max(grownBytes, heapBytes())) {
+    if (busyMs >= BUSY_FOR_MS && wanted > LEAST_GROWTH * Math.max(grownBytes, heapBytes())) {
       growTo(wanted);
     }
     aimAt(Math.max(needed, TARGET_SHARE * heapBytes()));

@@ -88,10 +88,11 @@ public final class WarmUp {
     PrintStream logStream = System.err;
     // The rehearsal's nodes share their loggers with the real one, and would read as news of it.
     System.setErr(muting(Thread.currentThread(), logStream));
+    int rounds = 1;
     try {
       replies.accept(Rehearsal.run(this::goesOn).replies());
       firstRound.complete(null);
-      for (int round = 1; besideNode && round < MOST_ROUNDS && goesOn(); round++) {
+      for (; besideNode && rounds < MOST_ROUNDS && goesOn(); rounds++) {
         var _ = Rehearsal.run(this::goesOn);
       }
     } catch (IOException e) {
@@ -99,7 +100,10 @@ public final class WarmUp {
     } finally {
       System.setErr(logStream);
     }
-    log.info("Warmed up for {} ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    log.info(
+        "Warmed up with {} rounds in {} ms",
+        rounds,
+        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
   }
 
   private boolean goesOn() {
