@@ -2,11 +2,6 @@ package io.tallyhall.bench.load;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.tallyhall.bench.caller.Caller;
 import io.tallyhall.bench.plan.GroupPlan;
 import io.tallyhall.bench.plan.RunPlan;
 import io.tallyhall.bench.plan.Tenant;
@@ -22,7 +17,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -30,9 +24,6 @@ import java.util.stream.Stream;
 /** All the lanes of one process, as seen from outside them. */
 public final class Generator implements AutoCloseable {
   public static final int MAX_LANES = 256;
-
-  /** A selector sleeps in whole milliseconds, so a thread of its own paces the lanes. */
-  private static final long PACE_NANOS = 150_000;
 
   /** A call costs a lane 5 to 8 us, so a busier caller is made into several. */
   private static final int MOST_CALLS_PER_S_PER_CALLER = 100_000;
@@ -46,19 +37,14 @@ public final class Generator implements AutoCloseable {
   }
 
   private final RunPlan plan;
-  private final EventLoopGroup loops;
   private final List<Lane> lanes = new ArrayList<>();
-  private final Thread pacer = Thread.ofPlatform().name("pacer").daemon().unstarted(this::pace);
-  private volatile boolean closed;
+  private boolean closed;
   private volatile long zeroNanos = System.nanoTime();
 
   public Generator(RunPlan plan, LoadSettings settings) {
     this.plan = plan;
-    loops =
-        new MultiThreadIoEventLoopGroup(
-            settings.lanes(), new DefaultThreadFactory("lane", true), NioIoHandler.newFactory());
     for (int i = 0; i < settings.lanes(); i++) {
-      lanes.add(new Lane(i, loops.next(), plan, settings));
+      lanes.add(new Lane(i, LaneThread.start("lane-" + i), plan, settings));
     }
     int[] laneCounts = shareOutLanes(settings.client().seeds().size());
     int nextLane = 0;
@@ -157,10 +143,9 @@ public final class Generator implements AutoCloseable {
     var _ =
         onLanes(
             lane -> {
-              lane.setZero(zeroNanos, zeroMs);
+              lane.start(zeroNanos, zeroMs);
               return lane;
             });
-    pacer.start();
   }
 
   public long now() {
@@ -197,10 +182,7 @@ public final class Generator implements AutoCloseable {
 
   /** Asks every lane something on its own thread. */
   public <T> List<T> onLanes(Function<Lane, T> question) {
-    return lanes.stream()
-        .map(lane -> CompletableFuture.supplyAsync(() -> question.apply(lane), lane.loop))
-        .toList()
-        .stream()
+    return lanes.stream().map(lane -> lane.thread.ask(() -> question.apply(lane))).toList().stream()
         .map(Generator::await)
         .toList();
   }
@@ -209,30 +191,7 @@ public final class Generator implements AutoCloseable {
   public void close() {
     if (!closed) {
       closed = true;
-      awaitPacer();
-      var _ =
-          onLanes(
-              lane -> {
-                lane.callers.forEach(Caller::close);
-                lane.unmeasuredClient.close();
-                return lane;
-              });
-      loops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
-    }
-  }
-
-  private void awaitPacer() {
-    try {
-      pacer.join();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  private void pace() {
-    while (!closed) {
-      lanes.forEach(Lane::wake);
-      LockSupport.parkNanos(PACE_NANOS);
+      lanes.forEach(Lane::close);
     }
   }
 

@@ -22,19 +22,26 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** One event loop of the generator. Apart from {@link #wake}, it is used only on that loop. */
+/** One event loop of the generator. Apart from {@link #close}, it is used only on that loop. */
 public final class Lane {
   /** Key numbers start above any history's, and each lane of each part has a span of its own. */
   private static final int KEY_NUMBER_BITS = 40;
 
+  /** A call waits half a beat to leave and half to be read, which counts in its wait. */
+  private static final long BUSY_BEAT_NANOS = Long.getLong("beat", 250_000);
+
+  private static final long QUIET_BEAT_NANOS = 75_000;
+
+  /** From this rate on, the longer beat gathers a few calls for each wake-up. */
+  private static final double BUSY_ARRIVALS_PER_S = 4_000;
+
   public final int index;
   public final HistoryRecorder recorder;
 
+  final LaneThread thread;
   final EventLoop loop;
   final LoadSettings settings;
   final LoopClient unmeasuredClient;
@@ -53,16 +60,15 @@ public final class Lane {
   private final Map<Client.Protocol, Caller> sharedCallers = new EnumMap<>(Client.Protocol.class);
   private final SplittableRandom seeds;
   private final List<Arrivals> arrivals = new ArrayList<>();
-  private final AtomicBoolean woken = new AtomicBoolean();
-  private final Runnable turn = this::turn;
-  private final Runnable rearm = this::rearm;
+  private double peakArrivalsPerS;
   private long zeroNanos = System.nanoTime();
   private long zeroMs;
   private long lastKeyNumber;
 
-  Lane(int index, EventLoop loop, RunPlan plan, LoadSettings settings) {
+  Lane(int index, LaneThread thread, RunPlan plan, LoadSettings settings) {
     this.index = index;
-    this.loop = loop;
+    this.thread = thread;
+    this.loop = thread.loop();
     this.plan = plan;
     this.settings = settings;
     long stream = (long) plan.part.number() * Generator.MAX_LANES + index;
@@ -99,6 +105,7 @@ public final class Lane {
     Double tickMs = group.group.tickMs();
     Integer inFlight = group.group.client().inFlight();
     if (inFlight == null) {
+      peakArrivalsPerS += group.group.rate().peak() * share / plan.part.of();
       List<Event.RateChange> changes = plan.workload.events(Event.RateChange.class, group.group);
       arrivals.add(
           new Arrivals(
@@ -119,18 +126,24 @@ public final class Lane {
     }
   }
 
-  void setZero(long nanos, long epochMs) {
+  void start(long nanos, long epochMs) {
     zeroNanos = nanos;
     zeroMs = epochMs;
     long now = now();
     arrivals.forEach(stream -> stream.skipTo(now));
+    long beatNanos = peakArrivalsPerS < BUSY_ARRIVALS_PER_S ? QUIET_BEAT_NANOS : BUSY_BEAT_NANOS;
+    thread.takeTurns(this::turn, arrivals.isEmpty() ? LaneThread.WHEN_WOKEN : beatNanos);
   }
 
-  /** From any thread: has the lane start what is due. */
-  void wake() {
-    if (woken.compareAndSet(false, true)) {
-      loop.execute(turn);
-    }
+  /** From another thread, which it keeps until the lane's own has ended. */
+  void close() {
+    loop.execute(
+        () -> {
+          thread.takeTurns(() -> {}, LaneThread.WHEN_WOKEN);
+          callers.forEach(Caller::close);
+          unmeasuredClient.close();
+        });
+    thread.stop();
   }
 
   boolean isDrained() {
@@ -156,12 +169,6 @@ public final class Lane {
     for (GroupLoad load : groups.values()) {
       load.refill();
     }
-    // Netty runs tasks for up to a second before it reads, but a scheduled one only after a read.
-    var _ = loop.schedule(rearm, 0, TimeUnit.NANOSECONDS);
-  }
-
-  private void rearm() {
-    woken.set(false);
   }
 
   private Caller addCaller(Client.Protocol protocol) {
