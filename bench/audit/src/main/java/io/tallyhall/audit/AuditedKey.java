@@ -19,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  * with its recorder, and this object lives only while someone may still resend the key.
  */
 public final class AuditedKey {
-  @Nullable AuditedKey older;
-  @Nullable AuditedKey newer;
+  /** How many keys its recorder had before it. */
+  final long number;
+
+  /** Among the {@link OpenKeys}. */
+  int place;
 
   private final HistoryRecorder recorder;
   private final AuditedWorkspace workspace;
@@ -34,7 +37,8 @@ public final class AuditedKey {
   private boolean reported;
   private boolean lookedUp;
 
-  AuditedKey(HistoryRecorder recorder, AuditedWorkspace workspace) {
+  AuditedKey(HistoryRecorder recorder, AuditedWorkspace workspace, long number) {
+    this.number = number;
     this.recorder = recorder;
     this.workspace = workspace;
   }
@@ -107,7 +111,7 @@ public final class AuditedKey {
 
   private void finish(KeyOutcome outcome) {
     finished = true;
-    recorder.close(this);
+    recorder.open.remove(this);
     recorder.effects.decided(workspace, outcome);
   }
 

@@ -22,8 +22,7 @@ public final class HistoryRecorder {
   final BudgetEffects effects;
   final List<WorkspaceRead> reads = new ArrayList<>();
 
-  /** The keys whose outcome is not yet known, linked through the keys themselves. */
-  private @Nullable AuditedKey newestOpen;
+  final OpenKeys open = new OpenKeys();
 
   HistoryRecorder(AuditSettings settings) {
     this.settings = settings;
@@ -32,13 +31,8 @@ public final class HistoryRecorder {
 
   /** Starts to follow a key that has never been sent. */
   public AuditedKey newKey(AuditedWorkspace workspace) {
-    AuditedKey key = new AuditedKey(this, workspace);
-    key.older = newestOpen;
-    if (newestOpen != null) {
-      newestOpen.newer = key;
-    }
-    newestOpen = key;
-    findings.keys++;
+    AuditedKey key = new AuditedKey(this, workspace, findings.keys++);
+    open.add(key);
     return key;
   }
 
@@ -79,24 +73,7 @@ public final class HistoryRecorder {
 
   /** The keys whose outcome is not yet known in full, oldest first. */
   public List<AuditedKey> openKeys() {
-    List<AuditedKey> open = new ArrayList<>();
-    for (AuditedKey key = newestOpen; key != null; key = key.older) {
-      open.add(key);
-    }
-    return open.reversed();
-  }
-
-  void close(AuditedKey key) {
-    if (key.older != null) {
-      key.older.newer = key.newer;
-    }
-    if (key.newer != null) {
-      key.newer.older = key.older;
-    } else {
-      newestOpen = key.older;
-    }
-    key.older = null;
-    key.newer = null;
+    return open.oldestFirst();
   }
 
   /** Returns whether there was something to report. */

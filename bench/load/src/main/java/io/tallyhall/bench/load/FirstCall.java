@@ -13,16 +13,18 @@ import io.tallyhall.bench.workload.Group;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A first-time charge, reservation or record, and what follows it: resends, and a commit or
  * release.
  */
 final class FirstCall extends KeyedCall {
-  /** A call to make some time after the decision. */
+  /** A resend to make some time after the decision. */
   private record FollowUp(Decide request, long delayNanos) {}
 
   private List<FollowUp> followUps = List.of();
+  private @Nullable Settlement settlement;
 
   private FirstCall(GroupLoad load, Decide request, AuditedKey auditedKey, long startAt) {
     super(load, CallKind.DECISIONS, request, request.position(), auditedKey, startAt);
@@ -48,14 +50,13 @@ final class FirstCall extends KeyedCall {
     }
     load.waiting++;
     load.stats.arrivals.count(startAt);
-    load.stats.firstSends.count(load.lane.now());
-    call.start();
+    load.stats.firstSends.count(call.start());
   }
 
   @Override
-  void ended() {
+  void ended(long now) {
     load.waiting--;
-    load.stats.endings.count(load.lane.now());
+    load.stats.endings.count(now);
   }
 
   @Override
@@ -66,13 +67,11 @@ final class FirstCall extends KeyedCall {
     if (afterRefusal) {
       load.stats.lastRefusedDecidedAt = now;
     }
+    if (settlement != null && answer.status() == Status.ALLOWED) {
+      settlement.holdGranted(now);
+    }
     for (int i = 0; i < followUps.size(); i++) {
-      FollowUp followUp = followUps.get(i);
-      if (followUp.request().op() == decide.op()) {
-        resendAt(now + followUp.delayNanos(), followUp.request());
-      } else if (answer.status() == Status.ALLOWED) {
-        settleAt(now + followUp.delayNanos(), followUp.request());
-      }
+      resendAt(now + followUps.get(i).delayNanos(), followUps.get(i).request());
     }
   }
 
@@ -80,9 +79,9 @@ final class FirstCall extends KeyedCall {
     double fate = load.draws.nextDouble();
     long delayNanos = Lane.nanos((double) holds.holdMs().draw(load.draws));
     if (fate < holds.commit()) {
-      then(like(Op.COMMIT, load.plan.amounts(amount, 0), 0), delayNanos);
+      settlement = new Settlement(this, Op.COMMIT, amount, delayNanos);
     } else if (fate < holds.commit() + holds.release()) {
-      then(like(Op.RELEASE, Amounts.NONE, 0), delayNanos);
+      settlement = new Settlement(this, Op.RELEASE, 0, delayNanos);
     }
   }
 
@@ -94,8 +93,7 @@ final class FirstCall extends KeyedCall {
         ? Client.ResendKind.BLIND
         : resend.kind()) {
       case BLIND -> then(decide, delayNanos);
-      case CHANGED ->
-          then(like(decide.op(), load.plan.amounts(asked, 1), decide.ttlMs()), delayNanos);
+      case CHANGED -> then(asking(load.plan.amounts(asked, 1)), delayNanos);
       case FINISH_ONLY -> resendAt(afterSending, decide.asFinishOnly());
       case ORPHAN -> {
         Decide orphan = load.newRequest(tenant, decide.op(), asked, startAt).asFinishOnly();
@@ -109,19 +107,15 @@ final class FirstCall extends KeyedCall {
         at, () -> new KeyedCall(load, CallKind.RESENDS, request, position, auditedKey, at).start());
   }
 
-  private void settleAt(long at, Decide request) {
-    load.lane.unfinished++;
-    load.lane.timers.at(
-        at,
-        () -> {
-          new KeyedCall(load, CallKind.SETTLEMENTS, request, position, auditedKey, at).start();
-          load.lane.unfinished--;
-        });
-  }
-
-  private Decide like(Op op, Amounts amounts, long ttlMs) {
+  private Decide asking(Amounts amounts) {
     return new Decide(
-        op, decide.workspace(), decide.key(), amounts, ttlMs, false, decide.firstSentAtMs());
+        decide.op(),
+        decide.workspace(),
+        decide.key(),
+        amounts,
+        decide.ttlMs(),
+        false,
+        decide.firstSentAtMs());
   }
 
   private void then(Decide request, long delayNanos) {

@@ -46,27 +46,30 @@ abstract class LoadCall {
   void decided(Answer answer, boolean afterRefusal, long now) {}
 
   /** The caller has its final answer, or has given up. */
-  void ended() {}
+  void ended(long now) {}
 
-  final void start() {
+  /** Returns when it was sent. */
+  final long start() {
     Lane lane = load.lane;
+    long now = lane.now();
     stats.offered++;
     if (kind == CallKind.DECISIONS) {
-      stats.lag.record(lane.now() - startAt);
+      stats.lag.record(now - startAt);
     }
     lane.unfinished++;
     Client.Hedge hedge = load.client.hedge();
     if (hedge != null && lane.jitter.nextDouble() < hedge.share()) {
-      lane.timers.at(lane.now() + Lane.nanos(hedge.afterMs()), this::hedge);
+      lane.timers.at(now + Lane.nanos(hedge.afterMs()), this::hedge);
     }
-    new Attempt(true).send(caller);
+    new Attempt(true).send(caller, now);
+    return now;
   }
 
   private void hedge() {
     if (!ended) {
       int others = load.callers.size() - 1;
       int other = caller + 1 + (others == 0 ? 0 : load.lane.jitter.nextInt(others));
-      new Attempt(false).send(other % load.callers.size());
+      new Attempt(false).send(other % load.callers.size(), load.lane.now());
     }
   }
 
@@ -78,13 +81,13 @@ abstract class LoadCall {
   private void retry() {
     long now = load.lane.now();
     if (!ended && now >= deadline()) {
-      giveUp();
+      giveUp(now);
     } else if (!ended) {
       load.stats.retries.count(now);
       if (unanswered != null && load.callers.get(caller).joinsResends()) {
         unanswered.awaitAgain(now);
       } else {
-        new Attempt(true).send(caller);
+        new Attempt(true).send(caller, now);
       }
     }
   }
@@ -92,25 +95,25 @@ abstract class LoadCall {
   private void finish(Answer answer, long now) {
     if (!isFinal(answer.status())) {
       load.stats.unexpected.merge(answer.status().name(), 1L, Long::sum);
-      giveUp();
+      giveUp(now);
     } else if (now > deadline()) {
-      giveUp();
+      giveUp(now);
     } else {
       stats.waits.record(now - startAt);
       stats.denied += answer.status() == Status.DENIED ? 1 : 0;
       decided(answer, refused, now);
-      end();
+      end(now);
     }
   }
 
-  private void giveUp() {
+  private void giveUp(long now) {
     stats.waits.recordUndecided();
-    end();
+    end(now);
   }
 
-  private void end() {
+  private void end(long now) {
     ended = true;
-    ended();
+    ended(now);
     load.lane.unfinished--;
     if (kind.isArrival()) {
       load.arrivalEnded();
@@ -142,9 +145,9 @@ abstract class LoadCall {
       this.primary = primary;
     }
 
-    void send(int from) {
+    void send(int from, long now) {
       Lane lane = load.lane;
-      sentAt = lane.now();
+      sentAt = now;
       attempts++;
       stats.attempts++;
       sending(sentAt);
