@@ -2,16 +2,17 @@ package io.tallyhall.routing;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Route;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
-import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Routes that may overlap. Each position maps to the newest route that covers it, so an old one
  * lives on in whatever part no newer one has claimed.
+ *
+ * <p>The whole keyspace is cut into pieces, each reaching to the start of the next. Every attempt
+ * searches their starts, so those lie side by side in one array.
  */
 final class RouteMap {
   private static final Comparator<Route> OLDEST_FIRST =
@@ -19,65 +20,84 @@ final class RouteMap {
           .thenComparingLong(Route::term)
           .thenComparing(route -> route.leader() != null);
 
-  private record Piece(Position first, Position last, Route route) {}
+  private static final int LONGS_PER_START = 3;
 
-  private final TreeMap<Position, Piece> pieces = new TreeMap<>();
+  private long[] starts = new long[LONGS_PER_START];
+  private @Nullable Route[] routes = new Route[1];
+  private int pieces = 1;
 
   @Nullable Route get(Position position) {
-    Piece piece = pieceAt(position);
-    return piece == null ? null : piece.route();
+    return routes[pieceAt(position)];
   }
 
-  /** Claims every position in the route's bounds that no newer one holds. It wins ties. */
-  void put(Route route) {
-    Position first = route.bounds().first();
+  /**
+   * Claims every position in the route's bounds that no newer one holds. It wins ties.
+   *
+   * @return whether any position has another route than before
+   */
+  boolean put(Route route) {
     Position last = route.bounds().last();
-    Piece known = pieceAt(first);
-    // Every refusal in a storm repeats the same route.
-    if (known != null && known.last().compareTo(last) >= 0 && known.route().equals(route)) {
-      return;
-    }
-    List<Piece> replaced = carve(first, last);
-    add(new Piece(first, last, route));
-    for (Piece piece : replaced) {
-      if (OLDEST_FIRST.compare(piece.route(), route) > 0) {
-        carve(piece.first(), piece.last());
-        add(piece);
+    int from = cutAt(route.bounds().first());
+    int to = last.equals(Position.MAX) ? pieces : cutAt(last.next());
+    boolean changed = false;
+    for (int piece = from; piece < to; piece++) {
+      Route known = routes[piece];
+      if (known == null || (OLDEST_FIRST.compare(known, route) <= 0 && !known.equals(route))) {
+        routes[piece] = route;
+        changed = true;
       }
     }
-  }
-
-  private @Nullable Piece pieceAt(Position position) {
-    Map.Entry<Position, Piece> floor = pieces.floorEntry(position);
-    return floor != null && position.compareTo(floor.getValue().last()) <= 0
-        ? floor.getValue()
-        : null;
-  }
-
-  /** Empties an interval, and returns what was there, cut to it. */
-  private List<Piece> carve(Position from, Position to) {
-    Piece atStart = pieceAt(from);
-    List<Piece> removed = new ArrayList<>();
-    for (Piece piece :
-        List.copyOf(
-            pieces.subMap(atStart == null ? from : atStart.first(), true, to, true).values())) {
-      pieces.remove(piece.first());
-      Position first = piece.first();
-      Position last = piece.last();
-      if (first.compareTo(from) < 0) {
-        add(new Piece(first, from.previous(), piece.route()));
-        first = from;
+    for (int piece = Math.min(to, pieces - 1); piece >= Math.max(from, 1); piece--) {
+      if (Objects.equals(routes[piece - 1], routes[piece])) {
+        moveTail(piece + 1, piece);
       }
-      if (last.compareTo(to) > 0) {
-        add(new Piece(to.next(), last, piece.route()));
-        last = to;
-      }
-      removed.add(new Piece(first, last, piece.route()));
     }
-    return removed;
+    return changed;
   }
 
-  private void add(Piece piece) {
-    pieces.put(piece.first(), piece);
+  private int pieceAt(Position position) {
+    int low = 0;
+    int high = pieces - 1;
+    while (low < high) {
+      int middle = (low + high + 1) >>> 1;
+      if (startOf(middle).compareTo(position) <= 0) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  private Position startOf(int piece) {
+    int at = piece * LONGS_PER_START;
+    return new Position(starts[at], starts[at + 1], starts[at + 2]);
+  }
+
+  /** Returns the piece that starts there. */
+  private int cutAt(Position start) {
+    int piece = pieceAt(start);
+    if (startOf(piece).equals(start)) {
+      return piece;
+    }
+    moveTail(piece, piece + 1);
+    int at = (piece + 1) * LONGS_PER_START;
+    starts[at] = start.workspace();
+    starts[at + 1] = start.keyHigh();
+    starts[at + 2] = start.keyLow();
+    return piece + 1;
+  }
+
+  /** Moves all pieces from one on, by one place. */
+  private void moveTail(int from, int to) {
+    int count = pieces - from;
+    pieces = to + count;
+    if (pieces > routes.length) {
+      routes = Arrays.copyOf(routes, 2 * pieces);
+      starts = Arrays.copyOf(starts, 2 * pieces * LONGS_PER_START);
+    }
+    System.arraycopy(routes, from, routes, to, count);
+    System.arraycopy(
+        starts, from * LONGS_PER_START, starts, to * LONGS_PER_START, count * LONGS_PER_START);
   }
 }
