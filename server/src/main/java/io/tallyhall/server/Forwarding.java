@@ -4,9 +4,9 @@ import io.netty.channel.EventLoop;
 import io.tallyhall.api.Request;
 import io.tallyhall.client.ClientSettings;
 import io.tallyhall.client.LoopClient;
+import io.tallyhall.client.socket.BestTransport;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.server.http.Forwarder;
-import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.DecisionBridge;
 
 /** Forwards one I/O thread's HTTP requests, through the client library that callers use too. */
@@ -18,7 +18,7 @@ final class Forwarding implements Forwarder {
 
   /** The first seed in {@code settings} is this node. */
   Forwarding(EventLoop loop, ClientSettings settings, DecisionBridge bridge) {
-    this.client = new LoopClient(loop, Sockets.CHANNEL_TYPE, settings);
+    this.client = new LoopClient(loop, BestTransport.CHANNEL_TYPE, settings);
     client.linkLocally(settings.seeds().getFirst(), bridge);
   }
 

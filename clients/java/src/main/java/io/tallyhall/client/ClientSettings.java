@@ -46,16 +46,24 @@ public record ClientSettings(
     return new ClientSettings(seeds, token, context, timeout, maxCalls);
   }
 
-  /** TLS to nodes whose certificates name their hosts and come from this {@code ca.pem}. */
+  /**
+   * TLS to nodes whose certificates name their hosts and come from this {@code ca.pem}. It uses
+   * BoringSSL if {@code netty-tcnative} loads.
+   */
   public ClientSettings withAuthority(Path caFile) throws IOException {
-    return withTls(trusting(caFile));
+    return withTls(trusting(caFile, SslContext.defaultClientProvider()));
   }
 
-  /** The context that {@link #withAuthority} uses. */
+  /** The same trust as {@link #withAuthority}, always through the JDK's own TLS. */
   public static SslContext trusting(Path caFile) throws IOException {
+    return trusting(caFile, SslProvider.JDK);
+  }
+
+  /** The same, through that provider. */
+  public static SslContext trusting(Path caFile, SslProvider provider) throws IOException {
     try (InputStream pem = Files.newInputStream(caFile)) {
       return SslContextBuilder.forClient()
-          .sslProvider(SslProvider.JDK)
+          .sslProvider(provider)
           .trustManager(pem)
           .endpointIdentificationAlgorithm("HTTPS")
           .build();

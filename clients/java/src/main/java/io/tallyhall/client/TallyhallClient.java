@@ -5,8 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
@@ -16,6 +14,7 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.client.socket.BestTransport;
 import io.tallyhall.routing.Resender;
 import java.time.Duration;
 import java.util.List;
@@ -50,7 +49,7 @@ public final class TallyhallClient implements AutoCloseable {
 
   private final EventLoopGroup threads =
       new MultiThreadIoEventLoopGroup(
-          1, new DefaultThreadFactory("tallyhall-client", true), NioIoHandler.newFactory());
+          1, new DefaultThreadFactory("tallyhall-client", true), BestTransport.POLLERS);
   private final EventLoop loop = threads.next();
   private final ClientSettings settings;
   private final LoopClient client;
@@ -71,7 +70,7 @@ public final class TallyhallClient implements AutoCloseable {
     this.minIdleMs = minIdleMs;
     // The second half is for extensions and settlements, which new calls must not crowd out.
     int allCalls = (int) Math.min(Integer.MAX_VALUE, 2L * settings.maxCalls());
-    this.client = new LoopClient(loop, NioSocketChannel.class, settings.withMaxCalls(allCalls));
+    this.client = new LoopClient(loop, BestTransport.CHANNEL_TYPE, settings.withMaxCalls(allCalls));
     this.timeoutMs = settings.timeout().toMillis();
     // Enough for a commit that finds its hold expired, and the record after it.
     this.holds = new KeptHolds(HoldKeeper.GRACE_MS + MAX_FINISH_MS + 2 * timeoutMs);

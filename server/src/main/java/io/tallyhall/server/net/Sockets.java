@@ -1,5 +1,9 @@
 package io.tallyhall.server.net;
 
+import static io.tallyhall.client.socket.BestTransport.CHANNEL_TYPE;
+import static io.tallyhall.client.socket.BestTransport.LISTENER_TYPE;
+import static io.tallyhall.client.socket.BestTransport.POLLERS;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.Unpooled;
@@ -11,19 +15,9 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
-import io.netty.channel.epoll.EpollServerSocketChannel;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.DuplexChannel;
-import io.netty.channel.socket.ServerSocketChannel;
-import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -38,17 +32,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A set of I/O threads, and the one place that names the transport. */
+/** A set of I/O threads. */
 public final class Sockets {
-  private static final boolean EPOLL = Epoll.isAvailable();
-
-  public static final Class<? extends SocketChannel> CHANNEL_TYPE =
-      EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
-  private static final Class<? extends ServerSocketChannel> LISTENER_TYPE =
-      EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
-  private static final IoHandlerFactory POLLERS =
-      EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-
   /** Allows a round trip of 3 s. The kernel repeats its first packet meanwhile. */
   private static final int CONNECT_TIMEOUT_MS = 4_000;
 

@@ -10,6 +10,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslProvider;
+import io.tallyhall.client.socket.BestTransport;
 import io.tallyhall.client.socket.DirectSocket;
 import io.tallyhall.server.security.CertificateAuthority;
 import io.tallyhall.server.security.Credentials;
@@ -143,7 +144,7 @@ class DirectSocketTest {
       var _ =
           new Bootstrap()
               .group(loop)
-              .channel(Sockets.CHANNEL_TYPE)
+              .channel(BestTransport.CHANNEL_TYPE)
               .option(ChannelOption.SO_SNDBUF, 64 << 10)
               .handler(this)
               .connect(address);

@@ -10,6 +10,7 @@ import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.client.ClientSettings;
 import io.tallyhall.client.LoopClient;
+import io.tallyhall.client.socket.BestTransport;
 import io.tallyhall.platform.Network;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -48,7 +49,8 @@ class NameLookupTest {
   void whileTheClientLooksUpANameThatIsUnknown() throws Exception {
     SlowNames.Lookup lookup = SlowNames.hold("node.test");
     var client =
-        new LoopClient(loop, Sockets.CHANNEL_TYPE, ClientSettings.of(List.of("node.test:8699")));
+        new LoopClient(
+            loop, BestTransport.CHANNEL_TYPE, ClientSettings.of(List.of("node.test:8699")));
     var answer = new CompletableFuture<Answer>();
     Request request = new Request.FindRoutes(Position.MIN);
     loop.execute(() -> client.router().attempt(request, Position.MIN, 60_000, answer::complete));

@@ -9,10 +9,10 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Status;
+import io.tallyhall.client.socket.BestTransport;
 import java.net.URI;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,7 @@ abstract class Link<T> extends SimpleChannelInboundHandler<T> {
     ChannelFuture connecting =
         new Bootstrap()
             .group(loop)
-            .channel(NioSocketChannel.class)
+            .channel(BestTransport.CHANNEL_TYPE)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
             .handler(
                 new ChannelInitializer<>() {

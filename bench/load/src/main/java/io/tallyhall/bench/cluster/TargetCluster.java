@@ -3,6 +3,7 @@ package io.tallyhall.bench.cluster;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
 import io.tallyhall.bench.json.StrictJson;
 import io.tallyhall.client.ClientSettings;
 import java.io.IOException;
@@ -43,7 +44,7 @@ public final class TargetCluster implements AutoCloseable {
   private final ClusterOptions options;
 
   private final Thread stopOnExit = new Thread(this::stop);
-  private @Nullable JdkSslContext tls;
+  private @Nullable SslContext tls;
   private String token = "";
   private Admin admin;
   private @Nullable SpawnedCluster own;
@@ -58,8 +59,10 @@ public final class TargetCluster implements AutoCloseable {
 
   private void useCredentials(@Nullable Path ca, String bearerToken) throws IOException {
     token = bearerToken;
-    tls = ca == null ? null : (JdkSslContext) ClientSettings.trusting(ca);
-    admin = new Admin(token, tls == null ? null : tls.context());
+    tls = ca == null ? null : ClientSettings.trusting(ca, SslContext.defaultClientProvider());
+    admin =
+        new Admin(
+            token, ca == null ? null : ((JdkSslContext) ClientSettings.trusting(ca)).context());
   }
 
   /** Finds the given cluster, or else starts one. */

@@ -1,7 +1,6 @@
 package io.tallyhall.bench.load;
 
 import io.netty.channel.EventLoop;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.tallyhall.audit.HistoryRecorder;
 import io.tallyhall.bench.caller.BatchingCaller;
 import io.tallyhall.bench.caller.Caller;
@@ -14,6 +13,7 @@ import io.tallyhall.bench.workload.Client;
 import io.tallyhall.bench.workload.Event;
 import io.tallyhall.bench.workload.RateCurve;
 import io.tallyhall.client.LoopClient;
+import io.tallyhall.client.socket.BestTransport;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -31,7 +31,7 @@ public final class Lane {
   private static final int KEY_NUMBER_BITS = 40;
 
   /** A call waits half a beat to leave and half to be read, which counts in its wait. */
-  private static final long BUSY_BEAT_NANOS = Long.getLong("beat", 250_000);
+  private static final long BUSY_BEAT_NANOS = 250_000;
 
   private static final long QUIET_BEAT_NANOS = 75_000;
 
@@ -189,6 +189,6 @@ public final class Lane {
   }
 
   LoopClient newClient() {
-    return new LoopClient(loop, NioSocketChannel.class, settings.client());
+    return new LoopClient(loop, BestTransport.CHANNEL_TYPE, settings.client());
   }
 }

@@ -2,8 +2,8 @@ package io.tallyhall.bench.load;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
-import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.tallyhall.client.socket.BestTransport;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -23,7 +23,7 @@ final class LaneThread {
   /** So that tasks that make more tasks do not keep the lane from reading. */
   private static final long MOST_TASK_NANOS = 5_000_000;
 
-  private final ManualIoEventLoop loop = new ManualIoEventLoop(null, NioIoHandler.newFactory());
+  private final ManualIoEventLoop loop = new ManualIoEventLoop(null, BestTransport.POLLERS);
   private Runnable turn = () -> {};
   private long beatNanos = WHEN_WOKEN;
   private @Nullable RuntimeException failure;

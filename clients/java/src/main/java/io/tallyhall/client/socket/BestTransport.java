@@ -1,0 +1,26 @@
+package io.tallyhall.client.socket;
+
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+
+/** Netty's epoll transport where its native library loads, and otherwise the JDK's sockets. */
+public final class BestTransport {
+  private static final boolean EPOLL = Epoll.isAvailable();
+
+  public static final Class<? extends SocketChannel> CHANNEL_TYPE =
+      EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
+  public static final Class<? extends ServerSocketChannel> LISTENER_TYPE =
+      EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  public static final IoHandlerFactory POLLERS =
+      EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+
+  private BestTransport() {}
+}
