@@ -234,7 +234,7 @@ public final class Node {
    */
   public boolean applyCommitted() {
     resources.working();
-    host.step();
+    host.applyCommitted();
     resources.turnEnded();
     return host.isSyncing();
   }

@@ -1,16 +1,21 @@
 package io.tallyhall.platform;
 
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.concurrent.TimeUnit;
 
 /** Tasks for later on the decision thread. Those due at one instant run in the order given. */
 public final class Timers {
-  private record Task(long dueNanos, long order, Runnable action) {}
+  private record Task(long dueNanos, long order, Runnable action) implements Comparable<Task> {
+    @Override
+    public int compareTo(Task other) {
+      return dueNanos == other.dueNanos
+          ? Long.compare(order, other.order)
+          : Long.compare(dueNanos, other.dueNanos);
+    }
+  }
 
   private final Clock clock;
-  private final PriorityQueue<Task> tasks =
-      new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
+  private final PriorityQueue<Task> tasks = new PriorityQueue<>();
   private long scheduled;
 
   public Timers(Clock clock) {

@@ -55,6 +55,10 @@ final class FollowerState {
     replyOwed = true;
   }
 
+  boolean hasAcknowledged(long inTerm, long index) {
+    return inTerm == term && acknowledged >= index;
+  }
+
   void flush(boolean counts) {
     long index = Math.min(matched, log.synced());
     boolean news = index > acknowledged || counts != counted;

@@ -88,7 +88,7 @@ public sealed interface Message {
     }
   }
 
-  /** Answers an offer at once, before any sync. */
+  /** Answers an offer in the same turn, unless its entries are synced and acknowledged by then. */
   record Witnessed(long term, long last, boolean recent) implements Message {}
 
   /** Asks for the receiver's time of day. {@code tick} lets the asker time the round trip. */

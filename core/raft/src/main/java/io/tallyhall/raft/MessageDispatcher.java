@@ -123,8 +123,7 @@ final class MessageDispatcher {
   }
 
   private void receiveOffer(long from, Offer offer) {
-    boolean recent = TimeWitnesses.isRecent(offer.leaderMillis(), host.clock().witnessMillis());
-    durability.sendNow(from, new Witnessed(offer.append().term(), offer.last(), recent));
+    boolean recent = witnesses.witness(from, offer);
     receiveAppend(from, recent ? offer.append() : offer.storedPart());
   }
 

@@ -121,6 +121,11 @@ final class Role {
   }
 
   void flush() {
+    flushAsLeaderOrFollower();
+    witnesses.answerOffer(following);
+  }
+
+  private void flushAsLeaderOrFollower() {
     if (leadership != null && witnesses.hasLeapt()) {
       stepDown();
     }

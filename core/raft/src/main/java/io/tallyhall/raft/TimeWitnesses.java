@@ -1,9 +1,12 @@
 package io.tallyhall.raft;
 
+import io.tallyhall.raft.Message.Offer;
 import io.tallyhall.raft.Message.TimeAnswer;
 import io.tallyhall.raft.Message.TimeQuestion;
+import io.tallyhall.raft.Message.Witnessed;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a leader whose clock has stood still, as on a suspended machine, from deciding by it. The
@@ -29,6 +32,11 @@ final class TimeWitnesses {
 
   /** By voter, the newest question whose answer confirmed this leader's time. */
   private final Map<Long, Long> confirmations = new HashMap<>();
+
+  /** Waits for the turn's end, by when an acknowledgement may have said as much. */
+  private @Nullable Witnessed owed;
+
+  private long owedTo;
 
   private boolean offering;
   private long leapsBeforeOffering;
@@ -93,6 +101,28 @@ final class TimeWitnesses {
       durability.sendToOthers(self, log.membership().voters(), question);
     }
     questionDue = false;
+  }
+
+  /** On a follower: returns whether the offer's time is recent. */
+  boolean witness(long from, Offer offer) {
+    boolean recent = isRecent(offer.leaderMillis(), host.clock().witnessMillis());
+    answerOffer(null);
+    owed = new Witnessed(offer.append().term(), offer.last(), recent);
+    owedTo = from;
+    return recent;
+  }
+
+  /**
+   * A follower acknowledges only entries that are stored or recent, so that counts as a witness.
+   */
+  void answerOffer(@Nullable FollowerState follower) {
+    if (owed != null
+        && !(owed.recent()
+            && follower != null
+            && follower.hasAcknowledged(owed.term(), owed.last()))) {
+      durability.sendNow(owedTo, owed);
+    }
+    owed = null;
   }
 
   void hear(long from, TimeAnswer answer) {

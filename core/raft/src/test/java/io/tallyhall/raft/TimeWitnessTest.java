@@ -14,6 +14,29 @@ class TimeWitnessTest {
     assertThat(commitMillis(witnessed(voters))).isEqualTo(commitMillis(new TestGroup(voters)));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFollowerAnswersAnOfferOnlyIfItCannotAcknowledgeItInTheSameTurn(boolean synced) {
+    TestGroup group = witnessed(3);
+    group.run(100);
+    List<TestGroup.Envelope> sent = group.record();
+    group.isolate(1);
+    group.node(1).propose("a");
+    Message offer = sent.getFirst().message();
+    sent.clear();
+
+    group.raft(2).receive(1, offer);
+    if (synced) {
+      group.raft(2).persisted(group.node(2).disk.size());
+    }
+    group.raft(2).flush();
+
+    assertThat(sent)
+        .singleElement()
+        .extracting(TestGroup.Envelope::message)
+        .isInstanceOf(synced ? Message.Accepted.class : Message.Witnessed.class);
+  }
+
   @Test
   void nothingAboutTimeIsSentUntilEveryNodeReadsIt() {
     TestGroup group = new TestGroup(3);

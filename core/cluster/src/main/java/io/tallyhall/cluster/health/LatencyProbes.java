@@ -29,7 +29,7 @@ final class LatencyProbes {
   private record Probe(boolean needed) {}
 
   private static final RpcMethod<Probe, NodeLatency> PROBE =
-      new RpcMethod<>("latency", Probe.class, NodeLatency.class);
+      new RpcMethod<>("latency", Probe.class, NodeLatency.class, true);
 
   /** No divisor of the 100 ms over which Linux throttles a container. */
   private static final long GAP_MILLIS = 70;

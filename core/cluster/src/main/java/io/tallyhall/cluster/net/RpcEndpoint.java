@@ -38,6 +38,7 @@ public final class RpcEndpoint {
   private final Set<String> openToGuests = new HashSet<>();
   private final Map<Long, Consumer<byte[]>> waiting = new HashMap<>();
   private final Set<Long> probed = new HashSet<>();
+  private final Map<Class<?>, RecordCodec<?>> repetitive = new HashMap<>();
   private long nextId;
 
   public RpcEndpoint(Environment environment, PeerTransport transport, AddressBook book) {
@@ -60,13 +61,15 @@ public final class RpcEndpoint {
 
   public <Q, R> void serve(RpcMethod<Q, R> method, Handler<Q, R> handler) {
     RecordJson.prepare(method.question(), method.reply());
+    RecordCodec<Q> questions = codec(method, method.question());
+    RecordCodec<R> replies = codec(method, method.reply());
     handlers.put(
         method.name(),
         (caller, question, reply) ->
             handler.handle(
                 caller,
-                RecordJson.read(question, method.question()),
-                answer -> reply.accept(answer == null ? NO_REPLY : RecordJson.write(answer))));
+                questions.read(question),
+                answer -> reply.accept(answer == null ? NO_REPLY : replies.write(answer))));
   }
 
   public <Q, R> void serve(RpcMethod<Q, R> method, Function<Q, R> answer) {
@@ -98,7 +101,9 @@ public final class RpcEndpoint {
       Consumer<@Nullable R> done) {
     long id = await(node, method, timeoutMillis, done);
     transport.send(
-        node, Peers.Topic.CLUSTER, encode(id, method.name(), hops, RecordJson.write(question)));
+        node,
+        Peers.Topic.CLUSTER,
+        encode(id, method.name(), hops, codec(method, method.question()).write(question)));
   }
 
   public <Q, R> void callAddress(
@@ -118,13 +123,20 @@ public final class RpcEndpoint {
     }
   }
 
+  @SuppressWarnings("unchecked")
+  private <T> RecordCodec<T> codec(RpcMethod<?, ?> method, Class<T> type) {
+    return method.repetitive()
+        ? (RecordCodec<T>) repetitive.computeIfAbsent(type, _ -> new RecordCodec<>(type, true))
+        : new RecordCodec<>(type, false);
+  }
+
   private <R> long await(
       long node, RpcMethod<?, R> method, long timeoutMillis, Consumer<@Nullable R> done) {
     long id = nextId++;
     waiting.put(
         id,
         body -> {
-          R reply = body.length == 0 ? null : RecordJson.read(body, method.reply());
+          R reply = body.length == 0 ? null : codec(method, method.reply()).read(body);
           waiting.remove(id);
           done.accept(reply);
         });

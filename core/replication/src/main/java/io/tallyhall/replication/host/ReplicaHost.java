@@ -192,13 +192,17 @@ public final class ReplicaHost {
 
   /** Ends a turn: steps, and starts the log's sync. */
   public void flush() {
-    step();
+    step(true);
     startSync();
   }
 
-  /** Applies, sends, and tells the listener. */
-  public void step() {
-    replicas.step();
+  /** Applies what is committed and tells the listener. A {@link #flush} must follow. */
+  public void applyCommitted() {
+    step(false);
+  }
+
+  private void step(boolean endsTurn) {
+    replicas.step(endsTurn);
     memory.replicasStepped();
   }
 

@@ -55,7 +55,7 @@ public final class LocalReplica implements Replica, RaftHost {
   private record AwaitingTime(long question, Runnable action) {}
 
   /** A replica that is catching up must not hold up the groups that this node leads. */
-  private static final int APPLY_BYTES_PER_TURN = 64 << 10;
+  private static final int APPLY_BYTES_PER_STEP = 64 << 10;
 
   private final long group;
   private final HostContext host;
@@ -230,10 +230,7 @@ public final class LocalReplica implements Replica, RaftHost {
     return canPropose() && lastReshapingIndex <= raft.applied().index();
   }
 
-  /**
-   * Applies a turn's share of what is committed, stopping after a split, then sends. Returns true
-   * if it stopped at a split.
-   */
+  /** Applies a share of what is committed. Returns true if it stopped at a split. */
   public boolean step() {
     boolean split = applySome();
     if (leadingTerm != raft.servingTerm()) {
@@ -243,14 +240,13 @@ public final class LocalReplica implements Replica, RaftHost {
     while (!awaitingTime.isEmpty() && raft.isTimeConfirmed(awaitingTime.element().question())) {
       awaitingTime.remove().action().run();
     }
-    raft.flush();
     return split;
   }
 
   /** Returns true if it stopped at a split. */
   boolean applySome() {
     int bytes = 0;
-    while (bytes < APPLY_BYTES_PER_TURN) {
+    while (bytes < APPLY_BYTES_PER_STEP) {
       Entry entry = raft.nextCommitted();
       if (entry == null) {
         break;

@@ -21,10 +21,11 @@ import io.tallyhall.replication.persistence.SavedReplica;
 import io.tallyhall.replication.persistence.StartupReplay;
 import io.tallyhall.replication.state.AppliedState;
 import io.tallyhall.replication.state.GroupConfig;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,7 +50,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
 
   private final HostContext host;
   private final ReplicaViews views;
-  private final Map<Long, LocalReplica> byGroup = new LinkedHashMap<>();
+  private final Long2ObjectMap<LocalReplica> byGroup = new Long2ObjectLinkedOpenHashMap<>();
   private final Map<Long, Membership> tombstones;
   private final LinkedHashSet<LocalReplica> awake = new LinkedHashSet<>();
   private final Queue<Bounds> takenByNewSplits = new ArrayDeque<>();
@@ -114,22 +115,28 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     }
   }
 
-  /** Steps each replica that has work. One with more than a turn's share stays awake. */
-  public void step() {
+  /**
+   * Steps each replica that has work. One with more than a step's share stays awake. Before the
+   * turn's end all do, and send nothing of their own accord, since more may come to say at once.
+   */
+  public void step(boolean endsTurn) {
     List<LocalReplica> unfinished = new ArrayList<>();
     while (!awake.isEmpty()) {
       LocalReplica replica = awake.removeFirst();
-      if (!replica.isRetired() && step(replica)) {
+      if (!replica.isRetired() && step(replica, endsTurn)) {
         unfinished.add(replica);
       }
     }
     awake.addAll(unfinished);
   }
 
-  private boolean step(LocalReplica replica) {
+  private boolean step(LocalReplica replica, boolean endsTurn) {
     boolean split = replica.step();
+    if (endsTurn) {
+      replica.raft().flush();
+    }
     Membership removedBy = replica.raft().removedBy();
-    if (removedBy != null && (replica.state() == null || !replica.hasUnapplied())) {
+    if (endsTurn && removedBy != null && (replica.state() == null || !replica.hasUnapplied())) {
       drop(replica, removedBy);
       return false;
     }
@@ -142,7 +149,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       // Behind its children, so that their routes are known when it turns their requests away.
       awake.addLast(replica);
     }
-    return !split && replica.hasUnapplied();
+    return !split && (!endsTurn || replica.hasUnapplied());
   }
 
   public void found(long group, Bounds bounds, List<Long> voters, boolean newIdentity) {
