@@ -140,6 +140,7 @@ public final class Server {
     PeerNetwork network =
         new PeerNetwork(
             thread.sockets(),
+            Sockets.onThreads("bulk", 1).loops().getFirst(),
             settings.node().peer(),
             tls(Credentials::toNodes),
             paths.fromPeers(frame -> node.receive(frame)),

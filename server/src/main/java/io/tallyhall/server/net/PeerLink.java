@@ -70,13 +70,15 @@ final class PeerLink {
     this.lost = lost;
   }
 
+  /** From any thread. */
   void send(byte[] frame) {
-    if (!dialled && System.nanoTime() - dialledNanos >= REDIAL_NANOS) {
-      dial();
+    if (!unsentBytes.tryTake(frame.length)) {
+      return;
     }
-    if (dialled && unsentBytes.tryTake(frame.length)) {
-      outbox.add(frame);
-      writeOutbox();
+    if (loop.inEventLoop()) {
+      enqueue(frame);
+    } else {
+      loop.execute(() -> enqueue(frame));
     }
   }
 
@@ -94,6 +96,18 @@ final class PeerLink {
   void writeOutbox() {
     if (connection != null && connection.opened) {
       connection.writeOutbox();
+    }
+  }
+
+  private void enqueue(byte[] frame) {
+    if (!dialled && System.nanoTime() - dialledNanos >= REDIAL_NANOS) {
+      dial();
+    }
+    if (dialled) {
+      outbox.add(frame);
+      writeOutbox();
+    } else {
+      unsentBytes.giveBack(frame.length);
     }
   }
 

@@ -21,20 +21,26 @@ import org.jspecify.annotations.Nullable;
 public final class PeerNetwork implements Network {
   private final Map<Lane, Map<String, PeerLink>> links = new EnumMap<>(Lane.class);
   private final EventLoop loop;
+  private final EventLoop bulkLoop;
   private final String ownAddress;
   private final @Nullable SslContext tls;
   private final Consumer<byte[]> frames;
   private final Consumer<String> connectionLost;
   private final List<PeerLink> everyLink = new CopyOnWriteArrayList<>();
 
-  /** The listeners run on {@code loop}, and so must every call of {@link #send}. */
+  /**
+   * The listeners run on {@code loop}, and so must every call of {@link #send}. Bulk frames are
+   * encrypted and written on {@code bulkLoop}.
+   */
   public PeerNetwork(
       EventLoop loop,
+      EventLoop bulkLoop,
       String ownAddress,
       @Nullable SslContext tls,
       Consumer<byte[]> frames,
       Consumer<String> connectionLost) {
     this.loop = loop;
+    this.bulkLoop = bulkLoop;
     this.ownAddress = ownAddress;
     this.frames = frames;
     this.tls = tls;
@@ -46,14 +52,7 @@ public final class PeerNetwork implements Network {
     Map<String, PeerLink> ofLane = links.computeIfAbsent(lane, _ -> new HashMap<>());
     PeerLink link = ofLane.get(address);
     if (link == null) {
-      link =
-          new PeerLink(
-              loop,
-              address,
-              lane == Lane.URGENT ? ownAddress : "",
-              tls,
-              frames,
-              () -> lost(address, lane));
+      link = newLink(address, lane);
       ofLane.put(address, link);
       everyLink.add(link);
     }
@@ -76,9 +75,13 @@ public final class PeerNetwork implements Network {
         : null;
   }
 
-  private void lost(String address, Lane lane) {
-    if (lane == Lane.URGENT) {
-      connectionLost.accept(address);
-    }
+  private PeerLink newLink(String address, Lane lane) {
+    return switch (lane) {
+      case URGENT ->
+          new PeerLink(
+              loop, address, ownAddress, tls, frames, () -> connectionLost.accept(address));
+      // It invites nobody, so no frame comes back, and only the urgent link's end means a loss.
+      case BULK -> new PeerLink(bulkLoop, address, "", tls, _ -> {}, () -> {});
+    };
   }
 }

@@ -11,6 +11,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class PeerNetworkTest {
-  private final Sockets senders = Sockets.onThreads("sender", 1);
+  private final Sockets senders = Sockets.onThreads("sender", 2);
   private final Sockets receivers = Sockets.onThreads("receiver", 1);
   private final BlockingQueue<byte[]> frames = new LinkedBlockingQueue<>();
   private final BlockingQueue<byte[]> replies = new LinkedBlockingQueue<>();
@@ -40,9 +41,11 @@ class PeerNetworkTest {
       nearAddress = sorted.getFirst();
       address = sorted.getLast();
     }
-    Network near = new PeerNetwork(loop, nearAddress, null, replies::add, lost::add);
+    Network near =
+        new PeerNetwork(
+            loop, senders.loops().getLast(), nearAddress, null, replies::add, lost::add);
     network = (to, lane, frame) -> loop.execute(() -> near.send(to, lane, frame));
-    far = new PeerNetwork(farLoop, address, null, frames::add, lost::add);
+    far = new PeerNetwork(farLoop, farLoop, address, null, frames::add, lost::add);
   }
 
   @AfterEach
@@ -62,6 +65,19 @@ class PeerNetworkTest {
   }
 
   @Test
+  void bulkFramesLeaveWhileTheSendersThreadIsHeldUp() throws Exception {
+    listen();
+    var near =
+        new PeerNetwork(loop, senders.loops().getLast(), nearAddress, null, _ -> {}, _ -> {});
+    Callable<byte[]> sendAndBlock =
+        () -> {
+          near.send(address, Network.Lane.BULK, new byte[200_000]);
+          return frames.poll(1, TimeUnit.MINUTES);
+        };
+    assertThat(loop.submit(sendAndBlock).get()).hasSize(200_000);
+  }
+
+  @Test
   void aRefusalAndAResetAreReportedAndTheLinkComesBack() throws Exception {
     network.send(address, Network.Lane.URGENT, new byte[1]);
     assertThat(lost.poll(1, TimeUnit.MINUTES)).isEqualTo(address);
@@ -78,7 +94,7 @@ class PeerNetworkTest {
   @Test
   void twoPeersComeToShareAConnectionAndStillNoticeALoss() throws Exception {
     listen();
-    var accepting = new PeerNetwork(loop, nearAddress, null, overOwnConnection::add, _ -> {});
+    var accepting = new PeerNetwork(loop, loop, nearAddress, null, overOwnConnection::add, _ -> {});
     senders.listen(
         Address.parse(nearAddress).resolve(), null, channel -> accepting.serve(channel, null));
 
