@@ -21,6 +21,9 @@ public final class CallHarness implements Clock, Workers {
 
   static final com.sun.management.ThreadMXBean THREADS =
       (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+  /** Calls that an I/O thread hands over at once. */
+  static final int ROUND = Integer.getInteger("round", 8);
+
   static final String SHOP = "quillbyte-1a2b3c4d";
   static final long START_MS = 1_800_000_000_000L;
 
@@ -119,7 +122,9 @@ public final class CallHarness implements Clock, Workers {
     time(Stage.DECODE, () -> frames.forEach(frame -> Frames.readRequests(frame, 0, frame.length, handler)));
     batch = decoded.toArray(new RangeAttempt[0]);
     calls += batch.length;
-    time(Stage.PROBE, () -> node.prepare(batch));
+    time(Stage.PROBE, () -> {
+      for (int i = 0; i < batch.length; i += ROUND) node.prepare(Arrays.copyOfRange(batch, i, Math.min(batch.length, i + ROUND)));
+    });
   }
 
   void encode() {

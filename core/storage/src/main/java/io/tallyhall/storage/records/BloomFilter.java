@@ -44,7 +44,7 @@ final class BloomFilter {
   }
 
   void addAll(long[] hashes, int count) {
-    prefetch(hashes, count);
+    Prefetch.keep(touch(hashes, count));
     for (int i = 0; i < count; i++) {
       long line = lineOf(hashes[i]);
       long choices = Row.mix(hashes[i]);
@@ -55,9 +55,8 @@ final class BloomFilter {
     }
   }
 
-  /** One bit for each of at most 64 keys. */
+  /** One bit for each of at most 64 keys, whose lines should have been {@link #touch touched}. */
   long mayHold(long[] hashes, int count) {
-    prefetch(hashes, count);
     long passed = 0;
     for (int i = 0; i < count; i++) {
       passed |= firstBits(hashes[i]) << i;
@@ -109,13 +108,13 @@ final class BloomFilter {
     }
   }
 
-  /** The shorter the loop, the more of its cache misses overlap. */
-  private void prefetch(long[] hashes, int count) {
+  /** Loads the keys' lines. The shorter the loop, the more of its cache misses overlap. */
+  long touch(long[] hashes, int count) {
     long touched = 0;
     for (int i = 0; i < count; i++) {
       touched += word(lineOf(hashes[i]));
     }
-    Prefetch.keep(touched);
+    return touched;
   }
 
   private long word(long offset) {

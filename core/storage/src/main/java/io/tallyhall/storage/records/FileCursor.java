@@ -14,17 +14,24 @@ final class FileCursor extends Blocks.Reader {
   private final RecordFile source;
   private final List<BadBlock> badBlocks;
   private final int endBlock;
-  private byte[] buffer = new byte[0];
+  private byte[] buffer;
   private long bufferOffset;
   private int bufferEndBlock;
   private int block;
 
   FileCursor(RecordFile source, Bounds bounds, List<BadBlock> badBlocks) {
+    this(source, bounds, badBlocks, new byte[0]);
+  }
+
+  /** Reads into {@code scratch} for as long as that is large enough. */
+  FileCursor(RecordFile source, Bounds bounds, List<BadBlock> badBlocks, byte[] scratch) {
     super(source.summary.windowMs());
     this.source = source;
+    buffer = scratch;
     this.badBlocks = badBlocks;
     block = source.index.blockOf(bounds.first());
-    endBlock = source.index.blockOf(bounds.last()) + 1;
+    endBlock =
+        (bounds.first().equals(bounds.last()) ? block : source.index.blockOf(bounds.last())) + 1;
     bufferEndBlock = block;
   }
 

@@ -1,6 +1,7 @@
 package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.storage.KeyRecords;
 import java.util.Arrays;
 
@@ -28,6 +29,12 @@ final class FileFilters {
         for (int i = 0; i < keys; i++) {
           hashes[i] = Row.hash(positions[from + i]);
         }
+        // All the files first: a few keys alone would leave each file's miss to be waited for.
+        long touched = 0;
+        for (BloomFilter filter : filters) {
+          touched += filter.touch(hashes, keys);
+        }
+        Prefetch.keep(touched);
         long passed = 0;
         for (BloomFilter filter : filters) {
           passed |= filter.mayHold(hashes, keys);

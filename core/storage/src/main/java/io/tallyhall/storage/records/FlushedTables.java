@@ -1,6 +1,7 @@
 package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.Prefetch;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.storage.KeyRecords;
 import java.util.ArrayList;
@@ -13,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  * seconds, and finding them here costs a fraction of a disk read.
  */
 final class FlushedTables {
-  private static final long KEEP_NANOS = TimeUnit.SECONDS.toNanos(2);
+  /** As long as the clients resend by default. */
+  private static final long KEEP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private static final int MAX_TABLES = 10;
 
   private record Kept(MemTable table, long sinceNanos) {}
@@ -33,6 +36,11 @@ final class FlushedTables {
   }
 
   KeyRecords.@Nullable Stored find(Position position, long hash) {
+    long touched = 0;
+    for (int i = 0; i < oldestFirst.size(); i++) {
+      touched += oldestFirst.get(i).table().touch(hash);
+    }
+    Prefetch.keep(touched);
     KeyRecords.Stored found = null;
     for (int i = oldestFirst.size() - 1; i >= 0 && found == null; i--) {
       found = oldestFirst.get(i).table().newest(position, hash, null);

@@ -101,9 +101,14 @@ final class MemTable {
   void prefetch(long[] hashes, int count) {
     long touched = 0;
     for (int i = 0; i < count; i++) {
-      touched += slots[firstSlot(hashes[i])];
+      touched += touch(hashes[i]);
     }
     Prefetch.keep(touched);
+  }
+
+  /** Loads the slot where a search for the key begins. */
+  int touch(long hash) {
+    return slots[firstSlot(hash)];
   }
 
   long cell(int number, int column) {

@@ -14,6 +14,10 @@ final class RecordFinder {
   private static final int MAX_WAITING_READS = 8_192;
   private static final int READS_PER_JOB = 8;
 
+  /** Room for a block of the usual size. A new one for each read was most of a worker's garbage. */
+  private static final ThreadLocal<byte[]> SCRATCH =
+      ThreadLocal.withInitial(() -> new byte[12 << 10]);
+
   private record Read(
       Position position,
       List<RecordFile> candidates,
@@ -114,7 +118,7 @@ final class RecordFinder {
     jobs++;
     workers.submit(
         Workers.Lane.READ,
-        () -> batch.stream().map(RecordFinder::read).toList(),
+        () -> readAll(batch),
         results -> {
           jobs--;
           if (!gathered.isEmpty()) {
@@ -137,12 +141,21 @@ final class RecordFinder {
     }
   }
 
-  private static Result read(Read read) {
+  private static List<Result> readAll(List<Read> reads) {
+    byte[] scratch = SCRATCH.get();
+    List<Result> results = new ArrayList<>(reads.size());
+    for (Read read : reads) {
+      results.add(read(read, scratch));
+    }
+    return results;
+  }
+
+  private static Result read(Read read, byte[] scratch) {
     Position position = read.position();
     KeyRecords.Stored newest = read.recent();
     List<BadBlock> badBlocks = new ArrayList<>();
     for (RecordFile file : read.candidates()) {
-      FileCursor cursor = new FileCursor(file, new Bounds(position, position), badBlocks);
+      FileCursor cursor = new FileCursor(file, new Bounds(position, position), badBlocks, scratch);
       int order = -1;
       while (order < 0 && cursor.next()) {
         order = cursor.compareTo(position);
