@@ -186,7 +186,7 @@ public final class Server {
     Map<EventLoop, BinaryConnections> binary = new HashMap<>();
     for (EventLoop loop : clientSockets.loops()) {
       binary.put(loop, new BinaryConnections(loop));
-      DecisionBridge bridge = new DecisionBridge(node, loop, clock, metrics);
+      DecisionBridge bridge = new DecisionBridge(node, loop, clock, metrics.newAttemptCounts());
       bridges.put(loop, bridge);
       forwarders.put(
           loop,

@@ -32,7 +32,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One connection: decodes, checks and hashes requests here, and answers many in one write. */
-public final class BinaryConnection implements DirectSocket.Listener, Frames.RequestHandler {
+public final class BinaryConnection
+    implements DirectSocket.Listener, Frames.RequestHandler, DecisionBridge.Caller {
   private static final Logger log = LoggerFactory.getLogger(BinaryConnection.class);
   private static final int CHECK_SECONDS = 5;
 
@@ -130,7 +131,7 @@ public final class BinaryConnection implements DirectSocket.Listener, Frames.Req
   public void request(long id, long timeoutMs, Request request) {
     Answer refusal = access.refuse(request);
     if (refusal == null) {
-      node.attempt(request, request.position(), timeoutMs, answer -> answer(id, answer));
+      node.attempt(request, request.position(), timeoutMs, this, id);
     } else {
       answer(id, refusal);
     }
@@ -179,7 +180,8 @@ public final class BinaryConnection implements DirectSocket.Listener, Frames.Req
     tokenHash = hello.token().isEmpty() ? null : StoredToken.hash(hello.token());
   }
 
-  private void answer(long id, Answer answer) {
+  @Override
+  public void answer(long id, Answer answer) {
     if (!socket.isOpen()) {
       return;
     }

@@ -9,9 +9,7 @@ import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
-import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.load.SlowResource;
 import io.tallyhall.platform.Disk;
@@ -23,34 +21,30 @@ import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A node's metrics. Any thread may count and scrape. */
-public final class Metrics implements DecisionBridge.Observer {
+public final class Metrics {
   public static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
 
-  private static final int WAIT_SAMPLING = 64;
   private static final double NANOS_PER_SECOND = 1e9;
   private static final double[] SECONDS = {
     0.00025, 0.0005, 0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 5
   };
-  private static final Op[] OPS = Op.values();
-  private static final Status[] STATUSES = Status.values();
 
   private final PrometheusRegistry registry = new PrometheusRegistry();
 
-  /** By call and status. The calls are the decisions, and then one row for all the others. */
-  private final LongAdder[][] attempts = new LongAdder[OPS.length + 1][STATUSES.length];
-
+  private final List<AttemptCounts> attempts = new CopyOnWriteArrayList<>();
   private final Histogram waits =
-      histogram("attempt_seconds", "From arrival to answer, for one attempt in " + WAIT_SAMPLING);
+      histogram(
+          "attempt_seconds",
+          "From arrival to answer, for one attempt in " + AttemptCounts.WAIT_SAMPLING);
   private final Histogram logWrites = histogram("log_write_seconds", "Writing and syncing the log");
   private final Counter httpResponses =
       Counter.builder()
@@ -65,9 +59,6 @@ public final class Metrics implements DecisionBridge.Observer {
   private RunningNode.@Nullable State state;
 
   public Metrics(Disk disk, long indexMemoryBytes) {
-    for (LongAdder[] row : attempts) {
-      Arrays.setAll(row, _ -> new LongAdder());
-    }
     CounterWithCallback.builder()
         .name("tallyhall_attempts_total")
         .help("Attempts that this node answered")
@@ -87,18 +78,11 @@ public final class Metrics implements DecisionBridge.Observer {
     gauge("disk_free_bytes", "Room left for the data folder", () -> freeBytes(disk));
   }
 
-  @Override
-  public void answered(Request request, Answer answer, long waitedNanos) {
-    int call = request instanceof Request.Decide decide ? decide.op().ordinal() : OPS.length;
-    attempts[call][answer.status().ordinal()].increment();
-    if (ThreadLocalRandom.current().nextInt(WAIT_SAMPLING) == 0) {
-      waits.observe(waitedNanos / NANOS_PER_SECOND);
-    }
-  }
-
-  @Override
-  public void refusedUnread(Op op) {
-    attempts[op.ordinal()][Status.BUSY.ordinal()].increment();
+  /** For the use of one thread. */
+  public DecisionBridge.Observer newAttemptCounts() {
+    var counts = new AttemptCounts(nanos -> waits.observe(nanos / NANOS_PER_SECOND));
+    attempts.add(counts);
+    return counts;
   }
 
   public void countHttpResponse(int code) {
@@ -243,13 +227,17 @@ public final class Metrics implements DecisionBridge.Observer {
   }
 
   private void reportAttempts(CounterWithCallback.Callback report) {
-    for (int call = 0; call < attempts.length; call++) {
-      for (Status status : STATUSES) {
-        long count = attempts[call][status.ordinal()].sum();
-        if (count > 0) {
-          report.call(
-              (double) count, call < OPS.length ? label(OPS[call]) : "other", label(status));
-        }
+    for (Op op : Op.values()) {
+      reportAttempts(op, report);
+    }
+    reportAttempts(null, report);
+  }
+
+  private void reportAttempts(@Nullable Op op, CounterWithCallback.Callback report) {
+    for (Status status : Status.values()) {
+      long count = attempts.stream().mapToLong(counts -> counts.get(op, status)).sum();
+      if (count > 0) {
+        report.call((double) count, op == null ? "other" : label(op), label(status));
       }
     }
   }

@@ -5,6 +5,7 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
+import io.tallyhall.api.Status;
 import io.tallyhall.client.LocalNode;
 import io.tallyhall.node.admission.ConcurrencyLimiter;
 import io.tallyhall.node.admission.FlowController;
@@ -28,9 +29,15 @@ public final class DecisionBridge implements LocalNode {
   private static final int MAX_BATCH = 256;
   private static final int FIRST_ANSWERS = 8;
 
+  /** Takes the answers to the attempts that it has numbered, on the I/O thread. */
+  public interface Caller {
+    void answer(long id, Answer answer);
+  }
+
   /** Hears of every answer, on the I/O thread. */
   public interface Observer {
-    void answered(Request request, Answer answer, long waitedNanos);
+    /** {@code op} is null unless it was a decision. */
+    void answered(@Nullable Op op, Status status, long waitedNanos);
 
     void refusedUnread(Op op);
   }
@@ -72,8 +79,14 @@ public final class DecisionBridge implements LocalNode {
   /** Called, and answered later, on the I/O thread. */
   @Override
   public void attempt(Request request, Position position, long timeoutMs, Consumer<Answer> answer) {
+    attempt(request, position, timeoutMs, (_, result) -> answer.accept(result), 0);
+  }
+
+  /** The same for a caller with many attempts, which needs no callback for each. */
+  public void attempt(Request request, Position position, long timeoutMs, Caller caller, long id) {
     beginRound();
-    BridgedAttempt attempt = new BridgedAttempt(request, position, askedNanos, timeoutMs, answer);
+    BridgedAttempt attempt =
+        new BridgedAttempt(request, position, askedNanos, timeoutMs, caller, id);
     if (limiter.admits(attempt.workspace, attempt.weight, timeoutMs, request.settles())) {
       limiter.enter(attempt.workspace, attempt.weight);
       admitted.add(attempt);
@@ -193,7 +206,9 @@ public final class DecisionBridge implements LocalNode {
     final int workspace;
     final int weight;
     final long arrivedNanos;
-    final Consumer<Answer> caller;
+    final @Nullable Op op;
+    final Caller caller;
+    final long id;
     boolean delivered;
 
     BridgedAttempt(
@@ -201,12 +216,15 @@ public final class DecisionBridge implements LocalNode {
         Position position,
         long arrivedNanos,
         long timeoutMs,
-        Consumer<Answer> caller) {
+        Caller caller,
+        long id) {
       super(request, position, arrivedNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMs));
       this.workspace = ConcurrencyLimiter.hashOf(request);
       this.weight = ConcurrencyLimiter.weightOf(request);
       this.arrivedNanos = arrivedNanos;
+      this.op = request instanceof Request.Decide decide ? decide.op() : null;
       this.caller = caller;
+      this.id = id;
     }
 
     void deliver(Answer result, long nowNanos) {
@@ -216,8 +234,8 @@ public final class DecisionBridge implements LocalNode {
             new AssertionError("an attempt got a second answer: " + result));
       }
       delivered = true;
-      observer.answered(request(), result, nowNanos - arrivedNanos);
-      caller.accept(result);
+      observer.answered(op, result.status(), nowNanos - arrivedNanos);
+      caller.answer(id, result);
     }
 
     @Override
