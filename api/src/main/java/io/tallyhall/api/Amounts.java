@@ -1,12 +1,15 @@
 package io.tallyhall.api;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.api.bytes.ByteWriter;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Whole numbers by meter, ordered by meter name. Immutable and always valid. */
@@ -53,14 +56,22 @@ public final class Amounts {
     return new Amounts(checked(meter), amount, NO_VALUES);
   }
 
+  /** The meters must be in order. */
+  public static Amounts of(int count, IntFunction<String> meter, IntToLongFunction amount) {
+    if (count == 0) {
+      return NONE;
+    }
+    String[] meters = new String[count];
+    long[] others = count == 1 ? NO_VALUES : new long[count - 1];
+    Arrays.setAll(meters, meter);
+    Arrays.setAll(others, i -> amount.applyAsLong(i + 1));
+    return new Amounts(checked(meters), amount.applyAsLong(0), others);
+  }
+
   public static Amounts of(Map<String, Long> byMeter) {
-    TreeMap<String, Long> sorted = new TreeMap<>(byMeter);
-    return sorted.isEmpty()
-        ? NONE
-        : new Amounts(
-            checked(sorted.keySet().toArray(String[]::new)),
-            sorted.firstEntry().getValue(),
-            sorted.values().stream().skip(1).mapToLong(Long::longValue).toArray());
+    String[] meters = byMeter.keySet().toArray(String[]::new);
+    Arrays.sort(meters);
+    return of(meters.length, i -> meters[i], i -> requireNonNull(byMeter.get(meters[i])));
   }
 
   public int size() {

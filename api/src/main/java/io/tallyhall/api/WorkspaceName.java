@@ -9,9 +9,7 @@ import org.jspecify.annotations.Nullable;
  * workspace's is decoded, checked and hashed once, and its calls share one object.
  */
 final class WorkspaceName {
-  private static final int REMEMBERED = 64;
-  private static final ThreadLocal<@Nullable WorkspaceName[]> RECENT =
-      ThreadLocal.withInitial(() -> new WorkspaceName[REMEMBERED]);
+  private static final ThreadLocal<Recent> RECENT = ThreadLocal.withInitial(Recent::new);
 
   final String text;
 
@@ -30,20 +28,19 @@ final class WorkspaceName {
   }
 
   static WorkspaceName of(String text) {
-    @Nullable WorkspaceName[] recent = RECENT.get();
-    int slot = text.hashCode() & (REMEMBERED - 1);
-    WorkspaceName known = recent[slot];
-    return known != null && known.text.equals(text) ? known : remember(text, recent, slot);
+    Recent recent = RECENT.get();
+    WorkspaceName known = recent.find(text.hashCode());
+    return known != null && known.text.equals(text) ? known : recent.add(text.hashCode(), text);
   }
 
   /** Only a checked name stands for its bytes: bad text is encoded as question marks. */
   static WorkspaceName read(ByteReader in) {
-    @Nullable WorkspaceName[] recent = RECENT.get();
-    int slot = in.hashOfNextString() & (REMEMBERED - 1);
-    WorkspaceName known = recent[slot];
+    Recent recent = RECENT.get();
+    int tag = in.hashOfNextString();
+    WorkspaceName known = recent.find(tag);
     return known != null && known.checked && in.skipIfNext(known.encoded)
         ? known
-        : remember(Rules.decode(in.bytes()), recent, slot);
+        : recent.add(tag, Rules.decode(in.bytes()));
   }
 
   /** Throws unless a request may name it. */
@@ -54,11 +51,24 @@ final class WorkspaceName {
     }
   }
 
-  private static WorkspaceName remember(String text, @Nullable WorkspaceName[] recent, int slot) {
-    WorkspaceName name = new WorkspaceName(text);
-    if (text.length() <= Rules.MAX_TEXT_BYTES) {
-      recent[slot] = name;
+  /** The tags lie apart, so that a search that fails seldom loads a name. */
+  private static final class Recent {
+    private static final int SLOTS = 64;
+
+    private final int[] tags = new int[SLOTS];
+    private final @Nullable WorkspaceName[] names = new WorkspaceName[SLOTS];
+
+    @Nullable WorkspaceName find(int tag) {
+      return tags[tag & (SLOTS - 1)] == tag ? names[tag & (SLOTS - 1)] : null;
     }
-    return name;
+
+    WorkspaceName add(int tag, String text) {
+      WorkspaceName name = new WorkspaceName(text);
+      if (text.length() <= Rules.MAX_TEXT_BYTES) {
+        tags[tag & (SLOTS - 1)] = tag;
+        names[tag & (SLOTS - 1)] = name;
+      }
+      return name;
+    }
   }
 }

@@ -50,6 +50,18 @@ class MemoryTest {
     assertThat(rig.reserve("h" + held, 1, HOUR_MS).status()).isEqualTo(Status.ALLOWED);
   }
 
+  @Test
+  void holdsAreMeasuredAgainSoonAfterMemoryHasCeasedToBeAmple() {
+    rig.budgetBytes = 1L << 40;
+    rig.pass(10);
+    assertThat(rig.reserve("first", 1, HOUR_MS).status()).isEqualTo(Status.ALLOWED);
+
+    rig.budgetBytes = rig.usedBytes() / 2;
+    rig.pass(10);
+
+    assertThat(rig.reserve("second", 1, HOUR_MS).status()).isEqualTo(Status.BUSY);
+  }
+
   /** Not after just one, since the last hold taken may have added a segment. */
   @Test
   void aRefusedHoldFitsOnceSomeOthersHaveEnded() {

@@ -321,6 +321,11 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   }
 
   @Override
+  public long spareBytes() {
+    return budgetBytes - 3 * usedBytes();
+  }
+
+  @Override
   public Spread spread(long group, Position position) {
     List<Range> own =
         ranges.stream()

@@ -18,6 +18,12 @@ public interface StateBudget {
    */
   long workspaceBytes(long group, Position position, long inRange);
 
+  /**
+   * What would stay free on the fullest of this node and its peers, were one workspace to take
+   * twice what any of them uses. No {@link #workspaceBytes} is more than that.
+   */
+  long spareBytes();
+
   /** The ranges of the position's workspace, of which the group is one. It visits each replica. */
   Spread spread(long group, Position position);
 

@@ -8,8 +8,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +18,8 @@ public final class LimitSet {
   public static final int MAX_LIVE_LIMITS = 64;
   public static final int MAX_LIMITS_EVER = 512;
   public static final LimitSet EMPTY = new LimitSet(0, List.of());
+
+  private static final Comparator<Limit> BY_NAME = Comparator.comparing(Limit::name);
 
   private final long version;
   private final List<Limit> limits;
@@ -46,7 +46,10 @@ public final class LimitSet {
 
   /** By name. */
   public List<Limit> live() {
-    return limits.stream().filter(Limit::live).sorted(Comparator.comparing(Limit::name)).toList();
+    List<Limit> live = new ArrayList<>(limits);
+    live.removeIf(limit -> !limit.live());
+    live.sort(BY_NAME);
+    return live;
   }
 
   public @Nullable Limit live(String name) {
@@ -113,11 +116,7 @@ public final class LimitSet {
     if (cost.size() == 1) {
       return Amounts.of(index.meters[cost.meter(0)], cost.amount(0));
     }
-    Map<String, Long> byMeter = new TreeMap<>();
-    for (int i = 0; i < cost.size(); i++) {
-      byMeter.put(index.meters[cost.meter(i)], cost.amount(i));
-    }
-    return Amounts.of(byMeter);
+    return Amounts.of(cost.size(), i -> index.meters[cost.meter(i)], cost::amount);
   }
 
   /** The first of these meters that no live limit caps, if there is one. */

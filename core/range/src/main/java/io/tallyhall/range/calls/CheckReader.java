@@ -14,7 +14,7 @@ import io.tallyhall.range.escrow.Census;
 import io.tallyhall.range.escrow.CensusWaiter;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -45,11 +45,14 @@ final class CheckReader extends CensusWaiter {
   @Override
   protected List<PeriodRef> periodRefs(Account account, long timeMs) {
     Cost cost = account.limitSet().costOf(amounts);
-    return cost == null
-        ? List.of()
-        : Arrays.stream(account.limitSet().limitsOn(cost))
-            .mapToObj(limit -> new PeriodRef(limit, timeMs))
-            .toList();
+    if (cost == null) {
+      return List.of();
+    }
+    List<PeriodRef> refs = new ArrayList<>();
+    for (int limit : account.limitSet().limitsOn(cost)) {
+      refs.add(new PeriodRef(limit, timeMs));
+    }
+    return refs;
   }
 
   @Override

@@ -36,14 +36,16 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
   private final KeysInFlight keys;
   private final Request.Decide request;
 
+  private final long mark;
   private @Nullable Command command;
 
   private boolean tooOld;
 
-  KeyAttempt(KeysInFlight keys, RangeAttempt attempt, Request.Decide request) {
+  KeyAttempt(KeysInFlight keys, RangeAttempt attempt, Request.Decide request, long mark) {
     super(keys.term, attempt, true);
     this.keys = keys;
     this.request = request;
+    this.mark = mark;
   }
 
   void lookUp() {
@@ -121,6 +123,11 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
       case SHORT -> fellShort((Command.OnKey) requireNonNull(command));
       case MOVED, CLAIMED, HOLD_GONE, NO_PERIOD -> startOver();
     }
+  }
+
+  @Override
+  protected long touch() {
+    return super.touch() + keys.touch(mark) + request.workspace().length();
   }
 
   @Override
@@ -333,7 +340,7 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
   }
 
   private void release() {
-    keys.release(attempt.position());
+    keys.release(mark);
   }
 
   private @Nullable Account account() {

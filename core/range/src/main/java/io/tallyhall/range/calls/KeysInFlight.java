@@ -45,7 +45,7 @@ public final class KeysInFlight {
   public void accept(RangeAttempt attempt, Request.Decide request) {
     long key = KeyMarks.markOf(attempt.position().keyLow());
     if (inFlight.add(key, request.op() == Op.COMMIT)) {
-      new KeyAttempt(this, attempt, request).lookUp();
+      new KeyAttempt(this, attempt, request, key).lookUp();
     } else {
       keepWaiting(key, attempt);
     }
@@ -55,9 +55,13 @@ public final class KeysInFlight {
   public void prefetch(Position[] positions, int count) {
     long touched = 0;
     for (int i = 0; i < count; i++) {
-      touched += inFlight.touch(KeyMarks.markOf(positions[i].keyLow()));
+      touched += touch(KeyMarks.markOf(positions[i].keyLow()));
     }
     Prefetch.keep(touched);
+  }
+
+  long touch(long key) {
+    return inFlight.touch(key);
   }
 
   private void keepWaiting(long key, RangeAttempt duplicate) {
@@ -70,8 +74,7 @@ public final class KeysInFlight {
   }
 
   /** Lets the copies that waited for an attempt start over, now that its outcome can be found. */
-  void release(Position position) {
-    long key = KeyMarks.markOf(position.keyLow());
+  void release(long key) {
     inFlight.remove(key);
     List<RangeAttempt> waiting = duplicates.isEmpty() ? null : duplicates.remove(key);
     if (waiting != null) {

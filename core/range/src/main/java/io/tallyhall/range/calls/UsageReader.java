@@ -21,7 +21,6 @@ import io.tallyhall.range.leader.RangeAttempt;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a usage read from a census. */
@@ -47,12 +46,14 @@ final class UsageReader extends CensusWaiter {
       return ended(account, window, timeMs).periodRefs();
     }
     long instantMs = atMs == null ? timeMs : atMs;
-    return readable(account, timeMs)
-        .filter(
-            limit ->
-                account.hasPeriod(limit.id(), instantMs) || isLiveAt(account, limit, instantMs))
-        .map(limit -> new PeriodRef(limit.id(), instantMs))
-        .toList();
+    List<PeriodRef> refs = new ArrayList<>();
+    for (Limit limit : limits(account)) {
+      if (isReadable(account, limit, timeMs)
+          && (account.hasPeriod(limit.id(), instantMs) || isLiveAt(account, limit, instantMs))) {
+        refs.add(new PeriodRef(limit.id(), instantMs));
+      }
+    }
+    return refs;
   }
 
   @Override
@@ -101,7 +102,9 @@ final class UsageReader extends CensusWaiter {
   private @Nullable Answer refusal(Account account, long timeMs) {
     if (window != null) {
       return ended(account, window, timeMs).refusal();
-    } else if (limits(account).isEmpty() || readable(account, timeMs).findAny().isPresent()) {
+    } else if (atMs == null
+        || limits(account).isEmpty()
+        || limits(account).stream().anyMatch(limit -> isReadable(account, limit, timeMs))) {
       return null;
     }
     return new Answer.Refused(
@@ -113,11 +116,9 @@ final class UsageReader extends CensusWaiter {
     return new EndedPeriods(term.periods(), account, limits(account), ended, timeMs);
   }
 
-  /** Leaves out a limit for which the instant is not in a readable period. */
-  private Stream<Limit> readable(Account account, long timeMs) {
-    return limits(account).stream()
-        .filter(
-            limit -> atMs == null || isReadable(term.periods(), account, limit.id(), atMs, timeMs));
+  /** Whether the instant lies in one of the limit's readable periods. */
+  private boolean isReadable(Account account, Limit limit, long timeMs) {
+    return atMs == null || isReadable(term.periods(), account, limit.id(), atMs, timeMs);
   }
 
   private List<Limit> limits(Account account) {

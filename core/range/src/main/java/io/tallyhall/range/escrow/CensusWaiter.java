@@ -6,6 +6,7 @@ import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.RangeAttempt;
 import io.tallyhall.range.leader.RangeRefusals;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,10 +30,13 @@ public abstract class CensusWaiter {
 
   /** Those of {@link #periodRefs} whose periods are stored. */
   protected List<Budget> budgets(Account account, long timeMs) {
-    return periodRefs(account, timeMs).stream()
-        .filter(periodRef -> account.hasPeriod(periodRef.limit(), periodRef.timeMs()))
-        .map(periodRef -> account.budgetAt(periodRef.limit(), periodRef.timeMs()))
-        .toList();
+    List<Budget> budgets = new ArrayList<>();
+    for (PeriodRef ref : periodRefs(account, timeMs)) {
+      if (account.hasPeriod(ref.limit(), ref.timeMs())) {
+        budgets.add(account.budgetAt(ref.limit(), ref.timeMs()));
+      }
+    }
+    return budgets;
   }
 
   /** Logs the periods that the answer needs, so that they never change. False if it has refused. */
@@ -94,7 +98,11 @@ public abstract class CensusWaiter {
   }
 
   private boolean hasPeriods(Account account, long timeMs) {
-    return periodRefs(account, timeMs).stream()
-        .allMatch(periodRef -> account.hasPeriod(periodRef.limit(), periodRef.timeMs()));
+    for (PeriodRef ref : periodRefs(account, timeMs)) {
+      if (!account.hasPeriod(ref.limit(), ref.timeMs())) {
+        return false;
+      }
+    }
+    return true;
   }
 }

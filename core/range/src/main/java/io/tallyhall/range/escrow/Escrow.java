@@ -141,8 +141,9 @@ public final class Escrow {
 
   /** Even an idle home must look for debts, also if a split or a restore has just made it. */
   private void startHomes() {
-    if (!ledger.restoreState().isLoading()) {
-      for (Account account : ledger.accounts().sharingHash(ledger.bounds().last())) {
+    Position last = ledger.bounds().last();
+    if (!ledger.restoreState().isLoading() && !last.equals(last.lastOfWorkspace())) {
+      for (Account account : ledger.accounts().sharingHash(last)) {
         if (account.isHome() && account.isShared()) {
           home(account);
         }

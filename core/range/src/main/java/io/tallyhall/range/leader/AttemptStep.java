@@ -22,6 +22,11 @@ public abstract class AttemptStep implements LogStep {
     return new Answer.Retry(Status.UNKNOWN, reason + "; resend the same key", 0, null);
   }
 
+  /** Loads what answering will read, which has left the cache during replication. */
+  protected long touch() {
+    return attempt.position().keyLow();
+  }
+
   @Override
   public void abandoned(boolean proposed) {
     if (proposed && changesState) {

@@ -57,11 +57,10 @@ public final class MemoryGuard {
 
   private static final long SMALL_BYTES = 64 << 10;
 
-  /** A workspace's figures in one range. They serve for a turn, or until an entry is applied. */
-  private record HoldRoom(
-      long turn, long range, long workspace, long mostTakenBytes, long freeBytes) {
-    static final HoldRoom UNKNOWN = new HoldRoom(-1, 0, 0, 0, 0);
-  }
+  /** Far more than state grows by in {@link #AMPLE_FOR_NANOS}. */
+  private static final long AMPLE_BYTES = 32 << 20;
+
+  private static final long AMPLE_FOR_NANOS = 10_000_000;
 
   private final StateBudget budget;
   private final Map<Growth, Long> refusals = new EnumMap<>(Growth.class);
@@ -69,7 +68,8 @@ public final class MemoryGuard {
   /** Admitted by this node's leaders, and not yet applied. */
   private long promisedBytes;
 
-  private HoldRoom lastHold = HoldRoom.UNKNOWN;
+  private boolean ample;
+  private long measuredUntilNanos = Long.MIN_VALUE;
 
   public MemoryGuard(StateBudget budget) {
     this.budget = budget;
@@ -111,22 +111,12 @@ public final class MemoryGuard {
   }
 
   public @Nullable Answer admitHold(LeaderTerm term, Account account, long bytes) {
-    long turn = term.node().turn();
-    long workspace = account.slot().workspace();
-    if (turn != lastHold.turn()
-        || term.range() != lastHold.range()
-        || workspace != lastHold.workspace()) {
-      long allHolds = term.ledger().holds().heapBytes();
-      lastHold =
-          new HoldRoom(
-              turn,
-              term.range(),
-              workspace,
-              takenBytes(term, account, account.slot(), allHolds),
-              budget.freeBytes(term.range(), 1));
+    if (isAmple(term.node().nanos())) {
+      return promise(term, bytes);
     }
     // If it would fit were all the range's holds its own, they need not be searched for.
-    return fitsShare(lastHold.mostTakenBytes(), bytes, lastHold.freeBytes())
+    long most = takenBytes(term, account, account.slot(), term.ledger().holds().heapBytes());
+    return fitsShare(most, bytes, budget.freeBytes(term.range(), 1))
         ? promise(term, bytes)
         : admit(term, Growth.HOLD, takenBytes(term, account, account.slot()), bytes);
   }
@@ -137,7 +127,15 @@ public final class MemoryGuard {
 
   void release(long bytes) {
     promisedBytes -= bytes;
-    lastHold = HoldRoom.UNKNOWN;
+  }
+
+  /** Whether no workspace can be near its share, so that none needs to be measured. */
+  private boolean isAmple(long nowNanos) {
+    if (nowNanos >= measuredUntilNanos) {
+      measuredUntilNanos = nowNanos + AMPLE_FOR_NANOS;
+      ample = budget.spareBytes() - 2 * promisedBytes > AMPLE_BYTES;
+    }
+    return ample;
   }
 
   private long takenBytes(LeaderTerm term, @Nullable Account account, Position home) {

@@ -132,7 +132,7 @@ public final class StepBatch {
   private void prefetch(Ledger ledger, int from, int to) {
     long touched = 0;
     for (int i = from; i < to; i++) {
-      touched += steps[i] instanceof AttemptStep step ? step.attempt.position().keyLow() : 0;
+      touched += steps[i] instanceof AttemptStep step ? step.touch() : 0;
     }
     Prefetch.keep(touched);
     ledger.prefetch(commands, from, to);

@@ -102,6 +102,17 @@ public final class StateMemory implements StateBudget {
   }
 
   @Override
+  public long spareBytes() {
+    measure();
+    long mostUsed = usedBytes;
+    for (Heard heard : peers.values()) {
+      mostUsed = Math.max(mostUsed, heard.use().usedBytes());
+    }
+    long leastFree = Math.min(budgetBytes - usedBytes, leastFree(List.copyOf(peers.keySet()), 1));
+    return leastFree - 2 * mostUsed;
+  }
+
+  @Override
   public Spread spread(long group, Position position) {
     LocalReplica replica = replicas.get(group);
     Bounds bounds = replica == null ? null : replica.positions();
