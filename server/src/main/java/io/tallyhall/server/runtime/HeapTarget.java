@@ -29,7 +29,10 @@ public final class HeapTarget {
   /** Room for this much allocation is needed, or the collector would never rest. */
   private static final double NEEDED_SECONDS = 0.7;
 
-  private static final double AHEAD_SECONDS = 60;
+  /**
+   * After each collection a thread pays for every compiled method that it enters, so few is best.
+   */
+  private static final double AHEAD_SECONDS = 120;
 
   /** Roughly a thousand requests a second. Below it, a small heap matters more. */
   private static final double BUSY_BYTES_PER_SECOND = 6 << 20;
@@ -41,7 +44,7 @@ public final class HeapTarget {
   private static final long BUSY_HEAP_BYTES = 2L << 30;
 
   /** The collector passes its target while it runs, and must find the rest touched too. */
-  private static final double TARGET_SHARE = 0.6;
+  private static final double TARGET_SHARE = 0.75;
 
   /** Each growth disturbs the other threads, so a small one is not worth making. */
   private static final double LEAST_GROWTH = 1.25;
@@ -107,7 +110,7 @@ public final class HeapTarget {
         pools.stream().mapToLong(pool -> pool.getCollectionUsage().getUsed()).sum();
     double needed = 1.5 * survivingBytes + Math.max(leastHeadroom, NEEDED_SECONDS * bytesPerSecond);
     double ahead = AHEAD_SECONDS * servingBytesPerSecond;
-    double wanted = Math.min(needed + ahead, Math.min(BUSY_HEAP_BYTES, maxBytes / 3));
+    double wanted = Math.min(needed + ahead, Math.min(BUSY_HEAP_BYTES, maxBytes / 2));
     // Not by the heap's size alone, or a collector that does not grow would be asked for ever.
     if (busyMs >= BUSY_FOR_MS && wanted > LEAST_GROWTH * Math.max(grownBytes, heapBytes())) {
       growTo(wanted);
