@@ -3,6 +3,7 @@ package io.tallyhall.cluster;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
+import io.tallyhall.cluster.placement.BalancePlanner;
 import io.tallyhall.cluster.placement.Balancer;
 import io.tallyhall.cluster.placement.FailureDetector;
 import io.tallyhall.cluster.placement.HandoffHook;
@@ -19,6 +20,7 @@ import io.tallyhall.cluster.placement.Relocations;
 import io.tallyhall.cluster.placement.Repairer;
 import io.tallyhall.cluster.placement.SplitPolicy;
 import io.tallyhall.cluster.placement.Splitter;
+import io.tallyhall.cluster.placement.Tolerance;
 import io.tallyhall.replication.host.ReplicaHost;
 
 /** Assembles this node's part in placement. */
@@ -78,6 +80,7 @@ final class PlacementServices {
             moveRequester,
             relocations,
             replicas);
+    var tolerance = new Tolerance(base.timers, peerLoads);
     var regrouper =
         new Regrouper(
             base.timers,
@@ -88,13 +91,16 @@ final class PlacementServices {
             host.memory(),
             offers,
             moveRequester,
-            relocations);
+            relocations,
+            tolerance);
     var quickestLeader =
         new QuickestLeader(base.timers, base.replicas, host, meter, peerLoads, offers, relocations);
+    var planner =
+        new BalancePlanner(
+            base.book, base.replicas, host, meter, peerLoads, offers, relocations, tolerance);
     var balancer =
         new Balancer(
             base.timers,
-            base.book,
             base.replicas,
             host,
             meter,
@@ -104,6 +110,8 @@ final class PlacementServices {
             relocations,
             regrouper,
             quickestLeader,
+            tolerance,
+            planner,
             ranges);
     var splitPolicy =
         new SplitPolicy(

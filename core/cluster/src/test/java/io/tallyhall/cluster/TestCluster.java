@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 final class TestCluster {
   private static final long EPOCH_MILLIS = 1_800_000_000_000L;
 
-  final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
+  final SplittableRandom random;
   final FakeDemand demand = new FakeDemand();
   final List<TestNode> nodes = new ArrayList<>();
   final Set<TestNode> cutOff = new HashSet<>();
@@ -41,6 +41,14 @@ final class TestCluster {
   private final Map<String, TestNode> listening = new HashMap<>();
   private final EventQueue events = new EventQueue();
   private BootstrapSettings bootstrap;
+
+  TestCluster() {
+    this(Long.getLong("seed", 1));
+  }
+
+  TestCluster(long seed) {
+    random = new SplittableRandom(seed);
+  }
 
   static TestCluster ready(int size) {
     return new TestCluster().plan(size).startAll();

@@ -29,6 +29,14 @@ public record Load(
   /** Below this, busy time says little: a node with less load takes more and emptier turns. */
   private static final double STRAINED = 0.7;
 
+  public double rate(boolean onlyLed) {
+    return onlyLed ? led : applied;
+  }
+
+  public double weight(boolean onlyLed) {
+    return onlyLed ? ledWeight() : appliedWeight();
+  }
+
   public double ledWeight() {
     return led * (1 + strain()) + IDLE_WEIGHT * leaders;
   }
@@ -49,8 +57,19 @@ public record Load(
         : (double) fixedWorkNanos / other.fixedWorkNanos;
   }
 
+  /** With lower rates, and the same ranges. */
+  public Load less(double ledRate, double appliedRate) {
+    return new Load(
+        led - ledRate, applied - appliedRate, leaders, replicas, open, busy, fixedWorkNanos, slow);
+  }
+
   public boolean canLead() {
     return open && slow == null;
+  }
+
+  /** Slow nodes share replicas among themselves, since a distant zone stays slow for good. */
+  public boolean takesFrom(Load giver) {
+    return open && (slow == null || giver.slow != null);
   }
 
   /** With that range's leadership and its replica each gained (1), lost (-1) or neither (0). */

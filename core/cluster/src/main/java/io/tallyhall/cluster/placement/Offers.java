@@ -33,6 +33,7 @@ public final class Offers {
    * A range's leadership, replica or both.
    *
    * @param threshold the gap in load below which the move is not worth making
+   * @param ceiling the most led or applied load that the taker may end up with; 0 for any
    */
   record Offer(
       long group,
@@ -42,37 +43,39 @@ public final class Offers {
       boolean replica,
       Reason reason,
       Load giver,
-      double threshold) {
+      double threshold,
+      double ceiling) {
 
     static Offer regardlessOfLoad(
         Reason reason, long group, double rate, long heapBytes, boolean lead) {
-      return new Offer(group, rate, heapBytes, lead, true, reason, Load.NONE, 0);
+      return new Offer(group, rate, heapBytes, lead, true, reason, Load.NONE, 0, 0);
     }
 
     static Offer toAQuickerNode(long group, double rate) {
-      return new Offer(group, rate, 0, true, false, Reason.QUICKER, Load.NONE, 0);
+      return new Offer(group, rate, 0, true, false, Reason.QUICKER, Load.NONE, 0, 0);
+    }
+
+    Offer upTo(double most) {
+      return new Offer(group, rate, heapBytes, lead, replica, reason, giver, threshold, most);
     }
 
     /** How much more even the two nodes would be; not positive if the move is not worth it. */
-    double gain(
-        Load taker) { // Slow nodes share replicas among themselves, since a distant zone stays slow
-      // for good.
-      if (taker.slow() != null && (lead || giver.slow() == null)) {
+    double gain(Load taker) {
+      if (!(lead ? taker.canLead() : taker.takesFrom(giver))
+          || (ceiling > 0 && taker.rate(lead) + rate > ceiling)) {
         return 0;
       }
       // The range takes the strain with it, or one that fills a node would go from node to node.
       double weight = rate * (1 + giver.strain()) + Load.IDLE_WEIGHT;
-      double gap =
-          lead
-              ? giver.ledWeight() - taker.ledWeight()
-              : giver.appliedWeight() - taker.appliedWeight();
+      double gap = giver.weight(lead) - taker.weight(lead);
       boolean worthwhile =
           gap > threshold && weight < MOST_OF_GAP * gap && weight >= threshold * LEAST_OF_THRESHOLD;
       return worthwhile ? weight * (gap - weight) : 0;
     }
   }
 
-  private record OfferReply(boolean accepted, Load load) {}
+  /** {@code full}: it lacks memory or has too many peers, which waiting will not change. */
+  private record OfferReply(boolean accepted, Load load, boolean full) {}
 
   /** A range as heavy as the gap would only swap the two nodes' places, for ever. */
   private static final double MOST_OF_GAP = 0.8;
@@ -86,6 +89,7 @@ public final class Offers {
   private static final long REPLICA_EXPECTED_MILLIS = 3_000;
   private static final long TIMEOUT_MILLIS = 300;
   private static final long REFUSAL_BACKOFF_MILLIS = 200;
+  private static final long FULL_MILLIS = 5_000;
 
   private final Timers timers;
   private final RpcEndpoint rpc;
@@ -95,6 +99,7 @@ public final class Offers {
   private final PeerLoads peerLoads;
   private final LeadershipRamp ramp;
   private final Set<Long> refusers = new HashSet<>();
+  private final Set<Long> full = new HashSet<>();
   private final Set<Long> offered = new HashSet<>();
   private final List<Consumer<Offer>> listeners = new ArrayList<>();
 
@@ -115,8 +120,11 @@ public final class Offers {
     this.peerLoads = peerLoads;
     rpc.serve(
         OFFER,
-        (caller, offer, reply) ->
-            reply.accept(new OfferReply(accept(caller.id(), offer), meter.expected())));
+        (caller, offer, reply) -> {
+          boolean hasRoom = hasRoom(caller.id(), offer);
+          boolean accepted = hasRoom && accept(offer);
+          reply.accept(new OfferReply(accepted, meter.expected(), !hasRoom));
+        });
   }
 
   /** The nodes that take load and have not just refused some. */
@@ -126,9 +134,18 @@ public final class Offers {
         .toList();
   }
 
+  boolean hasJustRefused(long node) {
+    return refusers.contains(node);
+  }
+
   /** The listener hears of each offer that this node accepts. */
   void onAccepted(Consumer<Offer> listener) {
     listeners.add(listener);
+  }
+
+  /** Whether it has lately had no room for an offer, or has not answered one. */
+  boolean seemsFull(long node) {
+    return full.contains(node);
   }
 
   boolean isOffered(long group) {
@@ -140,6 +157,10 @@ public final class Offers {
   }
 
   void make(long taker, Offer offer, Runnable accepted) {
+    make(taker, offer, accepted, () -> {});
+  }
+
+  void make(long taker, Offer offer, Runnable accepted, Runnable refused) {
     offered.add(offer.group());
     rpc.call(
         taker,
@@ -151,19 +172,19 @@ public final class Offers {
           if (answer != null) {
             peerLoads.hear(taker, answer.load());
           }
+          if ((answer == null || answer.full()) && full.add(taker)) {
+            timers.after(FULL_MILLIS, () -> full.remove(taker));
+          }
           if (answer != null && answer.accepted()) {
             accepted.run();
           } else if (refusers.add(taker)) {
             timers.after(REFUSAL_BACKOFF_MILLIS, () -> refusers.remove(taker));
+            refused.run();
           }
         });
   }
 
-  private boolean accept(long giver, Offer offer) {
-    Load load = meter.expected();
-    if (!load.open() || (offer.replica() && meter.arriving() >= ARRIVALS_AT_ONCE)) {
-      return false;
-    }
+  private boolean hasRoom(long giver, Offer offer) {
     // A copy that has been begun is counted already.
     long growth = offer.heapBytes() - memory.bytesOf(offer.group());
     if (offer.replica()
@@ -172,9 +193,16 @@ public final class Offers {
       return false;
     }
     Set<Long> peers = replicas.peers();
-    boolean tooManyPeers = peers.size() >= MAX_PEERS && !peers.contains(giver);
+    return offer.reason() != Reason.BALANCE || peers.size() < MAX_PEERS || peers.contains(giver);
+  }
+
+  private boolean accept(Offer offer) {
+    Load load = meter.expected();
+    if (!load.open() || (offer.replica() && meter.arriving() >= ARRIVALS_AT_ONCE)) {
+      return false;
+    }
     boolean balancing = offer.reason() == Reason.BALANCE;
-    if (balancing && (tooManyPeers || offer.gain(load) <= 0)) {
+    if (balancing && offer.gain(load) <= 0) {
       return false;
     }
     if (balancing && offer.lead() && !ramp.admits(offer.rate(), offer.giver())) {

@@ -31,8 +31,8 @@ public final class Regrouper {
 
   private static final int MOVES_AT_ONCE = 3;
 
-  /** How much more than the node that it relieves a node may end up with. */
-  private static final double TOLERANCE = 0.15;
+  /** A node with this many shares of the applied load is left out, as when a cluster has grown. */
+  private static final double OVERFILLED = 1.3;
 
   private final Timers timers;
   private final AddressBook book;
@@ -43,6 +43,7 @@ public final class Regrouper {
   private final Offers offers;
   private final MoveRequester moveRequester;
   private final Relocations relocations;
+  private final Tolerance tolerance;
 
   /** The ranges to regroup, each with its deadline. */
   private final Map<Long, Long> pending = new LinkedHashMap<>();
@@ -56,7 +57,9 @@ public final class Regrouper {
       StateMemory memory,
       Offers offers,
       MoveRequester moveRequester,
-      Relocations relocations) {
+      Relocations relocations,
+      Tolerance tolerance) {
+    this.tolerance = tolerance;
     this.timers = timers;
     this.book = book;
     this.replicas = replicas;
@@ -105,7 +108,7 @@ public final class Regrouper {
         if (set.contains(to.id()) && !view.voters().contains(to.id()) && taker.load().canLead()) {
           Optional<Member> from = replacedBy(to, view, set);
           if (from.isPresent()) {
-            if (wouldUnbalance(view.group(), from.get(), taker.load())) {
+            if (wouldUnbalance(view, from.get(), taker.load())) {
               pending.remove(view.group());
             } else {
               move(view.group(), from.get(), to);
@@ -128,11 +131,12 @@ public final class Regrouper {
         .min(Comparator.comparingInt(from -> relocations.overlap(to, view, from.id())));
   }
 
-  private boolean wouldUnbalance(long group, Member from, Load to) {
+  private boolean wouldUnbalance(ReplicaView view, Member from, Load to) {
     MemberLoad giver = peerLoads.all().get(from.id());
-    return giver != null
-        && to.plus(meter.rate(group), 0, 1).appliedWeight()
-            > (1 + TOLERANCE) * giver.load().appliedWeight();
+    Load after = to.plus(meter.rate(view.group()), 0, 1);
+    return after.applied() > OVERFILLED * tolerance.mean(view.voters().size())
+        || (giver != null
+            && after.appliedWeight() > (1 + Tolerance.SHARE) * giver.load().appliedWeight());
   }
 
   private void move(long group, Member from, Member to) {
@@ -140,7 +144,13 @@ public final class Regrouper {
         to.id(),
         Offers.Offer.regardlessOfLoad(
             Offers.Reason.REGROUP, group, meter.rate(group), memory.bytesOf(group), false),
-        () -> moveRequester.start(group, from.id(), to.id(), false, _ -> {}));
+        () -> moveRequester.start(group, from.id(), to.id(), false, this::moveEnded));
+  }
+
+  private void moveEnded(Move.State state) {
+    if (state == Move.State.DONE) {
+      timers.after(0, this::tick);
+    }
   }
 
   /** Empty on a node that has no other range. */

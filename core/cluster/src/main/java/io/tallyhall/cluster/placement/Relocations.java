@@ -59,25 +59,19 @@ public final class Relocations {
         member, book.members(view.voters().stream().filter(id -> id != leaving).toList()));
   }
 
-  /** Offers this node's replica, and moves it if the offer is accepted. */
-  void moveAway(long taker, Offers.Offer offer, Runnable progressed) {
-    offers.make(
+  /** Moves this node's replica to a taker that has accepted the offer. */
+  void moveAway(long taker, Offers.Offer offer, Runnable done) {
+    meter.expect(offer.group(), offer.rate(), false, false, LONGEST_MOVE_MILLIS);
+    moveRequester.start(
+        offer.group(),
+        book.selfId(),
         taker,
-        offer,
-        () -> {
-          meter.expect(offer.group(), offer.rate(), false, false, LONGEST_MOVE_MILLIS);
-          moveRequester.start(
-              offer.group(),
-              book.selfId(),
-              taker,
-              offer.lead(),
-              state -> {
-                meter.stopExpecting(offer.group());
-                if (state == Move.State.DONE) {
-                  progressed.run();
-                }
-              });
-          progressed.run();
+        offer.lead(),
+        state -> {
+          meter.stopExpecting(offer.group());
+          if (state == Move.State.DONE) {
+            done.run();
+          }
         });
   }
 }

@@ -162,11 +162,19 @@ public final class Repairer {
                 });
     best.ifPresent(
         taker ->
-            relocations.moveAway(
-                taker.member().id(),
-                needed(view, view.serving() && taker.load().canLead()),
-                () -> nextOverlapCheckMillis = timers.nowMillis()));
+            moveAway(taker.member().id(), needed(view, view.serving() && taker.load().canLead())));
     return departure == Departure.DRAINING && best.isEmpty();
+  }
+
+  private void moveAway(long taker, Offers.Offer offer) {
+    Runnable lookAgain = () -> nextOverlapCheckMillis = timers.nowMillis();
+    offers.make(
+        taker,
+        offer,
+        () -> {
+          relocations.moveAway(taker, offer, lookAgain);
+          lookAgain.run();
+        });
   }
 
   private Offers.Offer needed(ReplicaView view, boolean lead) {

@@ -1,0 +1,75 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.routes.RangeDescriptor;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What it costs to spread a workspace of 80,000 requests a second over 12 nodes. */
+class SpreadTest {
+  /** Three quarters of the 96 replicas must leave the three nodes that have them. */
+  private static final int NEEDED_COPIES = 72;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void hardlyAnyReplicaIsCopiedTwice(long seed) {
+    TestCluster cluster = loaded(new TestCluster(seed));
+
+    split(cluster);
+
+    assertThat(countCopies(cluster, 20_000)).isLessThanOrEqualTo(NEEDED_COPIES * 5 / 4);
+    assertThat(cluster.running()).allMatch(node -> node.ranges.ledRate() < 10_500);
+  }
+
+  @Test
+  void aLightNodeWithNoMemoryHoldsUpNoOther() {
+    TestCluster cluster = loaded(new TestCluster());
+    List<String> hot = cluster.ranges("hot").getFirst().replicas();
+    cluster.nodes.stream()
+        .filter(node -> !hot.contains(node.name))
+        .limit(1)
+        .forEach(node -> node.host.memory().setBudget(1));
+
+    split(cluster);
+    cluster.run(15_000);
+
+    assertThat(cluster.running()).allMatch(node -> node.ranges.ledRate() < 12_500);
+  }
+
+  private static TestCluster loaded(TestCluster cluster) {
+    cluster.plan(12).startAll();
+    cluster.admin(
+        cluster.node("n1"), new AdminRequest.Split("hot", 1, true, 0), AdminReply.Ranges.class);
+    cluster.demand.setSkewed(2_000, 20_000);
+    cluster.demand.set("hot", 80_000, 0);
+    cluster.run(20_000);
+    return cluster;
+  }
+
+  private static void split(TestCluster cluster) {
+    cluster.admin(
+        cluster.node("n1"), new AdminRequest.Split("hot", 32, true, 0), AdminReply.Ranges.class);
+  }
+
+  private static long countCopies(TestCluster cluster, long millis) {
+    Map<Long, List<Long>> members = new HashMap<>();
+    long copies = 0;
+    for (long passed = 0; passed < millis; passed += 10) {
+      for (RangeDescriptor range : cluster.groups()) {
+        List<Long> before = members.put(range.group(), range.nodes());
+        if (before != null) {
+          copies += range.nodes().stream().filter(node -> !before.contains(node)).count();
+        }
+      }
+      cluster.run(10);
+    }
+    return copies;
+  }
+}
