@@ -35,6 +35,8 @@ public final class Rehearsal {
   private static final int SCENES_OF_BALANCING = 10;
   private static final int MOVES = 8;
   private static final int CALLS_PER_BURST = 1_200;
+  private static final int CALLS_PER_FLOOD = 5_000;
+  private static final long FREEZE_MS = 500;
   private static final long STALL_MS = 40;
   private static final long IMPATIENT_TIMEOUT_MS = 12;
   private static final int MAX_STEPS = 5_000;
@@ -88,15 +90,20 @@ public final class Rehearsal {
     // Held budget makes each request a claim. Used budget would let the holders deny alone.
     send(Decide.reserve(SCARCE, "most", Amounts.of(METER, SIZE - SCARCE_LEFT), Rules.MAX_TTL_MS));
     scene();
+    overload();
     admin(new AdminRequest.Split(SCARCE, 8, null, 0));
-    AdminReply split = admin(new AdminRequest.Split(HOT, 16, null, STALL_MS));
+    admin(new AdminRequest.Split(HOT, 16, null, STALL_MS));
     // Long enough for the balancer to spread them, while one is out of budget.
     for (int i = 0; i < SCENES_OF_BALANCING; i++) {
       scene();
-      burst(i % 2 == 0 ? SCARCE : "quiet");
+      burst(i % 2 == 0 ? SCARCE : "quiet", CALLS_PER_BURST);
     }
-    if (split instanceof AdminReply.Ranges(List<AdminReply.RangeInfo> ranges, _)) {
-      ranges.reversed().stream().limit(MOVES).forEach(this::moveLeader);
+    overload();
+    for (int i = 0; i < MOVES; i++) {
+      // Listed afresh, since the balancer moves them too.
+      if (admin(new AdminRequest.ListRanges(HOT)) instanceof AdminReply.Ranges listed) {
+        moveLeader(listed.ranges().get(i % listed.ranges().size()));
+      }
     }
     send(Decide.commit(SCARCE, "most", Amounts.NONE));
     send(new Request.Grant(SCARCE, METER, "grant", 20_000));
@@ -124,9 +131,18 @@ public final class Rehearsal {
     return replies.isEmpty() ? null : replies.getFirst();
   }
 
+  /** More than a node starts in a turn, and then a freeze that leaves holds overdue. */
+  private void overload() {
+    burst(HOT, CALLS_PER_FLOOD);
+    scene();
+    stepUnderLoad();
+    cluster.step(FREEZE_MS);
+    scene();
+  }
+
   /** More than a range starts in a turn, from callers of whom some cannot wait. */
-  private void burst(String workspace) {
-    for (int i = 0; i < CALLS_PER_BURST && hasTime.getAsBoolean(); i++) {
+  private void burst(String workspace, int calls) {
+    for (int i = 0; i < calls && hasTime.getAsBoolean(); i++) {
       timeoutMs = random.nextBoolean() ? IMPATIENT_TIMEOUT_MS : TIMEOUT_MS;
       call(workspace, "key-" + keys++);
     }

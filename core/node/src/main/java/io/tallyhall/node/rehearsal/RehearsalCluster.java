@@ -44,6 +44,8 @@ final class RehearsalCluster implements Scheduler, AutoCloseable {
       cluster.start(name, new HeapDisk(), random);
     }
     router = new Router(this::carry, this, random, NAMES, Integer.MAX_VALUE);
+    // Or a flood would wait here, and not at the node.
+    NAMES.forEach(name -> router.resizeWindow(name, Integer.MAX_VALUE));
     resender = new Resender(router, this, random, Integer.MAX_VALUE);
   }
 

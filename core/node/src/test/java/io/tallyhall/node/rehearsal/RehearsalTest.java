@@ -11,7 +11,7 @@ class RehearsalTest {
   @Test
   void itReachesSplitsAMoveAndEveryCommonAnswer() throws IOException {
     Rehearsal.Outcome outcome = Rehearsal.run(() -> true);
-    assertThat(outcome.replies()).hasSize(12).noneMatch(AdminReply.Failed.class::isInstance);
+    assertThat(outcome.replies()).hasSize(20).noneMatch(AdminReply.Failed.class::isInstance);
     assertThat(outcome.answers())
         .containsKeys(
             Status.ALLOWED,
