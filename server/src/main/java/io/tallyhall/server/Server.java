@@ -161,7 +161,7 @@ public final class Server {
                 new WorkerThreads(
                     thread,
                     nanos -> {
-                      thread.linger().syncTook(nanos);
+                      thread.syncEnded(nanos);
                       metrics.timeLogWrite(nanos);
                     })),
             new HugePages(),

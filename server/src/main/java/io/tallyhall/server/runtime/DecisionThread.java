@@ -12,7 +12,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import org.jctools.queues.MpscUnboundedArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +62,10 @@ public final class DecisionThread implements Executor {
 
   private final AtomicInteger waitingRequests = new AtomicInteger();
   private final AtomicBoolean asleep = new AtomicBoolean();
-  private final AtomicReference<@Nullable Thread> awaitingSync = new AtomicReference<>();
   private final Queue<Runnable> handovers = new ArrayDeque<>();
+
+  private volatile @Nullable Thread awaitingSync;
+  private volatile boolean syncEnded;
 
   public DecisionThread(Clock clock, Linger linger) {
     this.clock = clock;
@@ -91,10 +92,14 @@ public final class DecisionThread implements Executor {
   @Override
   public void execute(Runnable task) {
     urgent.add(task);
-    if (awaitingSync.get() != null) {
-      LockSupport.unpark(awaitingSync.getAndSet(null));
-    }
     wake();
+  }
+
+  /** From the log's thread, once it has handed over a sync's callback. */
+  public void syncEnded(long tookNanos) {
+    syncEnded = true;
+    LockSupport.unpark(awaitingSync);
+    linger.syncTook(tookNanos);
   }
 
   /** Never refused: each {@link DecisionBridge} bounds how many it has waiting. */
@@ -118,17 +123,21 @@ public final class DecisionThread implements Executor {
     return threads.getCurrentThreadCpuTime();
   }
 
-  public Linger linger() {
+  Linger linger() {
     return linger;
   }
 
   private void loop(Logic logic) {
     while (true) {
       long startNanos = clock.nanos();
+      syncEnded = false;
       runUrgent();
       logic.startSync();
       int taken = runRequests(REQUESTS_PER_TURN);
-      applyAroundSync(logic, startNanos + linger.syncWaitNanos());
+      if (logic.applyCommitted() && awaitSync(startNanos + linger.syncWaitNanos())) {
+        runUrgent();
+        logic.applyCommitted();
+      }
       taken += runRequests(REQUESTS_PER_TURN - taken);
       waitingRequests.addAndGet(-taken);
       long dueNanos = logic.turn();
@@ -141,26 +150,14 @@ public final class DecisionThread implements Executor {
     }
   }
 
-  /** A sync that has ended is taken even after the deadline, but only once. */
-  private void applyAroundSync(Logic logic, long deadlineNanos) {
-    boolean inTime = true;
-    while (logic.applyCommitted() && inTime && awaitWorker(deadlineNanos)) {
-      runUrgent();
-      inTime = clock.nanos() < deadlineNanos;
+  /** Returns whether a sync has ended in this turn. */
+  private boolean awaitSync(long deadlineNanos) {
+    awaitingSync = Thread.currentThread();
+    for (long left; !syncEnded && (left = deadlineNanos - clock.nanos()) > 0; ) {
+      LockSupport.parkNanos(left);
     }
-  }
-
-  /** Returns whether a task has come, which it waits for no longer than that. */
-  private boolean awaitWorker(long deadlineNanos) {
-    long leftNanos = deadlineNanos - clock.nanos();
-    if (leftNanos > 0) {
-      awaitingSync.set(Thread.currentThread());
-      for (; urgent.isEmpty() && leftNanos > 0; leftNanos = deadlineNanos - clock.nanos()) {
-        LockSupport.parkNanos(leftNanos);
-      }
-      awaitingSync.set(null);
-    }
-    return !urgent.isEmpty();
+    awaitingSync = null;
+    return syncEnded;
   }
 
   /** Unannounced, so that nobody pays for a wake-up. A late one for the sync may still come. */

@@ -58,7 +58,7 @@ public final class Linger {
   }
 
   /** From the log's thread. */
-  public void syncTook(long nanos) {
+  void syncTook(long nanos) {
     long usual = usualSyncNanos;
     usualSyncNanos = usual + Long.signum(nanos - usual) * (usual / SYNC_STEPS);
   }

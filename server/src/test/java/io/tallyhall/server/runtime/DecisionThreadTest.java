@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class DecisionThreadTest {
@@ -76,23 +75,20 @@ class DecisionThreadTest {
     patient.requestStarted();
     patient.endTurn(0, TimeUnit.SECONDS.toNanos(1), 0);
     var waiting = new DecisionThread(new SystemClock(), patient);
-    var syncing = new AtomicBoolean(true);
     waiting.start(
         new Recorded(true) {
           @Override
           public boolean applyCommitted() {
-            boolean underWay = syncing.get();
             super.applyCommitted();
-            return underWay;
+            return true;
           }
         });
     expect("sync", "apply");
 
-    waiting.execute(() -> events.add("read"));
-    expect("read", "apply");
-
-    waiting.execute(() -> syncing.set(false));
-    expect("apply", "turn");
+    waiting.execute(() -> events.add("synced"));
+    waiting.submit(new DecisionThread.Batch(1, () -> events.add("late request")));
+    waiting.syncEnded(1_000);
+    expect("synced", "apply", "late request", "turn");
   }
 
   @Test
