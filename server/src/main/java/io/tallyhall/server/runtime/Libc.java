@@ -22,12 +22,17 @@ enum Libc {
 
   Libc(String symbol, FunctionDescriptor type) {
     Linker linker = Linker.nativeLinker();
-    function = linker.downcallHandle(linker.defaultLookup().findOrThrow(symbol), type);
+    MethodHandle typed = linker.downcallHandle(linker.defaultLookup().findOrThrow(symbol), type);
+    // Adapted once, because invokeWithArguments would make a class for every call.
+    function =
+        typed
+            .asType(typed.type().generic())
+            .asSpreader(Object[].class, typed.type().parameterCount());
   }
 
   @Nullable Object call(Object... arguments) {
     try {
-      return function.invokeWithArguments(arguments);
+      return (Object) function.invokeExact(arguments);
     } catch (Throwable e) {
       throw new AssertionError("a C function cannot throw", e);
     }
