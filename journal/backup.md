@@ -12,8 +12,8 @@ only what does not move between ranges: usage, holds and records. The pool is wo
 
 The first plan was to retake images until their bounds tile. That is not needed. Ranges never merge, so copying each from
 where the last image ended always tiles. A split leaves the counters with the parent, which comes first in that order, so
-a key is in the backup exactly if its usage is. The same order puts home before its holders. The price is that one range is
-read at a time.
+a key is in the backup exactly if its usage is. The same order puts home before its holders. [Many at once](parallel-backup.md) keeps
+just those two rules of the order.
 
 The plan also had a limit stop at `used + held` when that is above it, as in a cut. That is wrong: a hold released after
 its image, whose budget another range spends before its own, would raise the limit for good once the hold expired.
@@ -34,7 +34,7 @@ keys that `used` does not count, so a backup takes its view of the files as soon
 | A count and digest for each range and three-hour window, from a merged scan | Chosen. Any replica gives the same answer, and whatever makes the folder differ is found and copied again. |
 
 The window is the store's own, so keys expire from a replica about a window at a time. The folder drops keys when the replica has forgotten them, where
-0.2.0 asked one node for the time. Files never change: the manifest names spans of them, which later lets several generations share files.
+0.2.0 asked one node for the time. Files never change: the manifest names spans of them, which lets several generations share files.
 
 The price is that a node reads what it does not send. With 10 million keys in one window and 45 ranges, on a busy 32-core machine:
 
@@ -78,5 +78,4 @@ Five bugs were then put in, and at first only two were caught, since followers i
 
 The [figures](../docs/backup.md#measured) are from a busy machine whose one disk held all nodes and the backup. The aim of an unchanged p99 is
 not shown. The guess that the rate limit would set the speed was wrong: with `--mb-per-s 1000` a backup took as long, 29 s
-against 28.6. One page of 128 KB is in flight at a time, and a round trip through the JDK's HTTP client, JSON and base64 takes about 7 ms.
-Larger pages, or several workspaces at once, are the next step.
+against 28.6. One page of 128 KB is in flight at a time, and a round trip through the JDK's HTTP client, JSON and base64 takes about 7 ms. [That was the next step](parallel-backup.md).

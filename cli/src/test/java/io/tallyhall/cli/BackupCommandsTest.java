@@ -85,7 +85,7 @@ class BackupCommandsTest {
             CommandResult.against(
                     "http://127.0.0.1:" + ProcessCluster.freePorts(1), "restore --check " + backup)
                 .ok())
-        .contains("is sound");
+        .contains("is sound", "--before picks one");
 
     try (ProcessCluster fresh = start("fresh", 4)) {
       assertAnUnfinishedRestoreShows(fresh, appToken);
@@ -124,6 +124,8 @@ class BackupCommandsTest {
     assertThat(CommandResult.against(cluster.url(0), "backup " + dir).err()).contains("notes.txt");
     assertThat(Files.getPosixFilePermissions(dir)).contains(PosixFilePermission.OTHERS_READ);
     assertThat(CommandResult.against(cluster.url(0), "backup " + dir + " --mb-per-s 0").code())
+        .isEqualTo(2);
+    assertThat(CommandResult.against(cluster.url(0), "backup " + dir + " --keep-hours -1").code())
         .isEqualTo(2);
     assertThat(CommandResult.against(cluster.url(0), "restore " + dir).err())
         .contains("no finished backup");

@@ -2,50 +2,45 @@ package io.tallyhall.cli.backup;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
-import io.tallyhall.cli.backup.BackupManifest.LogEntry;
 import io.tallyhall.cli.backup.BackupManifest.Part;
 import io.tallyhall.cli.backup.BackupManifest.Source;
-import io.tallyhall.cli.backup.ReplicaMap.Replica;
 import io.tallyhall.node.backup.BackupReply;
-import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.server.security.StoredToken;
 import io.tallyhall.storage.DamagedException;
-import io.tallyhall.storage.records.RecordSpan;
-import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Copies the ranges in order of position, each from where the one before ended. Ranges never merge,
- * so the copies tile however many split meanwhile, and a workspace's home is copied first.
+ * Copies many {@link Stretches} of the keyspace at once, and then makes them the folder's newest
+ * backup.
  */
 public final class Backup {
   /**
+   * @param bytesPerSecond in all; 0 for {@link #BYTES_PER_SECOND_A_NODE}
    * @param salvage whether to take a range without a working leader from its best replica
+   * @param keepMs how far back {@link Generations} reach; 0 keeps none
    */
-  public record Options(long bytesPerSecond, boolean salvage) {}
+  public record Options(long bytesPerSecond, boolean salvage, long keepMs) {}
 
   /**
    * @param silentNodes the members that did not answer
    */
   public record Result(BackupSummary backup, long copiedBytes, List<String> silentNodes) {}
 
-  /** So that a lagging follower does not send the work to the leader at once. */
-  private static final int TRIES_ON_FOLLOWERS = 5;
+  private static final long BYTES_PER_SECOND_A_NODE = 100_000_000;
 
-  /** Ranges that have a majority elect within this. */
-  private static final long ELECTIONS_MS = 5_000;
+  /** Each buffers up to 16 MiB of keys. */
+  private static final int MAX_STREAMS = 32;
 
   private final ClusterAccess cluster;
   private final Options options;
@@ -56,19 +51,8 @@ public final class Backup {
   private final ReplicaMap map;
   private final EarlierBackup earlier;
   private final ReadPace pace;
-  private final ReplicaCopier copier;
+  private final AtomicInteger partsDone = new AtomicInteger();
   private final long startedMs;
-  private final List<Part> parts = new ArrayList<>();
-  private final List<Slice> records = new ArrayList<>();
-  private final Set<String> oldNodes = new HashSet<>();
-
-  /** By node, since when it has given no barrier that it was asked for. */
-  private final Map<String, Long> stalledSinceMs = new HashMap<>();
-
-  /** The replica that lacked keys of the range that is being copied. */
-  private @Nullable String doubted;
-
-  private long forgottenThroughMs;
 
   private Backup(
       ClusterAccess cluster,
@@ -85,8 +69,11 @@ public final class Backup {
     progress = new ProgressLines(cluster, out);
     map = new ReplicaMap(cluster);
     earlier = new EarlierBackup(folder);
-    pace = new ReadPace(cluster, options.bytesPerSecond(), this::showProgress);
-    copier = new ReplicaCopier(cluster, folder, earlier, pace);
+    long bytesPerSecond =
+        options.bytesPerSecond() > 0
+            ? options.bytesPerSecond()
+            : map.answeringNodes() * BYTES_PER_SECOND_A_NODE;
+    pace = new ReadPace(cluster, bytesPerSecond, this::showProgress);
     startedMs = cluster.millis();
   }
 
@@ -112,15 +99,18 @@ public final class Backup {
   private Result take() throws IOException {
     long id = random.nextLong(1, Long.MAX_VALUE);
     Optional<BackupManifest> before = manifestToBuildOn();
-    before.ifPresent(manifest -> earlier.read(manifest, progress, out));
+    if (before.isPresent()) {
+      earlier.read(cluster, before.get(), progress, out);
+    }
     folder.begin(id, before);
-    parts.add(copyFrom(Position.MIN));
+    Collection<StretchCopier> copied = copyStretches();
+    List<Part> parts = copied.stream().flatMap(each -> each.parts().stream()).toList();
+    List<Slice> records = copied.stream().flatMap(each -> each.records().stream()).toList();
+    long forgottenThroughMs =
+        copied.stream().mapToLong(StretchCopier::forgottenThroughMs).max().orElseThrow();
     // The tokens must be no older than the time that the backup is complete until.
     map.refresh();
     BackupReply.Inventory overview = map.overview();
-    while (!parts.getLast().bounds().last().equals(Position.MAX)) {
-      parts.add(copyFrom(parts.getLast().bounds().last().next()));
-    }
     if (parts.stream().anyMatch(part -> part.source() == Source.EARLIER_BACKUP)) {
       forgottenThroughMs = Math.max(forgottenThroughMs, before.orElseThrow().forgottenThroughMs());
     }
@@ -129,13 +119,13 @@ public final class Backup {
             BackupManifest.FORMAT,
             id,
             overview.cluster(),
-            completeUntilMs(),
+            completeUntilMs(parts),
             map.retentionMs(),
             forgottenThroughMs,
             parts,
             Slice.byFile(records),
             StoredToken.valuesByName(overview.settings()));
-    folder.commit(manifest);
+    folder.commit(manifest, before, options.keepMs());
     return new Result(BackupSummary.of(manifest), pace.copiedBytes(), map.silentNodes());
   }
 
@@ -162,7 +152,7 @@ public final class Backup {
   }
 
   /** By the ranges' logs, whose times no one node's clock can set. */
-  private long completeUntilMs() {
+  private static long completeUntilMs(List<Part> parts) {
     return parts.stream()
         .filter(part -> part.source() == Source.WHOLE)
         .mapToLong(Part::nextSinceMs)
@@ -170,150 +160,32 @@ public final class Backup {
         .orElseGet(() -> parts.stream().mapToLong(Part::timeMs).max().orElseThrow());
   }
 
-  private Part copyFrom(Position first) throws IOException {
-    doubted = null;
-    try {
-      return map.retrying(
-          attempt -> {
-            boolean settled = attempt > 0 && cluster.millis() - startedMs >= ELECTIONS_MS;
-            return options.salvage()
-                    && settled
-                    && (!hasWorkingLeader(first) || hasLostItsHome(first))
-                ? salvage(first)
-                : copyWhole(first, attempt);
-          });
-    } catch (ClusterAccess.Unavailable e) {
-      throw new IOException(
-          "cannot copy the range at %s: %s. The folder holds what it held before. See `tallyhall status`%s"
-              .formatted(
-                  first,
-                  e.getMessage(),
-                  options.salvage() ? "" : "; if a majority is lost for good, add --salvage"),
-          e);
-    }
-  }
-
-  /** A leader may never log again, as when too few nodes are left to agree on the time. */
-  private boolean hasWorkingLeader(Position first) {
-    long nowMs = cluster.millis();
-    return map.findLeader(first)
-        .filter(leader -> nowMs - stalledSinceMs.getOrDefault(leader.node(), nowMs) < ELECTIONS_MS)
-        .isPresent();
-  }
-
-  /** Claims there may wait for ever, and no barrier can say what their callers were told. */
-  private boolean hasLostItsHome(Position first) {
-    return parts.stream()
-        .anyMatch(
-            part ->
-                part.source() != Source.WHOLE && part.bounds().contains(first.firstOfWorkspace()));
-  }
-
-  private Part copyWhole(Position first, int attempt) throws IOException {
-    Replica leader = map.leader(first);
-    BackupReply.Barrier barrier = barrierAt(leader.node(), first);
-    List<Replica> sources = new ArrayList<>(map.replicasAt(first));
-    boolean alone = sources.size() == 1;
-    sources.removeIf(replica -> !alone && replica.node().equals(doubted));
-    if (sources.size() > 1 && attempt < TRIES_ON_FOLLOWERS) {
-      sources.remove(leader);
-    }
-    String node = sources.get((parts.size() + attempt) % sources.size()).node();
-    Bounds rest = new Bounds(first, Position.MAX);
-    ReplicaCopier.Copy copy =
-        copier.copy(
-            node,
-            new BackupRequest.Open(
-                random.nextLong(), barrier.range(), rest, barrier.index(), 0, false));
-    if (copy.sourceLacksKeys() && !alone && doubted == null) {
-      doubted = node;
-      String problem = node + " lacks keys of the range at " + first + " that the folder has";
-      out.accept(problem + ", so another replica is read");
-      throw new ClusterAccess.Unavailable(problem);
-    } else if (copy.sourceLacksKeys()) {
-      out.accept(
-          "the range at " + first + " has lost keys since the last backup; they are dropped");
-    } else if (!copy.compared() && oldNodes.add(node)) {
-      out.accept(node + " runs release 0.2.0, so all the keys that are read from it are copied");
-    }
-    // A record is dropped for its age only if the replica and the range's log agree on that.
-    long keptSinceMs = copy.timeMs() - map.retentionMs() - RecordStore.MARGIN_MS;
-    records.addAll(
-        earlier.spare(new RecordSpan(copy.bounds(), keptSinceMs, copy.forgottenThroughMs())));
-    // After a split since the nodes were asked, the term is another range's.
-    boolean knowsTerm = leader.info().range() == barrier.range();
-    return keep(
-        copy,
-        Source.WHOLE,
-        knowsTerm ? new LogEntry(leader.info().lastTerm(), barrier.index()) : null,
-        false);
-  }
-
-  private BackupReply.Barrier barrierAt(String leader, Position first) throws IOException {
-    stalledSinceMs.putIfAbsent(leader, cluster.millis());
-    // The second barrier is past the first one's entry, which gives an idle range a fresh time.
-    var request = new BackupRequest.Barrier(first);
-    cluster.call(leader, request, BackupReply.Barrier.class);
-    var barrier = cluster.call(leader, request, BackupReply.Barrier.class);
-    stalledSinceMs.remove(leader);
-    return barrier;
-  }
-
-  /** Keeps all the keys that the folder had there, since no survivor is known to have them. */
-  private Part salvage(Position first) throws IOException {
-    Part part = bestLeftAt(first);
-    RecordSpan all = new RecordSpan(part.bounds(), 0, Long.MAX_VALUE);
-    records.addAll(earlier.spare(all));
-    if (part.source() == Source.EARLIER_BACKUP) {
-      records.addAll(earlier.damaged(all));
-    }
-    return part;
-  }
-
-  /** A survivor may have missed a split, so it is used only up to the next range that is known. */
-  private Part bestLeftAt(Position first) throws IOException {
-    Part old = earlier.partAt(first);
-    Bounds wanted = earlier.withinOnePart(map.untilNextRange(first));
-    List<Replica> survivors = new ArrayList<>(map.replicasAt(first));
-    survivors.sort(
-        Comparator.<Replica>comparingLong(each -> each.info().lastTerm())
-            .thenComparingLong(each -> each.info().lastIndex())
-            .reversed());
-    ClusterAccess.Unavailable failure = null;
-    for (Replica survivor : survivors) {
-      if (old != null && old.isAheadOf(survivor.info())) {
-        continue;
+  /** Returns them in order of position. */
+  private Collection<StretchCopier> copyStretches() throws IOException {
+    var run =
+        new StretchCopier.Run(
+            cluster,
+            map,
+            earlier,
+            new ReplicaCopier(cluster, folder, earlier, pace),
+            new SourceSlots(),
+            options.salvage(),
+            startedMs,
+            partsDone,
+            ConcurrentHashMap.newKeySet(),
+            out);
+    int streams = Math.min(MAX_STREAMS, map.answeringNodes() * SourceSlots.PER_NODE);
+    TreeMap<Position, StretchCopier> copied = new TreeMap<>();
+    // What a salvage takes for a range depends on what it found for those before.
+    for (List<Bounds> wave : Stretches.inWaves(options.salvage() ? List.of() : map.ledFirsts())) {
+      List<StretchCopier> copiers = new ArrayList<>();
+      for (Bounds stretch : wave) {
+        copiers.add(new StretchCopier(run, stretch, new SplittableRandom(random.nextLong())));
+        copied.put(stretch.first(), copiers.getLast());
       }
-      var open =
-          new BackupRequest.Open(random.nextLong(), survivor.info().range(), wanted, 0, 0, true);
-      try {
-        ReplicaCopier.Copy copy = copier.copy(survivor.node(), open);
-        boolean behind = copy.sourceLacksKeys() && !copy.sourceIsDamaged();
-        return old != null && (behind || old.timeMs() > copy.timeMs())
-            ? old.asEarlierBackupOf(wanted)
-            : keep(
-                copy,
-                copy.sourceIsDamaged() ? Source.DAMAGED_SURVIVOR : Source.SURVIVOR,
-                null,
-                survivor.info().damaged());
-      } catch (ClusterAccess.Unavailable e) {
-        failure = e;
-      }
+      cluster.forEach(copiers, streams, StretchCopier::copy);
     }
-    if (failure != null) {
-      throw failure;
-    }
-    return old == null
-        ? new Part(wanted, Source.LOST, 0, 0, null, null, false)
-        : old.asEarlierBackupOf(wanted);
-  }
-
-  private Part keep(
-      ReplicaCopier.Copy copy, Source source, @Nullable LogEntry reached, boolean cutLog) {
-    records.addAll(copy.records());
-    forgottenThroughMs = Math.max(forgottenThroughMs, copy.forgottenThroughMs());
-    return new Part(
-        copy.bounds(), source, copy.timeMs(), copy.nextSinceMs(), copy.image(), reached, cutLog);
+    return copied.values();
   }
 
   private void showProgress() {
@@ -321,6 +193,6 @@ public final class Backup {
         () ->
             "copied %d of about %d ranges, %s"
                 .formatted(
-                    parts.size(), map.ranges(), ProgressLines.megabytes(pace.copiedBytes())));
+                    partsDone.get(), map.ranges(), ProgressLines.megabytes(pace.copiedBytes())));
   }
 }

@@ -5,21 +5,30 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.tallyhall.cli.backup.Generations.Generation;
 import io.tallyhall.platform.Disk;
 import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.PieceFile;
 import java.io.CharConversionException;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
-/** A backup's files. Each is written once, and the manifest is replaced last, in one step. */
+/**
+ * The files of a folder's backups. Each is written once, and the newest backup's manifest is
+ * replaced last, in one step. Several threads may read and write files.
+ */
 final class BackupFolder {
   /** Work that only reads the folder, and may be repeated. */
   interface Reading<T> {
@@ -28,8 +37,9 @@ final class BackupFolder {
 
   private static final int READINGS = 5;
   private static final String MANIFEST = "backup";
+  private static final String EARLIER_MANIFEST = "-0.manifest";
   private static final Pattern OWN_FILE =
-      Pattern.compile("(backup|[0-9a-f]{16}-[0-9]+\\.(image|records|begun))(\\.draft)?");
+      Pattern.compile("(backup|[0-9a-f]{16}-[0-9]+\\.(image|records|begun|manifest))(\\.draft)?");
   private static final JsonMapper JSON =
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -38,8 +48,11 @@ final class BackupFolder {
 
   private final Disk disk;
   private final Set<String> found;
+  private final AtomicInteger written = new AtomicInteger();
   private String run = "";
-  private int written;
+
+  /** The generations but the newest, as a run found them. */
+  private List<Generation> earlier = List.of();
 
   BackupFolder(Disk disk) throws IOException {
     this.disk = disk;
@@ -48,24 +61,43 @@ final class BackupFolder {
 
   /** Empty if no backup into this folder has finished. May throw {@link DamagedException}. */
   Optional<BackupManifest> manifest() throws IOException {
-    if (!found.contains(MANIFEST)) {
-      return Optional.empty();
+    return found.contains(MANIFEST) ? Optional.of(manifest(MANIFEST)) : Optional.empty();
+  }
+
+  /** Those whose manifests are sound, oldest first. */
+  List<Generation> generations() throws IOException {
+    Map<Long, Generation> byId = new LinkedHashMap<>();
+    for (String name : found) {
+      try {
+        if (name.equals(MANIFEST) || isEarlierManifest(name)) {
+          Generation generation = Generation.of(name, manifest(name));
+          // A run that was killed as it ended has left the newest under both names.
+          byId.merge(
+              generation.id(), generation, (one, other) -> name.equals(MANIFEST) ? other : one);
+        }
+      } catch (DamagedException | NoSuchFileException _) {
+        // Nothing can be restored from it, or a run that is ending has just dropped it.
+      }
     }
-    List<byte[]> pieces = read(MANIFEST);
+    return byId.values().stream().sorted(Generations.OLDEST_FIRST).toList();
+  }
+
+  BackupManifest manifest(String name) throws IOException {
+    List<byte[]> pieces = read(name);
     try {
       JsonNode json = JSON.readTree(pieces.isEmpty() ? new byte[0] : pieces.getFirst());
       int format = json.path("format").asInt();
       if (format < 1) {
-        throw new DamagedException(MANIFEST + " is not a manifest");
+        throw new DamagedException(name + " is not a manifest");
       } else if (format > BackupManifest.FORMAT) {
         throw new IOException(
             "the backup has format %d, and this release reads up to %d"
                 .formatted(format, BackupManifest.FORMAT));
       }
       BackupManifest manifest = JSON.treeToValue(json, BackupManifest.class);
-      return Optional.of(format == 1 ? manifest.fromFormat1() : manifest);
+      return format == 1 ? manifest.fromFormat1() : manifest;
     } catch (JacksonException | CharConversionException _) {
-      throw new DamagedException(MANIFEST + " is not a manifest");
+      throw new DamagedException(name + " is not a manifest");
     }
   }
 
@@ -75,11 +107,11 @@ final class BackupFolder {
    */
   static <T> T readBesideBackups(Disk disk, Reading<T> reading) throws IOException {
     for (int tries = 0; tries < READINGS; tries++) {
-      Optional<Long> id = idIn(disk);
+      List<Long> ids = idsIn(disk);
       try {
         return reading.read();
       } catch (IOException e) {
-        if (id.equals(idIn(disk))) {
+        if (ids.equals(idsIn(disk))) {
           throw e;
         }
       }
@@ -89,12 +121,8 @@ final class BackupFolder {
             .formatted(READINGS));
   }
 
-  private static Optional<Long> idIn(Disk disk) throws IOException {
-    try {
-      return new BackupFolder(disk).manifest().map(BackupManifest::id);
-    } catch (DamagedException _) {
-      return Optional.empty();
-    }
+  private static List<Long> idsIn(Disk disk) throws IOException {
+    return new BackupFolder(disk).generations().stream().map(Generation::id).toList();
   }
 
   static boolean isOwnFile(String name) {
@@ -134,8 +162,9 @@ final class BackupFolder {
    */
   void begin(long id, Optional<BackupManifest> before) throws IOException {
     run = HexFormat.of().toHexDigits(id);
+    earlier = generations().stream().filter(each -> !each.manifest().equals(MANIFEST)).toList();
     if (before.isPresent()) {
-      keepOnly(before.get().files());
+      keepOnly(before.get(), earlier);
     } else {
       deleteUnless(name -> !found.contains(markOf(name.split("-", 2)[0])));
       PieceFile.write(disk, markOf(run), _ -> {});
@@ -144,22 +173,41 @@ final class BackupFolder {
 
   /** Returns the new file's name. {@code kind} is {@code image} or {@code records}. */
   String write(String kind, List<byte[]> pieces) throws IOException {
-    String name = run + "-" + ++written + "." + kind;
+    String name = run + "-" + written.incrementAndGet() + "." + kind;
     PieceFile.write(disk, name, pieces::forEach);
     return name;
   }
 
-  void commit(BackupManifest manifest) throws IOException {
+  /** {@code before} stays as an earlier generation, if {@link Generations#kept} says so. */
+  void commit(BackupManifest manifest, Optional<BackupManifest> before, long keepMs)
+      throws IOException {
+    List<Generation> earlier = new ArrayList<>(this.earlier);
+    if (before.isPresent() && keepMs > 0) {
+      String name = HexFormat.of().toHexDigits(before.get().id()) + EARLIER_MANIFEST;
+      PieceFile.write(disk, name, read(MANIFEST).getFirst());
+      earlier.add(Generation.of(name, before.get()));
+    }
     PieceFile.write(disk, MANIFEST, JSON.writeValueAsBytes(manifest));
-    keepOnly(manifest.files());
+    keepOnly(manifest, Generations.kept(earlier, manifest.beganAtMs(), keepMs));
+  }
+
+  private static boolean isEarlierManifest(String name) {
+    return isOwnFile(name) && name.endsWith(EARLIER_MANIFEST);
   }
 
   private static String markOf(String run) {
     return run + "-0.begun";
   }
 
-  private void keepOnly(List<String> files) throws IOException {
-    deleteUnless(new HashSet<>(files)::contains);
+  private void keepOnly(BackupManifest newest, List<Generation> generations) throws IOException {
+    Set<String> kept = new HashSet<>(newest.files());
+    for (Generation generation : generations) {
+      kept.add(generation.manifest());
+      kept.addAll(generation.files());
+    }
+    // Manifests go first, so that none outlasts its files.
+    deleteUnless(name -> kept.contains(name) || !isEarlierManifest(name));
+    deleteUnless(kept::contains);
   }
 
   private void deleteUnless(Predicate<String> kept) throws IOException {

@@ -3,6 +3,7 @@ package io.tallyhall.cli.backup;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.cli.backup.BackupManifest.Part;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
+import io.tallyhall.cli.backup.Generations.Generation;
 import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.RestoreItem;
@@ -11,29 +12,38 @@ import io.tallyhall.platform.Disk;
 import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.records.ExportedRecords;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a backup as the items of a restore. It has checked every file before it gives any. */
 final class BackupReader {
   private final BackupFolder folder;
   private final BackupManifest manifest;
+  private final List<Generation> generations;
   private final ProgressLines progress;
   private final Set<String> damaged = new HashSet<>();
 
-  BackupReader(Disk disk, boolean skipDamagedKeys, ProgressLines progress) throws IOException {
+  /** Reads the newest backup, or the newest that has no decision from {@code before} or later. */
+  BackupReader(Disk disk, @Nullable Instant before, boolean skipDamagedKeys, ProgressLines progress)
+      throws IOException {
     this.progress = progress;
     folder = new BackupFolder(disk);
-    manifest =
-        folder.manifest().orElseThrow(() -> new IOException("the folder holds no finished backup"));
+    generations = folder.generations();
+    manifest = before == null ? newest() : lastBefore(before);
     check(skipDamagedKeys);
   }
 
   BackupManifest manifest() {
     return manifest;
+  }
+
+  List<Generation> generations() {
+    return generations;
   }
 
   List<RecordsFile> soundKeyFiles() {
@@ -89,6 +99,36 @@ final class BackupReader {
           });
       chunks.run(records);
     }
+  }
+
+  private BackupManifest newest() throws IOException {
+    try {
+      return folder
+          .manifest()
+          .orElseThrow(() -> new IOException("the folder holds no finished backup"));
+    } catch (IOException e) {
+      if (generations.isEmpty()) {
+        throw e;
+      }
+      throw new IOException(
+          "the newest backup's manifest is lost (%s); --before %s restores the one before it"
+              .formatted(
+                  e.getMessage(), Instant.ofEpochMilli(generations.getLast().newestMs() + 1)),
+          e);
+    }
+  }
+
+  private BackupManifest lastBefore(Instant before) throws IOException {
+    for (Generation generation : generations.reversed()) {
+      if (generation.newestMs() < before.toEpochMilli()) {
+        return folder.manifest(generation.manifest());
+      }
+    }
+    throw new IOException(
+        generations.isEmpty()
+            ? "the folder holds no finished backup"
+            : "no backup in the folder ended before %s; the oldest has decisions until %s"
+                .formatted(before, generations.getFirst().describe().nothingAfter()));
   }
 
   private void check(boolean skipDamagedKeys) throws IOException {

@@ -31,8 +31,8 @@ public interface ClusterAccess {
   /** Makes a token exist, unless one has its name. */
   void restoreToken(String name, String stored) throws IOException;
 
-  /** Runs the tasks, perhaps several at once. */
-  <T> void forEach(List<T> items, Task<T> task) throws IOException;
+  /** Runs the tasks in any order, up to that many at once. */
+  <T> void forEach(List<T> items, int atOnce, Task<T> task) throws IOException;
 
   /** How long to keep trying one step. */
   Duration timeout();

@@ -15,11 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the folder held when a run began, as far as its files bear the manifest out. */
 final class EarlierBackup {
+  private static final int FILES_AT_ONCE = 8;
+
   private final BackupFolder folder;
   private final TreeMap<Position, Part> parts = new TreeMap<>();
   private final List<Slice> sound = new ArrayList<>();
@@ -31,7 +34,10 @@ final class EarlierBackup {
     this.folder = folder;
   }
 
-  void read(BackupManifest manifest, ProgressLines progress, Consumer<String> out) {
+  /** Afterwards any thread may ask. */
+  void read(
+      ClusterAccess cluster, BackupManifest manifest, ProgressLines progress, Consumer<String> out)
+      throws IOException {
     List<String> problems = new ArrayList<>();
     for (Part part : manifest.parts()) {
       parts.put(part.bounds().first(), part);
@@ -46,15 +52,33 @@ final class EarlierBackup {
       }
     }
     List<RecordsFile> files = manifest.records();
-    for (int i = 0; i < files.size(); i++) {
-      try {
-        sound.addAll(check(files.get(i)));
-      } catch (IOException | MalformedException e) {
-        damaged.addAll(Slice.of(files.get(i)));
-        problems.add(e.getMessage());
+    Map<String, List<Slice>> found = new ConcurrentHashMap<>();
+    Map<String, String> unreadable = new ConcurrentHashMap<>();
+    cluster.forEach(
+        files,
+        FILES_AT_ONCE,
+        file -> {
+          try {
+            found.put(file.file(), check(file));
+          } catch (IOException | MalformedException e) {
+            unreadable.put(file.file(), String.valueOf(e.getMessage()));
+          }
+          progress.update(
+              () ->
+                  "checked "
+                      + (found.size() + unreadable.size())
+                      + " of "
+                      + files.size()
+                      + " files of keys");
+        });
+    for (RecordsFile file : files) {
+      List<Slice> slices = found.get(file.file());
+      if (slices == null) {
+        damaged.addAll(Slice.of(file));
+        problems.add(unreadable.get(file.file()));
+      } else {
+        sound.addAll(slices);
       }
-      int done = i + 1;
-      progress.update(() -> "checked " + done + " of " + files.size() + " files of keys");
     }
     if (!problems.isEmpty()) {
       out.accept(

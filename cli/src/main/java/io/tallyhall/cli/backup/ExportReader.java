@@ -90,7 +90,7 @@ final class ExportReader {
         chunks.clear();
         chunkBytes = 0;
       }
-      pace.afterPage(sizeOf(page.image()) + sizeOf(records));
+      pace.afterPage(sizeOf(page.image()) + sizeOf(records), page.records().size());
     } while (!page.last());
     return pass;
   }

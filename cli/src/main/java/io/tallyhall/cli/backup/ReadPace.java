@@ -2,10 +2,10 @@ package io.tallyhall.cli.backup;
 
 import java.io.IOException;
 
-/** Keeps all of a run's reading to one rate, and counts what it copied. */
+/** Keeps all of a run's reading to one rate, and counts what it copied. Thread-safe. */
 final class ReadPace {
-  /** A page costs a node work, even if it leaves out all its records as copied before. */
-  private static final int LEAST_PAGE_BYTES = 128 << 10;
+  /** A chunk costs a node work, even if it leaves out all its records as copied before. */
+  private static final int LEAST_CHUNK_BYTES = 128 << 10;
 
   private final ClusterAccess cluster;
   private final long bytesPerSecond;
@@ -20,18 +20,22 @@ final class ReadPace {
     nextPageMs = (double) cluster.millis();
   }
 
-  long copiedBytes() {
+  synchronized long copiedBytes() {
     return copiedBytes;
   }
 
-  /** Time that was lost is not made up for, since that would be a burst. */
-  void afterPage(long bytes) throws IOException {
-    copiedBytes += bytes;
+  void afterPage(long bytes, int chunks) throws IOException {
+    long pauseMs = count(bytes, Math.max(1L, chunks) * LEAST_CHUNK_BYTES);
     onPage.run();
+    cluster.pause(pauseMs);
+  }
+
+  /** Time that was lost is not made up for, since that would be a burst. */
+  private synchronized long count(long bytes, long leastBytes) {
+    copiedBytes += bytes;
     long nowMs = cluster.millis();
     nextPageMs =
-        Math.max(
-            (double) nowMs, nextPageMs + 1e3 * Math.max(bytes, LEAST_PAGE_BYTES) / bytesPerSecond);
-    cluster.pause((long) nextPageMs - nowMs);
+        Math.max((double) nowMs, nextPageMs + 1e3 * Math.max(bytes, leastBytes) / bytesPerSecond);
+    return (long) nextPageMs - nowMs;
   }
 }

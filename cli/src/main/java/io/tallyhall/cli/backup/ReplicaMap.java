@@ -1,5 +1,7 @@
 package io.tallyhall.cli.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.node.backup.BackupReply;
@@ -16,6 +18,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Where the replicas are, by the nodes' own word, which needs no directory. Thread-safe. */
 final class ReplicaMap {
@@ -26,6 +30,7 @@ final class ReplicaMap {
     T run(int number) throws IOException;
   }
 
+  private static final int NODES_AT_ONCE = 32;
   private static final long FIRST_PAUSE_MS = 10;
   private static final long LONGEST_PAUSE_MS = 500;
 
@@ -36,6 +41,7 @@ final class ReplicaMap {
   private final Map<String, BackupReply.Inventory> inventories = new TreeMap<>();
   private final TreeMap<Position, List<Replica>> byFirst = new TreeMap<>();
   private final Set<String> silent = new TreeSet<>();
+  private final AtomicLong refreshes = new AtomicLong();
   private long listedMs;
   private long clusterId;
 
@@ -68,6 +74,19 @@ final class ReplicaMap {
 
   synchronized int ranges() {
     return byFirst.size();
+  }
+
+  synchronized int answeringNodes() {
+    return inventories.size();
+  }
+
+  /** Where the ranges that have a leader begin. A split that its leader knows of is for good. */
+  synchronized List<Position> ledFirsts() {
+    return byFirst.keySet().stream()
+        .filter(
+            first ->
+                requireNonNull(byFirst.get(first)).stream().anyMatch(each -> each.info().leads()))
+        .toList();
   }
 
   synchronized List<String> silentNodes() {
@@ -119,13 +138,22 @@ final class ReplicaMap {
         if (cluster.millis() >= deadlineMs) {
           throw e;
         }
+        long seen = refreshes.get();
         cluster.pause(Math.min(LONGEST_PAUSE_MS, FIRST_PAUSE_MS << Math.min(number, 10)));
-        refresh();
+        refreshUnlessNewer(seen);
       }
     }
   }
 
+  /** Steps that fail together share one round of questions. */
+  private synchronized void refreshUnlessNewer(long seen) throws IOException {
+    if (refreshes.get() == seen) {
+      refresh();
+    }
+  }
+
   synchronized void refresh() throws IOException {
+    refreshes.incrementAndGet();
     Set<String> nodes = new TreeSet<>(inventories.keySet());
     boolean relist = cluster.millis() - listedMs >= RELIST_MS;
     if (relist) {
@@ -136,18 +164,28 @@ final class ReplicaMap {
   }
 
   private void ask(Collection<String> nodes) throws IOException {
-    String problem = "the cluster lists no node";
+    Map<String, BackupReply.Inventory> answers = new ConcurrentSkipListMap<>();
+    Map<String, String> problems = new ConcurrentSkipListMap<>();
+    cluster.forEach(
+        List.copyOf(nodes),
+        NODES_AT_ONCE,
+        node -> {
+          try {
+            answers.put(
+                node,
+                cluster.call(node, new BackupRequest.Inventory(), BackupReply.Inventory.class));
+          } catch (ClusterAccess.Unavailable e) {
+            problems.put(node, String.valueOf(e.getMessage()));
+          }
+        });
     inventories.clear();
     byFirst.clear();
-    for (String node : nodes) {
-      try {
-        add(node, cluster.call(node, new BackupRequest.Inventory(), BackupReply.Inventory.class));
-      } catch (ClusterAccess.Unavailable e) {
-        silent.add(node);
-        problem = String.valueOf(e.getMessage());
-      }
+    silent.addAll(problems.keySet());
+    for (Map.Entry<String, BackupReply.Inventory> answer : answers.entrySet()) {
+      add(answer.getKey(), answer.getValue());
     }
     if (inventories.isEmpty()) {
+      String problem = problems.values().stream().findFirst().orElse("the cluster lists no node");
       throw new IOException("no node answers at its own http address: " + problem);
     }
   }

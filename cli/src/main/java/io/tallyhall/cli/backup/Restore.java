@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a backup into a new cluster, through its logs. The ranges refuse every call until all is
@@ -28,9 +29,19 @@ public final class Restore {
    * @param work finished work, to be billed unless the backup has billed it
    * @param limits to be put first, unless the backup has a limit of that name
    * @param zones for the periods that the backup has not opened
+   * @param before takes the last backup with no decision from then on; null for the newest
    */
   public record Options(
-      List<WorkLine> work, List<LimitRow> limits, boolean skipDamagedKeys, Zones zones) {
+      List<WorkLine> work,
+      List<LimitRow> limits,
+      boolean skipDamagedKeys,
+      Zones zones,
+      @Nullable Instant before) {
+    public Options(
+        List<WorkLine> work, List<LimitRow> limits, boolean skipDamagedKeys, Zones zones) {
+      this(work, limits, skipDamagedKeys, zones, null);
+    }
+
     public static final Options ONLY_THE_BACKUP =
         new Options(List.of(), List.of(), false, Zones.UTC_ONLY);
   }
@@ -39,6 +50,7 @@ public final class Restore {
    * @param retentionHours how long the backup's cluster kept keys; 0 if the backup does not say
    * @param endedHolds how many holds were ended, because later usage left them no room
    * @param skippedFiles the damaged files of keys
+   * @param generations all the backups in the folder, oldest first
    */
   public record Result(
       BackupSummary backup,
@@ -46,8 +58,13 @@ public final class Restore {
       int endedHolds,
       WorkSummary work,
       List<String> skippedFiles,
-      List<UnsureUsage> unsureUsage) {}
+      List<UnsureUsage> unsureUsage,
+      List<Generation> generations) {}
 
+  /** One of a folder's backups, between two instants in RFC 3339. */
+  public record Generation(String completeUntil, String nothingAfter) {}
+
+  private static final int FILES_AT_ONCE = 4;
   private static final int RECORDS_AT_ONCE = 6_000;
 
   private final ClusterAccess cluster;
@@ -61,7 +78,7 @@ public final class Restore {
     this.cluster = cluster;
     this.options = options;
     progress = new ProgressLines(cluster, out);
-    backup = new BackupReader(disk, options.skipDamagedKeys(), progress);
+    backup = new BackupReader(disk, options.before(), options.skipDamagedKeys(), progress);
     plan = RestorePlan.of(backup, options);
   }
 
@@ -154,6 +171,7 @@ public final class Restore {
     AtomicLong loaded = new AtomicLong();
     cluster.forEach(
         files,
+        FILES_AT_ONCE,
         file -> {
           List<RestoreItem> items = new ArrayList<>();
           backup.readKeys(
@@ -178,7 +196,8 @@ public final class Restore {
         plan.report().endedHolds(),
         WorkSummary.of(plan.report()),
         backup.damagedKeyFiles().stream().map(RecordsFile::file).toList(),
-        plan.report().unsure().stream().map(UnsureUsage::of).toList());
+        plan.report().unsure().stream().map(UnsureUsage::of).toList(),
+        backup.generations().stream().map(Generations.Generation::describe).toList());
   }
 
   private long retentionHours() {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -31,8 +32,15 @@ public final class BackupCommands {
     @Option(
         names = "--mb-per-s",
         paramLabel = "N",
-        description = "How fast the nodes are read, in all (${DEFAULT-VALUE}).")
-    private int megabytesPerSecond = 32;
+        description = "How fast the nodes are read, in all (100 for each node).")
+    private @Nullable Integer megabytesPerSecond;
+
+    @Option(
+        names = "--keep-hours",
+        paramLabel = "N",
+        description =
+            "Keep the previous backup, and one for each of the last N hours (${DEFAULT-VALUE}). 0 keeps only the new one.")
+    private int keepHours = 24;
 
     @Option(
         names = "--salvage",
@@ -42,10 +50,16 @@ public final class BackupCommands {
 
     @Override
     JsonNode ask(Api api) throws IOException {
-      if (megabytesPerSecond < 1) {
+      if (megabytesPerSecond != null && megabytesPerSecond < 1) {
         throw new IllegalArgumentException("--mb-per-s must be 1 or more");
+      } else if (keepHours < 0) {
+        throw new IllegalArgumentException("--keep-hours must be 0 or more");
       }
-      var options = new Backup.Options(megabytesPerSecond * 1_000_000L, salvage);
+      var options =
+          new Backup.Options(
+              megabytesPerSecond == null ? 0 : megabytesPerSecond * 1_000_000L,
+              salvage,
+              TimeUnit.HOURS.toMillis(keepHours));
       try (FolderDisk disk = new FolderDisk(requireNonNull(folder))) {
         disk.keepToOwner(Backup.filesIn(disk));
         return ok(

@@ -73,14 +73,14 @@ final class Bulk {
   /** The same without progress, and with that many at a time. */
   static <T> void forEach(List<T> items, int atOnce, Step<T> step) throws IOException {
     AtomicInteger next = new AtomicInteger();
-    AtomicReference<Exception> failure = new AtomicReference<>();
+    AtomicReference<Throwable> failure = new AtomicReference<>();
     Runnable worker =
         () -> {
           try {
             for (int i; failure.get() == null && (i = next.getAndIncrement()) < items.size(); ) {
               step.run(items.get(i));
             }
-          } catch (IOException | RuntimeException e) {
+          } catch (IOException | RuntimeException | Error e) {
             failure.compareAndSet(null, e);
           }
         };
@@ -89,7 +89,7 @@ final class Bulk {
         workers.execute(worker);
       }
     }
-    Exception first = failure.get();
+    Throwable first = failure.get();
     if (first != null) {
       throw first instanceof IOException known ? known : new IOException(first.getMessage(), first);
     }

@@ -2,10 +2,14 @@ package io.tallyhall.cli.remote;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tallyhall.api.Status;
 import io.tallyhall.cli.backup.ClusterAccess;
@@ -14,6 +18,7 @@ import io.tallyhall.node.backup.BackupRequest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -32,9 +37,20 @@ final class HttpClusterAccess implements ClusterAccess {
       JsonMapper.builder()
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+          .addModule(new SimpleModule().addDeserializer(byte[].class, new Base64Bytes()))
           .build();
 
-  private static final int TASKS_AT_ONCE = 4;
+  /** Jackson's own decoder took a quarter of a backup's CPU. */
+  private static final class Base64Bytes extends JsonDeserializer<byte[]> {
+    @Override
+    public byte[] deserialize(JsonParser json, DeserializationContext context) throws IOException {
+      try {
+        return Base64.getDecoder().decode(json.getText());
+      } catch (IllegalArgumentException e) {
+        throw new IOException("a node's answer is not base64", e);
+      }
+    }
+  }
 
   /** For the calls that a healthy node answers at once. */
   private static final Duration SHORT_TIMEOUT = Duration.ofSeconds(3);
@@ -100,8 +116,8 @@ final class HttpClusterAccess implements ClusterAccess {
   }
 
   @Override
-  public <T> void forEach(List<T> items, Task<T> task) throws IOException {
-    Bulk.forEach(items, TASKS_AT_ONCE, task::run);
+  public <T> void forEach(List<T> items, int atOnce, Task<T> task) throws IOException {
+    Bulk.forEach(items, atOnce, task::run);
   }
 
   @Override

@@ -14,6 +14,7 @@ import io.tallyhall.server.runtime.JdkZones;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,13 @@ public final class RestoreCommand extends RemoteCommand {
           "Restore without the files of keys that are damaged. A call that could be a resend of one gets too_old.")
   private boolean skipDamagedKeys;
 
+  @Option(
+      names = "--before",
+      paramLabel = "TIME",
+      converter = InstantOption.Boundary.class,
+      description = "Take the last backup that has no decision from then on, and not the newest.")
+  private @Nullable Instant before;
+
   @Option(names = "--check", description = "Only say what would be restored; needs no cluster.")
   private boolean check;
 
@@ -82,7 +90,8 @@ public final class RestoreCommand extends RemoteCommand {
         work,
         limitsFile == null ? List.of() : LimitFile.read(limitsFile, thousands),
         skipDamagedKeys,
-        new JdkZones());
+        new JdkZones(),
+        before);
   }
 
   @Override
@@ -92,6 +101,10 @@ public final class RestoreCommand extends RemoteCommand {
     JsonNode skipped = answer.path("skipped_files");
     if (check) {
       out.println("the backup as of " + until + (skipped.isEmpty() ? " is sound" : " is usable"));
+      if (answer.path("generations").size() > 1) {
+        out.println("The folder has these backups, of which --before picks one:");
+        TextTable.print(out, answer.path("generations"), "complete_until", "nothing_after");
+      }
     } else {
       out.println(
           "restored; what was decided after "

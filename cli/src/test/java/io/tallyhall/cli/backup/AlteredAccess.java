@@ -27,8 +27,8 @@ record AlteredAccess(MemoryAccess cluster, BiFunction<String, BackupReply, Backu
   }
 
   @Override
-  public <T> void forEach(List<T> items, Task<T> task) throws IOException {
-    cluster.forEach(items, task);
+  public <T> void forEach(List<T> items, int atOnce, Task<T> task) throws IOException {
+    cluster.forEach(items, atOnce, task);
   }
 
   @Override

@@ -15,6 +15,7 @@ import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
+import io.tallyhall.platform.Zones;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.storage.PieceFile;
 import io.tallyhall.storage.records.ExportedRecords;
@@ -31,7 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A run that succeeds has every key, whatever the folder held and whatever one node says. */
 class BackupCompletenessTest {
-  private static final Backup.Options SALVAGE = new Backup.Options(8_000_000, true);
+  private static final Backup.Options SALVAGE = new Backup.Options(8_000_000, true, 0);
 
   private final MemoryAccess source = new MemoryAccess(3, 1, 0);
   private final CheckedLoad load = new CheckedLoad(source, 5_000);
@@ -180,8 +181,18 @@ class BackupCompletenessTest {
     old.path("parts").forEach(part -> ((ObjectNode) part).remove("reached"));
     PieceFile.write(folder, "backup", json.writeValueAsBytes(old));
     List<String> oldFiles = manifest().files();
+    Instant between = Instant.ofEpochMilli(manifest().newestMs() + 1);
     assertRestores();
     runLoad(200);
+
+    MemoryDisk keeping = folder.copy();
+    Backup.take(
+        source, keeping, new Backup.Options(0, false, DAYS.toMillis(1)), source.random, _ -> {});
+    var older = new Restore.Options(List.of(), List.of(), false, Zones.UTC_ONLY, between);
+    assertThat(Restore.check(source, keeping, older, _ -> {}).retentionHours())
+        .as("format 1 stays as an earlier generation")
+        .isZero();
+
     backUp(source);
     assertThat(folder.list()).doesNotContainAnyElementsOf(oldFiles);
     assertRestores();
@@ -270,7 +281,7 @@ class BackupCompletenessTest {
         .forEach(name -> disk.rot(name, disk.size(name) / 3));
     var salvaged = Backup.take(source, folder, SALVAGE, source.random, _ -> {}).backup().salvaged();
     assertThat(salvaged).anyMatch(part -> part.source().equals("damaged_survivor"));
-    assertThat(new BackupReader(folder, false, new ProgressLines(source, _ -> {})).lostKeys())
+    assertThat(new BackupReader(folder, null, false, new ProgressLines(source, _ -> {})).lostKeys())
         .isNotEmpty();
     assertThat(keysInFolder()).isNotEmpty();
     MemoryAccess copy = new MemoryAccess(3, 2, source.millis());

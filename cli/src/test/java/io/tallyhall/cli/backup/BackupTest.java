@@ -45,7 +45,7 @@ import org.junit.jupiter.api.Test;
 
 /** Interruptions, damage, mistakes and salvage, on clusters in memory. */
 class BackupTest {
-  private static final Backup.Options SALVAGE = new Backup.Options(8_000_000, true);
+  private static final Backup.Options SALVAGE = new Backup.Options(8_000_000, true, 0);
 
   private final MemoryAccess source = new MemoryAccess(3, 1, 0);
   private final CheckedLoad load = new CheckedLoad(source, 5_000);
@@ -104,7 +104,8 @@ class BackupTest {
     AtomicInteger pages = new AtomicInteger();
     source.onCall = (_, request) -> pages.addAndGet(request instanceof BackupRequest.Scan ? 1 : 0);
     var result =
-        Backup.take(source, folder, new Backup.Options(1_000_000, false), source.random, _ -> {});
+        Backup.take(
+            source, folder, new Backup.Options(1_000_000, false, 0), source.random, _ -> {});
     int full = pages.get() * 9 / 10 - result.backup().ranges();
     assertThat(full).isPositive();
     assertThat(source.millis() - began).isGreaterThan(full * 128L);

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Backups amid splits, moves, restarts and a limit that runs out. {@code -Dseeds=N} runs more. */
 class BackupUnderLoadTest {
-  static final Backup.Options SLOWLY = new Backup.Options(8_000_000, false);
+  static final Backup.Options SLOWLY = new Backup.Options(8_000_000, false, 0);
 
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("seeds", 4));

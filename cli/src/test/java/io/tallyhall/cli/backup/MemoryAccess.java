@@ -206,7 +206,7 @@ final class MemoryAccess implements ClusterAccess {
   }
 
   @Override
-  public <T> void forEach(List<T> items, Task<T> task) throws IOException {
+  public <T> void forEach(List<T> items, int atOnce, Task<T> task) throws IOException {
     for (T item : items) {
       task.run(item);
     }

@@ -47,7 +47,7 @@ final class RestoreRig {
 
   Backup.Result backUp(boolean salvage) throws IOException {
     return Backup.take(
-        source, folder, new Backup.Options(8_000_000, salvage), source.random, _ -> {});
+        source, folder, new Backup.Options(8_000_000, salvage, 0), source.random, _ -> {});
   }
 
   /** A copy of the backup, with one number of its manifest changed. */

@@ -226,7 +226,7 @@ class RestoreWorkTest {
     for (String name : folder.list()) {
       folder.delete(name);
     }
-    Backup.take(second, folder, new Backup.Options(8_000_000, false), second.random, _ -> {});
+    Backup.take(second, folder, new Backup.Options(8_000_000, false, 0), second.random, _ -> {});
 
     MemoryAccess third = new MemoryAccess(1, 3, second.millis());
     var work = billing(List.of(line("acme", "a forgotten key", 10, first)));

@@ -34,8 +34,8 @@ final class BackupEndpoints {
           call ->
               node.backup(
                   parse(call.content(), type.asSubclass(BackupRequest.class)),
-                  call.thread(),
-                  reply -> call.reply(response(reply))));
+                  HttpCall.OFF_THREAD,
+                  reply -> call.replyFromAnyThread(response(reply))));
     }
   }
 

@@ -48,7 +48,7 @@ public sealed interface BackupReply {
       implements BackupReply {}
 
   /**
-   * Pieces of the image, then chunks of records; about 128 KB at most.
+   * Pieces of the image, then chunks of records; about 1 MB at most.
    *
    * @param tallies of the windows that a scan has finished; null from 0.2.0
    */

@@ -1,5 +1,7 @@
 package io.tallyhall.node.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Status;
@@ -27,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class ReplicaExport {
   private static final int PAGE_BYTES = 128 << 10;
 
+  /** A page passes between several threads, which takes longer than one step does. */
+  private static final int SCAN_STEPS_A_PAGE = 8;
+
   /** {@code records} are those of the entries that were applied only to this image. */
   private record Encoded(long timeMs, Queue<byte[]> image, Queue<byte[]> records) {}
 
@@ -37,6 +42,10 @@ final class ReplicaExport {
   private final RecordStore store;
   private final RecordExport stored;
   private @Nullable RecordScan scan;
+
+  /** While a scan is under way, either its next page is being read or this is the outcome. */
+  private @Nullable BackupReply scanned;
+
   private @Nullable Encoded encoded;
   private BackupReply.@Nullable Page lastPage;
   private long nextPage;
@@ -80,7 +89,11 @@ final class ReplicaExport {
   }
 
   void read(long page, Consumer<BackupReply> reply) {
-    turnTo(page, reply, this::readStored);
+    if (scan != null) {
+      reply.accept(new BackupReply.Failed(Status.INVALID, "a scan is under way"));
+    } else {
+      turnTo(page, reply, this::readStored);
+    }
   }
 
   void scan(BackupRequest.Scan asked, Consumer<BackupReply> reply) {
@@ -153,20 +166,52 @@ final class ReplicaExport {
   }
 
   private void scanStored(BackupRequest.Scan asked) {
-    if (scan == null) {
+    if (scanned != null) {
+      sendScanned();
+    } else if (scan == null) {
       scan =
           store.scan(
               Math.max(asked.fromMs(), request.sinceMs()),
               asked.sendFromMs(),
               Math.min(asked.throughMs(), timeMs));
+      scanPage();
     }
+  }
+
+  private void scanPage() {
     stored.next(
-        scan,
-        step -> {
-          scan = step.last() ? null : scan;
-          send(new BackupReply.Page(List.of(), List.of(step.chunk()), step.tallies(), step.last()));
-        },
-        this::failed);
+        requireNonNull(scan),
+        SCAN_STEPS_A_PAGE,
+        steps ->
+            offer(
+                new BackupReply.Page(
+                    List.of(),
+                    steps.stream().map(RecordScan.Step::chunk).toList(),
+                    steps.stream().flatMap(step -> step.tallies().stream()).toList(),
+                    steps.getLast().last())),
+        cause -> offer(failure(cause)));
+  }
+
+  private void offer(BackupReply pageOrFailure) {
+    scanned = pageOrFailure;
+    if (waiting != null) {
+      sendScanned();
+    }
+  }
+
+  /** The next page is read while the caller is busy with this one. A failure stays. */
+  private void sendScanned() {
+    if (!(scanned instanceof BackupReply.Page page)) {
+      reply(requireNonNull(scanned));
+      return;
+    }
+    scanned = null;
+    if (page.last()) {
+      scan = null;
+    } else {
+      scanPage();
+    }
+    send(page);
   }
 
   private static List<byte[]> takePage(Queue<byte[]> pieces) {
@@ -184,7 +229,11 @@ final class ReplicaExport {
   }
 
   private void failed(IOException cause) {
-    reply(new BackupReply.Failed(Status.NOT_FOUND, String.valueOf(cause.getMessage())));
+    reply(failure(cause));
+  }
+
+  private static BackupReply failure(IOException cause) {
+    return new BackupReply.Failed(Status.NOT_FOUND, String.valueOf(cause.getMessage()));
   }
 
   private void reply(BackupReply reply) {

@@ -58,10 +58,24 @@ public final class RecordExport {
     inWorker(this::read, done, failed);
   }
 
-  /** As {@link #next}, for a scan's next step. The export may be scanned several times. */
-  public void next(RecordScan scan, Consumer<RecordScan.Step> done, Consumer<IOException> failed) {
+  /**
+   * As {@link #next}, for up to that many steps of a scan. The export may be scanned several times.
+   */
+  public void next(
+      RecordScan scan,
+      int maxSteps,
+      Consumer<List<RecordScan.Step>> done,
+      Consumer<IOException> failed) {
     inWorker(
-        files -> scan.step(files, bounds, chunkBytes, forgottenThroughMs, badBlocks), done, failed);
+        files -> {
+          List<RecordScan.Step> steps = new ArrayList<>();
+          do {
+            steps.add(scan.step(files, bounds, chunkBytes, forgottenThroughMs, badBlocks));
+          } while (steps.size() < maxSteps && !steps.getLast().last());
+          return steps;
+        },
+        done,
+        failed);
   }
 
   private <T> void inWorker(

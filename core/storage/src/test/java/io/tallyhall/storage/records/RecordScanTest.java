@@ -105,7 +105,7 @@ class RecordScanTest {
     RecordScan scan = store.store.scan(0, sendFromMs, now);
     List<RecordScan.Step> steps = new ArrayList<>();
     while (failures.isEmpty() && (steps.isEmpty() || !steps.getLast().last())) {
-      export.next(scan, steps::add, failures::add);
+      export.next(scan, 3, steps::addAll, failures::add);
       store.machine.workers().runAll();
     }
     export.close();

@@ -20,6 +20,7 @@ import java.util.function.Consumer;
 /** Backs one cluster up into one folder, again and again, from a machine with faults of its own. */
 public final class BackupJob {
   private static final int MOST_RUNS_IN_A_ROUND = 4;
+  private static final long HOUR_MS = Duration.ofHours(1).toMillis();
   private static final long RIGHT_WITHIN_MS = 50;
 
   private final World world;
@@ -138,7 +139,8 @@ public final class BackupJob {
 
   private boolean run(SimulatedAccess access, boolean salvage) {
     long start = world.stamp();
-    var options = new Backup.Options(random.scaleBetween(4 << 20, 256 << 20), salvage);
+    var options =
+        new Backup.Options(random.scaleBetween(4 << 20, 256 << 20), salvage, start % 3 * HOUR_MS);
     Optional<Backup.Result> result =
         access.run(
             salvage ? "salvage" : holdsABackup() ? "backup (later run)" : "backup",

@@ -135,9 +135,10 @@ public final class SimulatedAccess implements ClusterAccess {
     throw new Violation("backup", "the backup has a token " + name + ", which nobody made");
   }
 
+  /** One at a time, and as often backwards as not, since no order may matter. */
   @Override
-  public <T> void forEach(List<T> items, Task<T> task) throws IOException {
-    for (T item : items) {
+  public <T> void forEach(List<T> items, int atOnce, Task<T> task) throws IOException {
+    for (T item : world.nanos() / MILLI % 2 == 0 ? items : items.reversed()) {
       task.run(item);
     }
   }

@@ -1,0 +1,261 @@
+package io.tallyhall.cli.backup;
+
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Position;
+import io.tallyhall.cli.backup.BackupManifest.LogEntry;
+import io.tallyhall.cli.backup.BackupManifest.Part;
+import io.tallyhall.cli.backup.BackupManifest.Source;
+import io.tallyhall.cli.backup.ReplicaMap.Replica;
+import io.tallyhall.node.backup.BackupReply;
+import io.tallyhall.node.backup.BackupRequest;
+import io.tallyhall.storage.records.RecordSpan;
+import io.tallyhall.storage.records.RecordStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies the ranges of one stretch in order of position, each from where the one before ended.
+ * Ranges never merge, so the copies tile however many split meanwhile. Used by one thread.
+ */
+final class StretchCopier {
+  /** What the stretches of one run share. */
+  record Run(
+      ClusterAccess cluster,
+      ReplicaMap map,
+      EarlierBackup earlier,
+      ReplicaCopier copier,
+      SourceSlots slots,
+      boolean salvage,
+      long startedMs,
+      AtomicInteger partsDone,
+      Set<String> oldNodes,
+      Consumer<String> out) {}
+
+  /** So that a lagging follower does not send the work to the leader at once. */
+  private static final int TRIES_ON_FOLLOWERS = 5;
+
+  /** Ranges that have a majority elect within this. */
+  private static final long ELECTIONS_MS = 5_000;
+
+  private final Run run;
+  private final ClusterAccess cluster;
+  private final ReplicaMap map;
+  private final EarlierBackup earlier;
+  private final Bounds stretch;
+  private final RandomGenerator random;
+  private final List<Part> parts = new ArrayList<>();
+  private final List<Slice> records = new ArrayList<>();
+
+  /** By node, since when it has given no barrier that it was asked for. */
+  private final Map<String, Long> stalledSinceMs = new HashMap<>();
+
+  /** The replica that lacked keys of the range that is being copied. */
+  private @Nullable String doubted;
+
+  private long forgottenThroughMs;
+
+  StretchCopier(Run run, Bounds stretch, RandomGenerator random) {
+    this.run = run;
+    this.cluster = run.cluster();
+    this.map = run.map();
+    this.earlier = run.earlier();
+    this.stretch = stretch;
+    this.random = random;
+  }
+
+  void copy() throws IOException {
+    Position first = stretch.first();
+    while (true) {
+      Part part = copyFrom(first);
+      parts.add(part);
+      run.partsDone().incrementAndGet();
+      Position last = part.bounds().last();
+      if (last.equals(stretch.last())) {
+        return;
+      } else if (!stretch.contains(last)) {
+        throw new IOException("the range at " + first + " overlaps one that another node leads");
+      }
+      first = last.next();
+    }
+  }
+
+  List<Part> parts() {
+    return parts;
+  }
+
+  List<Slice> records() {
+    return records;
+  }
+
+  long forgottenThroughMs() {
+    return forgottenThroughMs;
+  }
+
+  private Part copyFrom(Position first) throws IOException {
+    doubted = null;
+    int turn = run.partsDone().get();
+    try {
+      return map.retrying(
+          attempt -> {
+            boolean settled = attempt > 0 && cluster.millis() - run.startedMs() >= ELECTIONS_MS;
+            return run.salvage() && settled && (!hasWorkingLeader(first) || hasLostItsHome(first))
+                ? salvage(first)
+                : copyWhole(first, turn, attempt);
+          });
+    } catch (ClusterAccess.Unavailable e) {
+      throw new IOException(
+          "cannot copy the range at %s: %s. The folder holds what it held before. See `tallyhall status`%s"
+              .formatted(
+                  first,
+                  e.getMessage(),
+                  run.salvage() ? "" : "; if a majority is lost for good, add --salvage"),
+          e);
+    }
+  }
+
+  /** A leader may never log again, as when too few nodes are left to agree on the time. */
+  private boolean hasWorkingLeader(Position first) {
+    long nowMs = cluster.millis();
+    return map.findLeader(first)
+        .filter(leader -> nowMs - stalledSinceMs.getOrDefault(leader.node(), nowMs) < ELECTIONS_MS)
+        .isPresent();
+  }
+
+  /** Claims there may wait for ever, and no barrier can say what their callers were told. */
+  private boolean hasLostItsHome(Position first) {
+    return parts.stream()
+        .anyMatch(
+            part ->
+                part.source() != Source.WHOLE && part.bounds().contains(first.firstOfWorkspace()));
+  }
+
+  private Part copyWhole(Position first, int turn, int attempt) throws IOException {
+    Replica leader = map.leader(first);
+    BackupReply.Barrier barrier = barrierAt(leader.node(), first);
+    List<Replica> sources = new ArrayList<>(map.replicasAt(first));
+    boolean alone = sources.size() == 1;
+    sources.removeIf(replica -> !alone && replica.node().equals(doubted));
+    if (sources.size() > 1 && attempt < TRIES_ON_FOLLOWERS) {
+      sources.remove(leader);
+    }
+    Collections.rotate(sources, -(turn + attempt));
+    // A later try goes round the replicas, since the one that has least to do may be failing.
+    String node =
+        run.slots()
+            .take(
+                sources.stream()
+                    .map(Replica::node)
+                    .limit(attempt == 0 ? sources.size() : 1)
+                    .toList());
+    Bounds rest = new Bounds(first, Position.MAX);
+    var open =
+        new BackupRequest.Open(random.nextLong(), barrier.range(), rest, barrier.index(), 0, false);
+    ReplicaCopier.Copy copy;
+    try {
+      copy = run.copier().copy(node, open);
+    } finally {
+      run.slots().giveBack(node);
+    }
+    if (copy.sourceLacksKeys() && !alone && doubted == null) {
+      doubted = node;
+      String problem = node + " lacks keys of the range at " + first + " that the folder has";
+      run.out().accept(problem + ", so another replica is read");
+      throw new ClusterAccess.Unavailable(problem);
+    } else if (copy.sourceLacksKeys()) {
+      run.out()
+          .accept(
+              "the range at " + first + " has lost keys since the last backup; they are dropped");
+    } else if (!copy.compared() && run.oldNodes().add(node)) {
+      run.out()
+          .accept(node + " runs release 0.2.0, so all the keys that are read from it are copied");
+    }
+    // A record is dropped for its age only if the replica and the range's log agree on that.
+    long keptSinceMs = copy.timeMs() - map.retentionMs() - RecordStore.MARGIN_MS;
+    records.addAll(
+        earlier.spare(new RecordSpan(copy.bounds(), keptSinceMs, copy.forgottenThroughMs())));
+    // After a split since the nodes were asked, the term is another range's.
+    boolean knowsTerm = leader.info().range() == barrier.range();
+    return keep(
+        copy,
+        Source.WHOLE,
+        knowsTerm ? new LogEntry(leader.info().lastTerm(), barrier.index()) : null,
+        false);
+  }
+
+  private BackupReply.Barrier barrierAt(String leader, Position first) throws IOException {
+    stalledSinceMs.putIfAbsent(leader, cluster.millis());
+    // The second barrier is past the first one's entry, which gives an idle range a fresh time.
+    var request = new BackupRequest.Barrier(first);
+    cluster.call(leader, request, BackupReply.Barrier.class);
+    var barrier = cluster.call(leader, request, BackupReply.Barrier.class);
+    stalledSinceMs.remove(leader);
+    return barrier;
+  }
+
+  /** Keeps all the keys that the folder had there, since no survivor is known to have them. */
+  private Part salvage(Position first) throws IOException {
+    Part part = bestLeftAt(first);
+    RecordSpan all = new RecordSpan(part.bounds(), 0, Long.MAX_VALUE);
+    records.addAll(earlier.spare(all));
+    if (part.source() == Source.EARLIER_BACKUP) {
+      records.addAll(earlier.damaged(all));
+    }
+    return part;
+  }
+
+  /** A survivor may have missed a split, so it is used only up to the next range that is known. */
+  private Part bestLeftAt(Position first) throws IOException {
+    Part old = earlier.partAt(first);
+    Bounds wanted = earlier.withinOnePart(map.untilNextRange(first));
+    List<Replica> survivors = new ArrayList<>(map.replicasAt(first));
+    survivors.sort(
+        Comparator.<Replica>comparingLong(each -> each.info().lastTerm())
+            .thenComparingLong(each -> each.info().lastIndex())
+            .reversed());
+    ClusterAccess.Unavailable failure = null;
+    for (Replica survivor : survivors) {
+      if (old != null && old.isAheadOf(survivor.info())) {
+        continue;
+      }
+      var open =
+          new BackupRequest.Open(random.nextLong(), survivor.info().range(), wanted, 0, 0, true);
+      try {
+        ReplicaCopier.Copy copy = run.copier().copy(survivor.node(), open);
+        boolean behind = copy.sourceLacksKeys() && !copy.sourceIsDamaged();
+        return old != null && (behind || old.timeMs() > copy.timeMs())
+            ? old.asEarlierBackupOf(wanted)
+            : keep(
+                copy,
+                copy.sourceIsDamaged() ? Source.DAMAGED_SURVIVOR : Source.SURVIVOR,
+                null,
+                survivor.info().damaged());
+      } catch (ClusterAccess.Unavailable e) {
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+    return old == null
+        ? new Part(wanted, Source.LOST, 0, 0, null, null, false)
+        : old.asEarlierBackupOf(wanted);
+  }
+
+  private Part keep(
+      ReplicaCopier.Copy copy, Source source, @Nullable LogEntry reached, boolean cutLog) {
+    records.addAll(copy.records());
+    forgottenThroughMs = Math.max(forgottenThroughMs, copy.forgottenThroughMs());
+    return new Part(
+        copy.bounds(), source, copy.timeMs(), copy.nextSinceMs(), copy.image(), reached, cutLog);
+  }
+}
