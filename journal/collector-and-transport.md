@@ -65,6 +65,32 @@ Heartbeats on the decision and peer threads take about 2% in every row, and the 
 work, 1% in the first two. Keeping the heap target low during the rehearsal saved only some 50 MB, and
 the rehearsal then ran out of time, so that was dropped. The defaults favour short pauses under load.
 
+## A start is not load
+
+An idle node had come to take 700 to 1,050 MB, and 685 with no rehearsal at all. The first scrape and the founding of a cluster allocate some tens of megabytes within a quarter of a second.
+`HeapTarget` took that for load, and made room for a minute of it. A node now counts as busy only after 1.5 s, and the rehearsal's garbage does not count. Idle, it has about 360 MB, or 174 with no rehearsal.
+Giving memory back (`ZUncommit`) reached only 465 MB, and a burst would have to take it again.
+
+## What a collection costs the decision thread
+
+Figures here are from eight nodes under `hot-split.json`, on a VM at a load average of 45 to 75, with rivals on different nodes of one cluster.
+
+ZGC's pauses are short, but each collection arms every compiled method. The next thread to enter one runs `CPUID`, which leaves a virtual machine: 4.2 µs here. That came to 15 to 20 ms
+of the decision thread for each collection. No option turns it off, so the cure is fewer collections.
+
+| The heap of a node with `-Xmx4g` | Those barriers' share of the decision thread, in the 10 s after the split |
+|---|--:|
+| Not grown ahead of need | 7.5%, 9.3% |
+| Grown to a third of the maximum, and 60% of that used | 5.5%, 5.7% |
+| Grown to half, and 80% of that used, with no proactive collections | 2.4%, 1.6% |
+| ...and `ZAllocationSpikeTolerance=1` | 1.3%, 1.9% |
+
+So the ballast stays, though there is less garbage now. The heap grows to half of its maximum, and 75% is used. No proactive collection showed in any log under load, so that option is unchanged.
+
+The other collectors were tried again, with a young generation of 256 MB and huge pages. Their nodes needed about 900 MB against 1,400, and the decision thread about a tenth less CPU. But G1 paused
+for 4 to 30 ms in the 15 s before the split and up to 89 after it, and Parallel for 9 to 19 and up to 265, on a machine that the split overloaded. ZGC stays. Its heap is shared memory, which gets huge
+pages only where the operator has turned on `shmem_enabled`, so the node does not ask for them.
+
 ## Transports
 
 Single charges over HTTP on 256 connections: `bench/http-load/run 256 1 4 URL...`, a `wrk` script that is in commit `653d5a8`.

@@ -49,3 +49,63 @@ parked requests. With scenes for those it takes 2.1 s where it took 1.1, and the
 After `kill -9` of all three nodes at 16,000 requests a second, a node spent 4 s on the rehearsal and then 3 s replaying
 its log. The two now run on separate threads. On a busy 32-core VM the worst second was 7.9 s, against 9.1 and 10.8 s before.
 Three more runs met a load average of 58 to 142 and say nothing: 14.7 s and undecided with the change, undecided without.
+
+## Nothing cold at a split
+
+The figures from here on are from a 32-core VM that other work kept at a load average of 35 to 95. Eight nodes ran `hot-split.json` with TLS and
+`-XX:ActiveProcessorCount=4`. Rivals ran on different nodes of one cluster, so that they met the same noise. *Compiling* is both compilers' share of a core, for
+each node, in the 10 s after the split. At `dd9c820` it was 10 to 17%, and 2.5 to 3% of that goes on at any time.
+
+One round links the code of a split but calls it too seldom to have it compiled. Alone in a JVM, the rehearsal keeps the compiler at work for about eight rounds and 10 to 15 s of
+CPU, and more compiler threads did not shorten that: methods wait for their 5,000th call, not for a thread.
+
+| Trial | Compiling, two nodes each | Verdict |
+|---|--:|---|
+| 16 rounds | 8.2, 8.7 | |
+| 16 rounds, less inlining | 5.3, 3.3 | Chosen |
+| 4 rounds, less inlining | 7.1, 8.4 | Both followed the hot range, so the rows are not quite alike |
+| 16 rounds, less inlining, no traps | 3.4, 3.5 | See below |
+| Three times the calls before the optimizing compiler | 7.0, 9.5, 7.0, 6.3 against 8.8, 6.7, 6.7, 7.7 | No gain in this run, though two earlier ones gained 25 and 45%. It only puts the work off, and leaves slow code for longer |
+| The JDK's ahead-of-time cache, with profiles | Not run on a cluster | The rehearsal's first round took 2.9 s against 3.2, and compiling 9.4 s against 10.8. JDK 25 stores no compiled code, and the cache needs a training run on the user's JDK |
+
+Less inlining cut the compiler's time for 40 rounds from 14 to 16 s to about 10. It cost the I/O threads up to 4% and the decision threads nothing that showed.
+
+### Traps
+
+`PerMethodTrapLimit=0` had been set so that no compiled code is thrown away at a split. It also turns off several intrinsics, so each lambda that captures a value
+was allocated by a native call: 2.2% of the decision thread. The kernel's share of a thread's samples is a yardstick that a node's load does not move:
+
+| Limit | Decision thread's cost | I/O thread's cost | Methods thrown away after the split | The rehearsal's best round, ms |
+|---|--:|--:|--:|--:|
+| 0 | 1.12 | 1.06 | 0 to 2 | 319 |
+| **1** | 1 | 1 | 19 to 63 | 276 |
+| 100, the default | | About 1 | 42, 52, where 1 had 15, 31 | 272 |
+
+At 1, a method that has met one surprise is compiled whole. What was still thrown away was mostly the code of overload: a full entry, a turn with too many starts, overdue holds.
+Counters showed that a flood of 5,000 calls and a freeze of 500 ms reach those branches, once the rehearsal's client has no window. With those scenes a node lost 6 to 25 methods, even after a single round.
+
+Two other options were tried again and stay. With type speculation, 11% more methods were thrown away in the rehearsal and 20% more after a split, for no CPU that showed. Without
+`useNativeAccessorOnly` the rehearsal made 478 more classes; with it, reflection is at most 1% of the decision thread.
+
+The JVM's log gave unused compiled code 75 to 135 minutes on a quiet node, and a real split may come days after the rehearsal. `NmethodSweepActivity=0` keeps it, in 13 MB.
+
+### Rounds beside the serving node
+
+Sixteen rounds took 26 s on that machine, and nobody should wait for them. A new node waits 4 s for the first, as before. The rest run [at low priority](background-threads.md) until 16 s
+after the start, which is before `bench` begins to time. A restarted node does not wait at all, since its ranges may have no majority without it. Under 512 MB of heap there
+is one round, which the node waits for, because the two would not fit together.
+
+| A lone node | `dd9c820` | Now |
+|---|--:|--:|
+| Ready, when new | 5.2 s | 5.3 s |
+| Ready, after `kill -9` | 4.9 s | 1.4 s |
+| CPU in the first 40 s | 14 s | 33 s |
+| Memory when idle, [after a fix](collector-and-transport.md#a-start-is-not-load) | 896 MB | 368 MB |
+
+### Sockets and TLS
+
+A rehearsal of 400 handshakes had been tried for the JDK's TLS. With BoringSSL it was not built: accepting and shaking hands took an I/O thread at most 35 ms in the 10 s after a split, and the decision thread
+2 ms. Peers and callers now share one socket class, which heartbeats keep warm. The first binary connection still loads about 20 classes. A call to the node's own port would load them,
+but would count in its metrics, where one refusal on an idle node raises an alert.
+
+`invokeWithArguments` made a class for every call of a C function, and the first huge page linked the foreign-function machinery for 65 ms in the middle of a split. Both now happen once, at the start.

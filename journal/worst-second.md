@@ -134,4 +134,4 @@ A build just before the first, in the host's fast hours (96 to 99 µs), had give
 
 - All eight logs share one virtual disk, and stall together for 5 to 6 ms every few seconds. Syncing background files every 512 KB instead of 2 MB did not end it.
 - After the split, eight nodes and the generator nearly fill the machine, and the generator's own lag reaches 5 to 9 ms during the moves.
-- A snapshot's chunks still pass through the decision thread.
+- A snapshot's chunks are still [received](background-threads.md#snapshots) on the decision thread.
