@@ -10,7 +10,6 @@ import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +106,25 @@ public final class Router {
 
   /** Takes a route from elsewhere; it is kept where it is the newest. */
   public void learn(Route route) {
-    routes.put(route);
+    learn(List.of(route));
+  }
+
+  /** What waits for a full node leaves at once if its range has gone to another. */
+  private void learn(List<Route> heard) {
+    boolean changed = false;
+    for (Route route : heard) {
+      changed |= routes.put(route);
+    }
+    if (changed) {
+      for (Destination node : nodes.all()) {
+        node.window.takeWaitingIf(attempt -> hasLeft(node, attempt)).forEach(this::aimAgain);
+      }
+    }
+  }
+
+  private boolean hasLeft(Destination node, Attempt waiting) {
+    Route route = routes.get(waiting.position);
+    return route != null && !route.equals(waiting.queuedBy) && !node.address.equals(route.leader());
   }
 
   /** From the transport: an answer arrived. */
@@ -117,7 +134,7 @@ public final class Router {
     node.trouble = null;
     Attempt attempt = node.window.answered(id);
     if (answer instanceof Answer.Routes found) {
-      found.routes().forEach(this::learn);
+      learn(found.routes());
       if (id == ANNOUNCEMENT) {
         found.routes().forEach(nodes::connectAhead);
       }
@@ -295,7 +312,7 @@ public final class Router {
       long now = scheduler.nanos();
       for (Attempt next; (next = window.poll(now)) != null; ) {
         long timeoutMs = remainingMs(next, now);
-        if (timeoutMs > 0 && Objects.equals(next.queuedBy, routes.get(next.position))) {
+        if (timeoutMs > 0) {
           send(node, next, timeoutMs);
         } else {
           window.forget(next);

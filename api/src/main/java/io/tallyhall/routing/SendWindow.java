@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +134,11 @@ final class SendWindow {
   }
 
   List<Attempt> takeWaiting() {
-    List<Attempt> all = waiting.takeAll();
+    return takeWaitingIf(attempt -> true);
+  }
+
+  List<Attempt> takeWaitingIf(Predicate<Attempt> leaves) {
+    List<Attempt> all = waiting.takeIf(leaves);
     all.removeIf(attempt -> attempt.state == State.WITHDRAWN);
     all.forEach(this::forget);
     return all;

@@ -47,6 +47,19 @@ class RouteMapTest {
     }
   }
 
+  @Test
+  void routesReachBothEndsOfTheKeyspaceAndOnlyNewsIsAChange() {
+    RouteMap map = new RouteMap();
+    Route whole = new Route(1, Bounds.ALL, 2, 0, null, List.of());
+
+    assertThat(map.put(route(5, 9, 1))).isTrue();
+    assertThat(map.put(whole)).isTrue();
+    assertThat(map.put(whole)).isFalse();
+    assertThat(map.put(route(5, 9, 1))).isFalse();
+
+    assertThat(Stream.of(Position.MIN, at(7), Position.MAX).map(map::get)).containsOnly(whole);
+  }
+
   private static Position at(int slot) {
     return new Position(0, 0, slot);
   }

@@ -12,6 +12,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,17 @@ class SendWindowTest {
   }
 
   @Test
+  void anAnnouncementFreesWaitingAttemptsFromAFullWindow() {
+    client.router.resizeWindow("a", 1);
+    List.of("1", "2", "3").forEach(key -> client.attempt(key, 100));
+
+    announce(route(2, "b"));
+
+    assertThat(client.sent).extracting(RoutingFixture.Sent::address).containsExactly("a", "b", "b");
+    assertThat(keysSent()).containsExactly("1", "2", "3");
+  }
+
+  @Test
   void aResendJoinsItsOriginalAndHearsAReplay() {
     client.attempt("k", 100);
     client.pass(110);
@@ -166,6 +178,10 @@ class SendWindowTest {
     client.pass(200);
     assertThat(client.sent).isEmpty();
     assertThat(client.answers).hasSize(3);
+  }
+
+  private void announce(Route route) {
+    client.router.answered("a", Router.ANNOUNCEMENT, new Answer.Routes(List.of(route)));
   }
 
   private void attempt(Request request, long timeoutMs) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,16 +85,19 @@ public final class FairQueue<T> {
     }
   }
 
-  public List<T> takeAll() {
-    List<T> all = new ArrayList<>(size);
-    for (Lane<T> lane : turns) {
-      lane.settlements().forEach(waiting -> all.add(waiting.item()));
-      lane.others().forEach(waiting -> all.add(waiting.item()));
+  /** Those that stay keep their places. */
+  public List<T> takeIf(Predicate<T> leaves) {
+    List<T> taken = new ArrayList<>();
+    Predicate<Waiting<T>> take =
+        waiting -> leaves.test(waiting.item()) && taken.add(waiting.item());
+    for (int left = turns.size(); left > 0; left--) {
+      Lane<T> lane = turns.remove();
+      lane.settlements().removeIf(take);
+      lane.others().removeIf(take);
+      requeue(lane);
     }
-    turns.clear();
-    lanes.clear();
-    size = 0;
-    return all;
+    size -= taken.size();
+    return taken;
   }
 
   private T take(Lane<T> lane, long nowNanos) {
