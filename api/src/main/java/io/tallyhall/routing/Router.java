@@ -298,7 +298,7 @@ public final class Router {
       send(node, attempt, timeoutMs);
     } else {
       attempt.queuedBy = routes.get(attempt.position);
-      window.enqueue(attempt, scheduler.nanos());
+      window.enqueue(attempt, scheduler.nanos(), scheduler.wallMillis());
       scheduleSweep();
     }
     if (withdrawn != null) {

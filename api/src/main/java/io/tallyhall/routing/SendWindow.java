@@ -1,5 +1,7 @@
 package io.tallyhall.routing;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
@@ -24,6 +26,14 @@ final class SendWindow {
 
   /** About a second. */
   private static final int SWEEPS_BEFORE_LAPSE = 40;
+
+  /** A call that was first sent this long ago is taken for a resend. */
+  private static final long LEAST_RESEND_AGE_MS = 20;
+
+  /**
+   * Age beyond this counts no more, or a lasting overload would serve only callers about to leave.
+   */
+  private static final long MOST_AGE_MS = 5_000;
 
   private final Map<Long, Attempt> unanswered = new LinkedHashMap<>();
   private final Map<Position, Attempt> joinable = new HashMap<>();
@@ -82,12 +92,24 @@ final class SendWindow {
     return shares.admits(workspace, window) && !waiting.holds(workspace);
   }
 
-  /** It may wait for three quarters of its time; the node needs the rest. */
-  void enqueue(Attempt attempt, long nowNanos) {
-
-    long expiresAt = nowNanos + (attempt.deadlineNanos - nowNanos) / 4 * 3;
-    waiting.add(
-        attempt, attempt.position.workspace(), attempt.request.settles(), nowNanos, expiresAt);
+  /**
+   * It may wait for three quarters of its time; the node needs the rest. A resend may wait half as
+   * long, since it is sent ahead of others however little time it has left.
+   */
+  void enqueue(Attempt attempt, long nowNanos, long nowMs) {
+    long workspace = attempt.position.workspace();
+    long patienceNanos = (attempt.deadlineNanos - nowNanos) / 4 * 3;
+    long ageMs =
+        attempt.request instanceof Request.Decide call && call.firstSentAtMs() != 0
+            ? Math.min(nowMs - call.firstSentAtMs(), MOST_AGE_MS)
+            : 0;
+    if (ageMs < LEAST_RESEND_AGE_MS || attempt.request.settles()) {
+      waiting.add(
+          attempt, workspace, attempt.request.settles(), nowNanos, nowNanos + patienceNanos);
+    } else {
+      long firstTriedNanos = nowNanos - MILLISECONDS.toNanos(ageMs);
+      waiting.addResend(attempt, workspace, firstTriedNanos, nowNanos + patienceNanos / 2);
+    }
   }
 
   /** The next waiting attempt that there is room for. See {@link #takeExpired} afterwards. */

@@ -61,6 +61,39 @@ class SendWindowTest {
   }
 
   @Test
+  void resendsGoAfterSettlementsAndBeforeNewCallsTheOldestFirst() {
+    client.router.resizeWindow("a", 1);
+    client.attempt("sent", 100);
+    attempt(firstSentAgo("new", 0), 100);
+    attempt(firstSentAgo("young", 100), 100);
+    attempt(firstSentAgo("old", 6_000), 100);
+    attempt(firstSentAgo("middling", 900), 100);
+    attempt(decide(Op.COMMIT, "commit", 0), 100);
+    client.pass(1);
+    attempt(firstSentAgo("older, but no more for that", 14_000), 100);
+
+    client.router.resizeWindow("a", 10);
+
+    assertThat(keysSent())
+        .containsExactly(
+            "sent", "commit", "old", "older, but no more for that", "middling", "young", "new");
+  }
+
+  @Test
+  void aResendIsNeverSentWithLittleOfItsTimeLeft() {
+    client.router.resizeWindow("a", 1);
+    client.attempt("sent", 1_000);
+    attempt(firstSentAgo("resend", 500), 100);
+    attempt(firstSentAgo("new", 0), 100);
+    client.pass(40);
+
+    client.answerNext(ALLOWED);
+
+    assertThat(keysSent()).containsExactly("new");
+    assertThat(client.statuses()).containsExactlyInAnyOrder(Status.ALLOWED, Status.BUSY);
+  }
+
+  @Test
   void aCallDroppedFromTheQueueIsUnknownIfAnEarlierTryWasSent() {
     client.call("k", 300);
     RoutingFixture.Sent first = client.sent.remove();
@@ -182,6 +215,10 @@ class SendWindowTest {
 
   private void announce(Route route) {
     client.router.answered("a", Router.ANNOUNCEMENT, new Answer.Routes(List.of(route)));
+  }
+
+  private Request firstSentAgo(String key, long millis) {
+    return charge(key).firstSentAt(client.wallMillis() - millis);
   }
 
   private void attempt(Request request, long timeoutMs) {

@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -12,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Requests that cannot start yet. Workspaces take turns. Within one, settlements go first, because
- * they free budget and memory; and once the oldest request has used half its time the newest goes
- * first, because it can still be answered in time. The owner bounds the size.
+ * they free budget and memory; then resends, the oldest call first, or a few callers would lose
+ * again and again while their pauses grow. Among the rest, once the oldest has used half its time
+ * the newest goes first, because it can still be answered in time. The owner bounds the size.
  */
 public final class FairQueue<T> {
   private record Waiting<T>(T item, long sinceNanos, long expiresAtNanos) {
@@ -23,9 +26,20 @@ public final class FairQueue<T> {
   }
 
   private record Lane<T>(
-      long workspace, ArrayDeque<Waiting<T>> settlements, ArrayDeque<Waiting<T>> others) {
+      long workspace,
+      ArrayDeque<Waiting<T>> settlements,
+      PriorityQueue<Waiting<T>> resends,
+      ArrayDeque<Waiting<T>> others) {
+    Lane(long workspace) {
+      this(
+          workspace,
+          new ArrayDeque<>(2),
+          new PriorityQueue<>(2, (a, b) -> Long.signum(a.sinceNanos() - b.sinceNanos())),
+          new ArrayDeque<>(2));
+    }
+
     int size() {
-      return settlements.size() + others.size();
+      return settlements.size() + resends.size() + others.size();
     }
   }
 
@@ -50,14 +64,15 @@ public final class FairQueue<T> {
   }
 
   public void add(T item, long workspace, boolean settles, long nowNanos, long expiresAtNanos) {
-    Lane<T> lane = lanes.get(workspace);
-    if (lane == null) {
-      lane = new Lane<>(workspace, new ArrayDeque<>(2), new ArrayDeque<>(2));
-      lanes.put(workspace, lane);
-      turns.add(lane);
-    }
+    Lane<T> lane = laneOf(workspace);
     (settles ? lane.settlements() : lane.others())
         .add(new Waiting<>(item, nowNanos, expiresAtNanos));
+    size++;
+  }
+
+  /** For a call that was first tried at {@code firstTriedNanos}, and is no settlement. */
+  public void addResend(T item, long workspace, long firstTriedNanos, long expiresAtNanos) {
+    laneOf(workspace).resends().add(new Waiting<>(item, firstTriedNanos, expiresAtNanos));
     size++;
   }
 
@@ -77,43 +92,55 @@ public final class FairQueue<T> {
 
   /** Also finds an impatient item behind a patient one, which {@link #poll} does not. */
   public void expire(long nowNanos) {
-    for (int left = turns.size(); left > 0; left--) {
-      Lane<T> lane = turns.remove();
-      lane.settlements().removeIf(waiting -> expires(waiting, nowNanos));
-      lane.others().removeIf(waiting -> expires(waiting, nowNanos));
-      requeue(lane);
-    }
+    removeIf(waiting -> expires(waiting, nowNanos));
   }
 
   /** Those that stay keep their places. */
   public List<T> takeIf(Predicate<T> leaves) {
     List<T> taken = new ArrayList<>();
-    Predicate<Waiting<T>> take =
-        waiting -> leaves.test(waiting.item()) && taken.add(waiting.item());
-    for (int left = turns.size(); left > 0; left--) {
-      Lane<T> lane = turns.remove();
-      lane.settlements().removeIf(take);
-      lane.others().removeIf(take);
-      requeue(lane);
-    }
+    removeIf(waiting -> leaves.test(waiting.item()) && taken.add(waiting.item()));
     size -= taken.size();
     return taken;
   }
 
+  private void removeIf(Predicate<Waiting<T>> leaves) {
+    for (int left = turns.size(); left > 0; left--) {
+      Lane<T> lane = turns.remove();
+      lane.settlements().removeIf(leaves);
+      lane.resends().removeIf(leaves);
+      lane.others().removeIf(leaves);
+      requeue(lane);
+    }
+  }
+
+  private Lane<T> laneOf(long workspace) {
+    Lane<T> lane = lanes.get(workspace);
+    if (lane == null) {
+      lane = new Lane<>(workspace);
+      lanes.put(workspace, lane);
+      turns.add(lane);
+    }
+    return lane;
+  }
+
   private T take(Lane<T> lane, long nowNanos) {
+    size--;
+    if (lane.settlements().isEmpty() && !lane.resends().isEmpty()) {
+      return lane.resends().remove().item();
+    }
     ArrayDeque<Waiting<T>> queue =
         lane.settlements().isEmpty() ? lane.others() : lane.settlements();
-    size--;
     return (queue.getFirst().isHalfSpent(nowNanos) ? queue.removeLast() : queue.remove()).item();
   }
 
   private void expire(Lane<T> lane, long nowNanos) {
     expire(lane.settlements(), nowNanos);
+    expire(lane.resends(), nowNanos);
     expire(lane.others(), nowNanos);
   }
 
-  private void expire(ArrayDeque<Waiting<T>> queue, long nowNanos) {
-    while (!queue.isEmpty() && expires(queue.getFirst(), nowNanos)) {
+  private void expire(Queue<Waiting<T>> queue, long nowNanos) {
+    while (!queue.isEmpty() && expires(queue.element(), nowNanos)) {
       queue.remove();
     }
   }
