@@ -28,6 +28,23 @@ class SpreadTest {
     assertThat(cluster.running()).allMatch(node -> node.ranges.ledRate() < 10_500);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void everyMovedRangeJoinsItsLeadersReplicaSet(long seed) {
+    TestCluster cluster = loaded(new TestCluster(seed));
+
+    split(cluster);
+    cluster.run(10_000);
+
+    assertThat(
+            cluster.running().stream()
+                .mapToInt(node -> node.cluster.replicas().peers().size())
+                .average()
+                .orElseThrow())
+        .as("two in its own set, and now and then one more")
+        .isLessThan(3.5);
+  }
+
   @Test
   void aLightNodeWithNoMemoryHoldsUpNoOther() {
     TestCluster cluster = loaded(new TestCluster());

@@ -87,7 +87,11 @@ public final class Regrouper {
       if (relocations.isBusy(group) || (view != null && !view.voters().contains(book.selfId()))) {
         // A copy may take many minutes.
         renew(group);
-      } else if (view != null && view.serving() && relocations.underWay() < MOVES_AT_ONCE) {
+      } else if (view != null
+          && view.serving()
+          && relocations.isHealthy(view)
+          && relocations.underWay() < MOVES_AT_ONCE) {
+        // Not sooner: when this node begins to lead, the giver is still a voter.
         step(view);
       }
     }
@@ -102,7 +106,7 @@ public final class Regrouper {
     List<Long> set = replicaSet();
     if (set.size() != view.voters().size() || set.containsAll(view.voters())) {
       pending.remove(view.group());
-    } else if (relocations.isHealthy(view)) {
+    } else {
       for (MemberLoad taker : offers.takers()) {
         Member to = taker.member();
         if (set.contains(to.id()) && !view.voters().contains(to.id()) && taker.load().canLead()) {
