@@ -33,9 +33,6 @@ public final class SegmentedTable {
   private static final int SPARE_ROWS = 4;
   private static final int SAMPLED_KEYS = 48;
 
-  /** More segments than this do not stay in the cache. */
-  private static final int CACHED_SEGMENTS = 2;
-
   /** By the lowest position that each may hold; the first is always at {@link Position#MIN}. */
   private final SortedRun<TableSegment> segments;
 
@@ -121,7 +118,7 @@ public final class SegmentedTable {
    * in a loop that does little else, lets theirs overlap.
    */
   public void prefetch(Position[] keys, int adding, int count) {
-    if (segments.size() <= CACHED_SEGMENTS) {
+    if (size == 0) {
       return;
     }
     int[] at = new int[count];
@@ -142,6 +139,9 @@ public final class SegmentedTable {
       at[wanted] = at[i];
       rows[wanted] = i < adding ? segment.nextRow() : segment.guess(keys[i]);
       wanted += rows[wanted] == Row.NONE ? 0 : 1;
+    }
+    for (int i = 0; i < wanted; i++) {
+      touched += segments.value(at[i]).capacityBytes();
     }
     for (int i = 0; i < wanted; i++) {
       touched += segments.value(at[i]).prefetchRow(rows[i]);

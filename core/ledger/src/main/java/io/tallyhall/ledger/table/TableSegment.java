@@ -104,7 +104,7 @@ final class TableSegment {
 
   /** Loads the slot where the key's search begins into the cache. The result means nothing. */
   int prefetchSlot(Position key) {
-    return slots[tagOf(key.keyLow()) & slotMask] + rows.length;
+    return slots[tagOf(key.keyLow()) & slotMask];
   }
 
   /** The row that probably has the key, by the index alone; or {@link Row#NONE}. */
