@@ -25,8 +25,13 @@ public final class Holds {
 
   private static final int BYTES_PER_LIMIT = 12;
 
+  private record Search(long workspace, long dueMs, boolean found) {}
+
   private final SegmentedTable encoded;
   private final ByteWriter scratch = new ByteWriter();
+
+  /** Null after a change. While the sweeper is behind, each call of a turn asks the same. */
+  private @Nullable Search lastSearch;
 
   Holds() {
     this(new SegmentedTable());
@@ -57,7 +62,16 @@ public final class Holds {
   /** Whether that workspace has a hold here that must no longer count at {@code nowMs}. */
   public boolean hasOverdue(Position position, long nowMs) {
     long dueMs = nowMs - GRACE_MS;
-    return encoded.soonest() <= dueMs && encoded.hasDue(Bounds.ofWorkspace(position), dueMs);
+    if (encoded.soonest() > dueMs) {
+      return false;
+    }
+    if (lastSearch == null
+        || lastSearch.workspace != position.workspace()
+        || lastSearch.dueMs != dueMs) {
+      boolean found = encoded.hasDue(Bounds.ofWorkspace(position), dueMs);
+      lastSearch = new Search(position.workspace(), dueMs, found);
+    }
+    return lastSearch.found;
   }
 
   public @Nullable Hold get(Position position) {
@@ -85,12 +99,14 @@ public final class Holds {
   }
 
   void put(Hold hold) {
+    lastSearch = null;
     scratch.clear();
     hold.write(scratch);
     encoded.put(hold.position(), scratch, hold.expiresAtMs());
   }
 
   void remove(Position position) {
+    lastSearch = null;
     encoded.remove(position);
   }
 
@@ -100,6 +116,7 @@ public final class Holds {
   }
 
   Holds cutAt(Position first) {
+    lastSearch = null;
     return new Holds(encoded.cutAt(first));
   }
 }

@@ -113,6 +113,15 @@ final class Row {
         + rows[Math.min(row + CACHE_LINE_BYTES * 13 / 8, last)];
   }
 
+  /** The same for that many bytes of rows. */
+  static int prefetch(byte[] rows, int from, int bytes) {
+    int touched = 0;
+    for (int at = from; at < from + bytes; at += CACHE_LINE_BYTES) {
+      touched += rows[at];
+    }
+    return touched;
+  }
+
   private static long keyWord(byte[] rows, int row, int word) {
     return (long) KEY_WORDS.get(rows, valueAt(row) + word * Long.BYTES);
   }

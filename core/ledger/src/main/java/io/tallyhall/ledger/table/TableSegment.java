@@ -2,6 +2,7 @@ package io.tallyhall.ledger.table;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.Prefetch;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
@@ -282,10 +283,11 @@ final class TableSegment {
   }
 
   private boolean scanBlock(int block, long time, IntPredicate visitor) {
+    // Each row says where the next begins, so the walk alone would wait for every miss in turn.
+    int first = (int) blocks[block];
+    Prefetch.keep(Row.prefetch(rows, first, Math.min(end - first, 1 << BLOCK_SHIFT)));
     long soonestOfBlock = latest;
-    for (int row = (int) blocks[block];
-        row < end && blockOf(row) == block;
-        row += Row.bytes(rows, row)) {
+    for (int row = first; row < end && blockOf(row) == block; row += Row.bytes(rows, row)) {
       long due = Row.due(rows, row);
       if (due <= time && !Row.isVacant(rows, row) && !visitor.test(row)) {
         return false;
