@@ -25,13 +25,19 @@ public final class Holds {
 
   private static final int BYTES_PER_LIMIT = 12;
 
-  private record Search(long workspace, long dueMs, boolean found) {}
+  private record Search(long workspace, long dueMs, long changes, boolean found) {
+    boolean answers(long askedWorkspace, long askedDueMs, long changesNow) {
+      return workspace == askedWorkspace && dueMs == askedDueMs && changes == changesNow;
+    }
+  }
 
   private final SegmentedTable encoded;
   private final ByteWriter scratch = new ByteWriter();
 
-  /** Null after a change. While the sweeper is behind, each call of a turn asks the same. */
-  private @Nullable Search lastSearch;
+  /** By some bits of workspace. While the sweeper is behind, a turn's calls all ask the same. */
+  private final @Nullable Search[] searches = new Search[8];
+
+  private long changes;
 
   Holds() {
     this(new SegmentedTable());
@@ -65,13 +71,14 @@ public final class Holds {
     if (encoded.soonest() > dueMs) {
       return false;
     }
-    if (lastSearch == null
-        || lastSearch.workspace != position.workspace()
-        || lastSearch.dueMs != dueMs) {
+    int index = (int) position.workspace() & (searches.length - 1);
+    Search search = searches[index];
+    if (search == null || !search.answers(position.workspace(), dueMs, changes)) {
       boolean found = encoded.hasDue(Bounds.ofWorkspace(position), dueMs);
-      lastSearch = new Search(position.workspace(), dueMs, found);
+      search = new Search(position.workspace(), dueMs, changes, found);
+      searches[index] = search;
     }
-    return lastSearch.found;
+    return search.found;
   }
 
   public @Nullable Hold get(Position position) {
@@ -99,14 +106,14 @@ public final class Holds {
   }
 
   void put(Hold hold) {
-    lastSearch = null;
+    changes++;
     scratch.clear();
     hold.write(scratch);
     encoded.put(hold.position(), scratch, hold.expiresAtMs());
   }
 
   void remove(Position position) {
-    lastSearch = null;
+    changes++;
     encoded.remove(position);
   }
 
@@ -116,7 +123,7 @@ public final class Holds {
   }
 
   Holds cutAt(Position first) {
-    lastSearch = null;
+    changes++;
     return new Holds(encoded.cutAt(first));
   }
 }

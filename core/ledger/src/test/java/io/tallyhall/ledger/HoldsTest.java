@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class HoldsTest {
   private static final Position KEY = new Position(1, 5, 5);
-  private static final Position NEIGHBOUR = new Position(2, 5, 5);
+  private static final Position NEIGHBOUR = new Position(1 + 64, 5, 5);
   private static final long EXPIRY_MS = 5_000;
   private static final long OVERDUE_MS = EXPIRY_MS + Holds.GRACE_MS;
 
