@@ -183,6 +183,12 @@ public final class Node {
     return cluster.replicas().peers().size();
   }
 
+  /** Requests a second in the ranges that this node has a replica of and does not lead. */
+  public double followedRate() {
+    Load load = cluster.load();
+    return load.applied() - load.led();
+  }
+
   /** Whether requests here wait for verdicts from home, which take several log writes in a row. */
   public boolean awaitsVerdicts() {
     return ranges.awaitsVerdicts();

@@ -10,6 +10,7 @@ import io.tallyhall.platform.Workers;
 import io.tallyhall.wire.ByteSink;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,10 +58,11 @@ public final class Slowdown {
 
   /** {@code thread} must be the one that sends. */
   public Network toPeers(Network network, EventLoop thread) {
-    Map<String, DelayLine> lines = new HashMap<>();
+    Map<Network.Lane, Map<String, DelayLine>> lines = new EnumMap<>(Network.Lane.class);
     return (address, lane, frame) ->
         lines
-            .computeIfAbsent(lane + address, _ -> new DelayLine(thread))
+            .computeIfAbsent(lane, _ -> new HashMap<>())
+            .computeIfAbsent(address, _ -> new DelayLine(thread))
             .after(drawDelayNanos(), () -> network.send(address, lane, frame));
   }
 

@@ -37,7 +37,7 @@ public final class DecisionThread implements Executor {
   private static final long LONGEST_SLEEP_NANOS = TimeUnit.HOURS.toNanos(1);
 
   /** The steps of a turn; see {@link io.tallyhall.node.Node}. */
-  public interface Logic {
+  public interface Logic extends Linger.Demand {
     void startSync();
 
     /** Returns whether a sync is under way. */
@@ -45,9 +45,6 @@ public final class DecisionThread implements Executor {
 
     /** Returns the {@link Clock#nanos} at which it must next run. */
     long turn();
-
-    /** For how many other nodes a turn should gather messages. */
-    int peers();
   }
 
   /** Requests that {@code action} starts. */
@@ -129,25 +126,30 @@ public final class DecisionThread implements Executor {
 
   private void loop(Logic logic) {
     while (true) {
-      long startNanos = clock.nanos();
-      syncEnded = false;
-      runUrgent();
-      logic.startSync();
-      int taken = runRequests(REQUESTS_PER_TURN);
-      if (logic.applyCommitted() && awaitSync(startNanos + linger.syncWaitNanos())) {
-        runUrgent();
-        logic.applyCommitted();
-      }
-      taken += runRequests(REQUESTS_PER_TURN - taken);
-      waitingRequests.addAndGet(-taken);
-      long dueNanos = logic.turn();
-      sockets.runNonBlockingTasks(0);
-      while (!handovers.isEmpty()) {
-        handovers.remove().run();
-      }
-      sleepUntil(linger.endTurn(startNanos, clock.nanos(), logic.peers()));
-      readSockets(dueNanos - clock.nanos());
+      // A method of its own, since a loop that never returns is compiled late.
+      takeTurn(logic);
     }
+  }
+
+  private void takeTurn(Logic logic) {
+    long startNanos = clock.nanos();
+    syncEnded = false;
+    runUrgent();
+    logic.startSync();
+    int taken = runRequests(REQUESTS_PER_TURN);
+    if (logic.applyCommitted() && awaitSync(startNanos + linger.syncWaitNanos())) {
+      runUrgent();
+      logic.applyCommitted();
+    }
+    taken += runRequests(REQUESTS_PER_TURN - taken);
+    waitingRequests.addAndGet(-taken);
+    long dueNanos = logic.turn();
+    sockets.runNonBlockingTasks(0);
+    while (!handovers.isEmpty()) {
+      handovers.remove().run();
+    }
+    sleepUntil(linger.endTurn(startNanos, clock.nanos(), logic));
+    readSockets(dueNanos - clock.nanos());
   }
 
   /** Returns whether a sync has ended in this turn. */

@@ -5,6 +5,15 @@ package io.tallyhall.server.runtime;
  * each cost more than many decisions, so under load it takes turns on a beat.
  */
 public final class Linger {
+  /** What other nodes bring. It is asked 50 times a second at most. */
+  public interface Demand {
+    /** For how many other nodes a turn should gather messages. */
+    int peers();
+
+    /** Requests a second in the ranges that this node follows. */
+    double followedRate();
+  }
+
   /** Asks for a gap that follows the number of peers. */
   public static final int AUTOMATIC = -1;
 
@@ -30,6 +39,10 @@ public final class Linger {
   private static final long GAP_ON_FEW_CORES_WITH_QUICK_SYNCS_NANOS = 2_000_000;
 
   private static final long MAX_GAP_NANOS = 1_500_000;
+
+  /** More than a lone caller can send. A node that follows this much has something to gather. */
+  private static final double BUSY_FOLLOWED_RATE = 20_000;
+
   private static final long WINDOW_NANOS = 20_000_000;
 
   /** Each sync moves the estimate of their median by this fraction of it. */
@@ -69,15 +82,16 @@ public final class Linger {
   }
 
   /** Ends a turn, and returns the earliest time for the next. */
-  long endTurn(long startNanos, long nowNanos, int peers) {
+  long endTurn(long startNanos, long nowNanos, Demand demand) {
     long elapsed = nowNanos - windowStartNanos;
     if (elapsed >= WINDOW_NANOS) {
       long gap =
           turnMicros == AUTOMATIC
-              ? gapFor(peers, overlapping * 1e9 / elapsed)
+              ? gapFor(demand.peers(), overlapping * 1e9 / elapsed)
               : turnMicros * 1_000L;
       // Waiting is worth its delay only if it gathers another request.
-      gapNanos = overlapping * gap >= elapsed ? gap : 0;
+      gapNanos =
+          overlapping * gap >= elapsed || demand.followedRate() >= BUSY_FOLLOWED_RATE ? gap : 0;
       windowStartNanos = nowNanos;
       overlapping = 0;
     }

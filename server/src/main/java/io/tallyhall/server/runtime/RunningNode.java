@@ -40,6 +40,11 @@ public final class RunningNode {
     public int peers() {
       return node.awaitsVerdicts() ? 0 : node.peers();
     }
+
+    @Override
+    public double followedRate() {
+      return node.awaitsVerdicts() ? 0 : node.followedRate();
+    }
   }
 
   private final Node node;

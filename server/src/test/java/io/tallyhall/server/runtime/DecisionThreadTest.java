@@ -40,6 +40,11 @@ class DecisionThreadTest {
       return 0;
     }
 
+    @Override
+    public double followedRate() {
+      return 0;
+    }
+
     private void record(String step) {
       if (records) {
         events.add(step);
@@ -73,7 +78,7 @@ class DecisionThreadTest {
     var patient = new Linger(Integer.MAX_VALUE, 8);
     patient.requestStarted();
     patient.requestStarted();
-    patient.endTurn(0, TimeUnit.SECONDS.toNanos(1), 0);
+    patient.endTurn(0, TimeUnit.SECONDS.toNanos(1), new Recorded(false));
     var waiting = new DecisionThread(new SystemClock(), patient);
     waiting.start(
         new Recorded(true) {

@@ -7,6 +7,9 @@ import org.junit.jupiter.api.Test;
 class LingerTest {
   private static final long STEP_NANOS = 1_000_000;
 
+  private record Demand(int peers, double followedRate) implements Linger.Demand {}
+
+  private double followedRate;
   private Linger linger = new Linger(Linger.AUTOMATIC, 8);
   private long now;
 
@@ -47,6 +50,15 @@ class LingerTest {
   }
 
   @Test
+  void aNodeThatOnlyFollowsKeepsABeatOnceNoLoneCallerCouldBeTheCause() {
+    followedRate = 5_000;
+    assertThat(gapAt(0, 2)).isZero();
+
+    followedRate = 50_000;
+    assertThat(gapAt(0, 2)).isEqualTo(200_000);
+  }
+
+  @Test
   void aGivenGapIsKept() {
     linger = new Linger(3_000, 8);
     assertThat(gapAt(20, 2)).isEqualTo(3_000_000);
@@ -72,6 +84,6 @@ class LingerTest {
   private long turn(int peers) {
     long start = now;
     now += STEP_NANOS;
-    return linger.endTurn(start, start, peers) - start;
+    return linger.endTurn(start, start, new Demand(peers, followedRate)) - start;
   }
 }
