@@ -54,7 +54,10 @@ public final class Sockets {
 
   public static Sockets onThreads(String name, int threads) {
     EventLoopGroup loops =
-        new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), POLLERS);
+        new MultiThreadIoEventLoopGroup(
+            threads,
+            new DefaultThreadFactory(name, true),
+            thread -> new PollBeat(POLLERS.newHandler(thread)));
     return new Sockets(loops, loops);
   }
 
