@@ -18,18 +18,21 @@ public final class FlowController {
   private static final double BUSY_REQUESTS_PER_SECOND = 30_000;
 
   /** A thread that is busier than this takes fewer frames, in proportion. */
-  private static final double EASY_BUSY_SHARE = 0.3;
+  private static final double EASY_BUSY_SHARE = 0.2;
 
   /** Callers' timers tick in milliseconds. */
   private static final int PACE_STEP_MICROS = 1_000;
 
   private static final int MOST_PACE_MICROS = 16_000;
 
+  /** As when a follower begins to lead: there is no time to find the pace step by step. */
+  private static final double SUDDEN_EXCESS = 1.5;
+
   /** In a stall few frames come, and the pace must still be there when the backlog does. */
   private static final double PACE_HALF_LIFE_NANOS = 2.8e9;
 
   /** A connection that would gather fewer is not paced: that adds delay and saves little. */
-  private static final int LEAST_CALLS_PER_FRAME = 2;
+  private static final int LEAST_CALLS_PER_FRAME = 1;
 
   private static final double FULLEST = 0.5;
   private static final int LEAST_WINDOW = 8;
@@ -64,11 +67,14 @@ public final class FlowController {
    */
   void adapt(long elapsedNanos, double busyShare, double fullness, boolean overrun) {
     double affordable = FRAMES_PER_SECOND / Math.max(1, busyShare / EASY_BUSY_SHARE);
-    double excess = Math.min(2, frames * 1e9 / elapsedNanos / affordable);
+    double excess = frames * 1e9 / elapsedNanos / affordable;
     boolean busy = requests * 1e9 / elapsedNanos > BUSY_REQUESTS_PER_SECOND;
-    double change = Math.max(excess, Math.pow(0.5, elapsedNanos / PACE_HALF_LIFE_NANOS));
+    // At this pace the connections cannot send too many frames, however many calls they have.
+    double safeMicros = Math.max(PACE_STEP_MICROS, activeConnections * 1e6 / affordable);
+    double next = excess > SUDDEN_EXCESS ? safeMicros : Math.min(safeMicros, paceMicros * excess);
+    double faded = paceMicros * Math.pow(0.5, elapsedNanos / PACE_HALF_LIFE_NANOS);
     paceMicros =
-        Math.clamp(paceMicros * change, PACE_STEP_MICROS * (busy ? 1 : 0.5), MOST_PACE_MICROS);
+        Math.clamp(Math.max(next, faded), PACE_STEP_MICROS * (busy ? 1 : 0.5), MOST_PACE_MICROS);
     announcedPaceMicros = ((int) (paceMicros / PACE_STEP_MICROS)) * PACE_STEP_MICROS;
 
     // About half of a window is on its way or waits for the pace, and takes no room here.
@@ -87,6 +93,7 @@ public final class FlowController {
   public final class Connection {
     private static final double SMOOTHING = 1.0 / 16;
     private static final long RATE_WINDOW_NANOS = 200_000_000;
+    private static final int CALLS_THAT_SHOW_A_RATE = 6;
 
     private FlowControl told = FlowControl.INITIAL;
     private long lastActiveInterval = -1;
@@ -106,8 +113,9 @@ public final class FlowController {
     public void requestRead(long timeoutMs) {
       requests++;
       counted++;
-      if (ageNanos - countingSinceNanos >= RATE_WINDOW_NANOS) {
-        callsPerMicro = counted * 1e3 / (ageNanos - countingSinceNanos);
+      long countingNanos = ageNanos - countingSinceNanos;
+      if (countingNanos >= (counted < CALLS_THAT_SHOW_A_RATE ? RATE_WINDOW_NANOS : 1)) {
+        callsPerMicro = counted * 1e3 / countingNanos;
         counted = 0;
         countingSinceNanos = ageNanos;
       }

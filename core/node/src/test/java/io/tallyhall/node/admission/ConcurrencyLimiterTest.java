@@ -102,6 +102,14 @@ class ConcurrencyLimiterTest {
   }
 
   @Test
+  void aSuddenLoadIsPacedWithinTwoIntervalsAndNoMoreThanItNeeds() {
+    List<FlowController.Connection> callers = open(200);
+
+    assertThat(paceAfter(2, callers, 24)).isEqualTo(8_000);
+    assertThat(paceAfter(3, callers, 24)).isBetween(7_000, 8_000);
+  }
+
+  @Test
   void thePaceOutlastsAStall() {
     List<FlowController.Connection> callers = open(200);
     paceAfter(25, callers, 24);
