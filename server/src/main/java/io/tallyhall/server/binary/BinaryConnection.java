@@ -70,6 +70,7 @@ public final class BinaryConnection
   private Access access = NO_ROOM;
   private int silentSeconds;
   private int unanswered;
+  private int callsInNewestFrame;
 
   /** A connection that is not {@code admitted} is answered {@code busy}, and soon closed. */
   public BinaryConnection(
@@ -107,6 +108,7 @@ public final class BinaryConnection
     } else {
       access = admitted ? tokens.accessOf(tokenHash) : NO_ROOM;
       flow.frameRead();
+      callsInNewestFrame = 0;
       Frames.readRequests(version, body, offset, length, this);
     }
   }
@@ -116,6 +118,7 @@ public final class BinaryConnection
   public boolean answersUnread(long id, long timeoutMs, ByteReader request) {
     flow.requestRead(timeoutMs);
     unanswered++;
+    callsInNewestFrame++;
     if (!node.isCrowded(timeoutMs) || !(access instanceof Access.Granted)) {
       return false;
     }
@@ -163,6 +166,7 @@ public final class BinaryConnection
         && silentSeconds <= CHECK_SECONDS
         && access instanceof Access.Granted
         && channel.isWritable()) {
+      unanswered++;
       answer(Router.ANNOUNCEMENT, routes);
     }
   }
@@ -187,18 +191,19 @@ public final class BinaryConnection
     }
     if (answers.isEmpty()) {
       updateFlow();
-      pacedFlush.request();
+      pacedFlush.requestExpectingMore();
     }
     answers.answer(id, answer);
     if (answers.size() > MAX_GATHERED_BYTES) {
       flush();
     }
-    if (--unanswered == 0) {
+    // What is still owed then is, as a rule, just the newest frame, which is a pace behind.
+    if (--unanswered == 0 || unanswered == callsInNewestFrame) {
       pacedFlush.hurry();
     }
   }
 
-  /** Answers leave at the same pace as requests, or as soon as none is owed. */
+  /** A frame's answers leave together, or else at the same pace as requests. */
   private void updateFlow() {
     FlowControl update = flow.update();
     if (update != null) {

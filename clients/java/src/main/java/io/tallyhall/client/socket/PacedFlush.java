@@ -16,6 +16,7 @@ public final class PacedFlush {
   private final Runnable afterWork = this::afterWork;
   private long gapNanos;
   private long lastNanos;
+  private long leastWaitNanos;
   private boolean due;
   private boolean hurried;
   private @Nullable Future<?> timer;
@@ -32,8 +33,18 @@ public final class PacedFlush {
 
   /** There is something to write. */
   public void request() {
+    request(0);
+  }
+
+  /** More is expected, so this waits half a gap at least, unless it is hurried. */
+  public void requestExpectingMore() {
+    request(gapNanos / 2);
+  }
+
+  private void request(long leastWaitNanos) {
     if (!due) {
       due = true;
+      this.leastWaitNanos = leastWaitNanos;
       hurried = false;
       loop.execute(afterWork);
     }
@@ -50,7 +61,10 @@ public final class PacedFlush {
 
   /** Only now is a timer set, since most flushes have been hurried by then. */
   private void afterWork() {
-    long waitNanos = gapNanos == 0 || hurried ? 0 : lastNanos + gapNanos - loop.ticker().nanoTime();
+    long waitNanos =
+        gapNanos == 0 || hurried
+            ? 0
+            : Math.max(leastWaitNanos, lastNanos + gapNanos - loop.ticker().nanoTime());
     if (waitNanos > 0 && !loop.isShuttingDown()) {
       timer = loop.schedule(run, waitNanos, TimeUnit.NANOSECONDS);
     } else {
