@@ -41,7 +41,11 @@ class Samples:
                 for task in Path(f"/proc/{pid}/task").iterdir():
                     with suppress(OSError):
                         kind = re.sub(r"[-#\d]+$", "", (task / "comm").read_text().strip())
-                        self.threads[task] = pid, kind, int((task / "schedstat").read_text().split()[0])
+                        self.threads[task] = (
+                            pid,
+                            kind,
+                            int((task / "schedstat").read_text().split()[0]),
+                        )
         usage: Usage = Counter()
         for pid, kind, nanos in self.threads.values():
             usage[pid, kind] += nanos
@@ -49,7 +53,9 @@ class Samples:
 
     def by_kind(self, start: float, end: float, of_nodes: bool = True) -> dict[str, list[float]]:
         """Each kind's share in each process, the busiest first."""
-        (began, before), (ended, after) = (min(self.taken, key=lambda s: abs(s[0] - at)) for at in (start, end))
+        (began, before), (ended, after) = (
+            min(self.taken, key=lambda s: abs(s[0] - at)) for at in (start, end)
+        )
         shares: dict[str, list[float]] = {}
         for (pid, kind), nanos in (after - before).most_common():
             if (pid != self.bench) == of_nodes:
@@ -59,13 +65,16 @@ class Samples:
 
 def show(title: str, shares: dict[str, list[float]]) -> None:
     totals = Counter({kind: round(sum(each)) for kind, each in shares.items()})
-    print(f"{title}: all {totals.total()};", ", ".join(f"{kind} {n}" for kind, n in totals.most_common(9) if n))
+    print(
+        f"{title}: all {totals.total()};",
+        ", ".join(f"{kind} {n}" for kind, n in totals.most_common(9) if n),
+    )
 
 
 def show_split(samples: Samples, warm: float, split: float, end: float) -> None:
     before = samples.by_kind(warm, split - 1)
-    decision = before["decision"]
-    print(f"hot io {before['io'][0]:.1f}; hot decision {decision[0]:.1f}; followers {decision[1]:.1f} {decision[2]:.1f}")
+    leader, *followers = (round(share, 1) for share in before["decision"][:3])
+    print(f"hot io {before['io'][0]:.1f}; hot decision {leader}; followers {followers}")
     show("before", before)
     after = samples.by_kind(split, split + COMPILING_SECONDS)
     print(f"compilers {sum(sum(each) for kind, each in after.items() if 'Compiler' in kind):.1f}")
@@ -76,14 +85,17 @@ def show_split(samples: Samples, warm: float, split: float, end: float) -> None:
 def show_report(samples: Samples, report: dict[str, Any]) -> None:
     zero = datetime.fromisoformat(report["started_at"]).timestamp()
     warm, end = zero + report["warmup_s"], zero + report["duration_s"]
-    splits = [zero + event["at_s"] for event in report["events"] if event["what"].startswith("split")]
+    splits = [
+        zero + event["at_s"] for event in report["events"] if event["what"].startswith("split")
+    ]
     if splits:
         show_split(samples, warm, splits[0], end)
     else:
         show("nodes", samples.by_kind(warm, end - 1))
     show("generator", samples.by_kind(warm, end - 1, of_nodes=False))
     for name, group in report["groups"].items():
-        print(f"{name}: p50 {group['p50_ms']}, p99 {group['p99_ms']}, worst second {group['worst_second_p99_ms']}")
+        waits = (f"{key} {group[key]}" for key in ("p50_ms", "p99_ms", "worst_second_p99_ms"))
+        print(name, *waits)
     print(f"{report['cpu_us_per_decision']} us a decision")
 
 
