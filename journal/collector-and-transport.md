@@ -102,7 +102,7 @@ Single charges over HTTP on 256 connections: `bench/http-load/run 256 1 4 URL...
 | 4 | 126,000/s, 102 µs | 122,000/s, 104 µs | |
 | 8 | 107,000/s, 144 µs | | |
 
-Native transports saved at most 9% of the CPU and gave no clear gain in rate. NIO stays: one code
+Native transports saved at most 9% of the CPU and gave no clear gain in rate. NIO stayed, until [frames](frames.md) had to be cheaper: one code
 path, no native library, and it runs on a Mac. The number of threads matters more, because each
 thread has its own smaller batches and wake-ups. The default stops at four.
 

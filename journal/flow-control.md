@@ -9,6 +9,8 @@ leader's machine already handled about 240,000 TCP segments a second, counting i
 
 ## What was built
 
+This is the design of 0.2.0. [Frames](frames.md) has what changed in the pace since, and answers most of "What is left".
+
 - **A pace.** An I/O thread counts frames. Above 25,000 a second, or fewer when it is over 30% busy, it asks its connections to write less often,
   by feedback, up to once in 16 ms. Answers leave at the same pace, or as soon as the connection is owed none.
 - **A window** for each connection. The rest waits in the client, in the same `FairQueue` that a range uses, and is dropped there when its time runs out.

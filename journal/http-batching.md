@@ -93,6 +93,6 @@ alternately on one idle 32-core machine. This was before the beat. Every audit w
 | Its first second, when callers connect, ms | 991; 1,688; 510 | 261; 163; 136 |
 
 The CPU is the same, and BoringSSL is quicker when many connect. In the run that failed, the generator itself lagged by 253 ms, and
-the cause was not traced. The JDK's stays, because Netty's native engine closes both directions on a TLS 1.3 `close_notify`:
+the cause was not traced. The JDK's stays on the HTTP port ([the other ports](frames.md) have BoringSSL), because Netty's native engine closes both directions on a TLS 1.3 `close_notify`:
 a caller that closes its sending side loses the answer to a charge that ran. Holding that alert back, recognised by its
 length, failed its test. The library also needs a temporary folder that allows execution. The rival is `experiments/native-tls.patch`.
