@@ -76,6 +76,6 @@ Five bugs were then put in, and at first only two were caught, since followers i
 | The export has records from after the image | Nothing; now `RecordShippingTest` |
 | The next backup skips the last one's final millisecond | Nothing; now the same test |
 
-The [figures](../docs/backup.md#measured) are from a busy machine whose one disk held all nodes and the backup. The aim of an unchanged p99 is
-not shown. The guess that the rate limit would set the speed was wrong: with `--mb-per-s 1000` a backup took as long, 29 s
+On a busy machine whose one disk held all nodes and the backup, the median p99 by second at 25,000 requests a second was 31, 13 and 8.8 ms
+with a backup of 15 MB/s, and 24, 7.1 and 9.2 without. The aim of an unchanged p99 is not shown. The guess that the rate limit would set the speed was wrong: with `--mb-per-s 1000` a backup took as long, 29 s
 against 28.6. One page of 128 KB is in flight at a time, and a round trip through the JDK's HTTP client, JSON and base64 takes about 7 ms. [That was the next step](parallel-backup.md).

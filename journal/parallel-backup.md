@@ -23,8 +23,9 @@ because each page of 128 KB passed from thread to thread, on both sides, with no
 | The JDK's base64 decoder for Jackson's | 7.0, 5.8, 6.0, in turn with 7.2, 6.6, 6.6. The command's CPU fell from 17 to 21 s to 13. |
 | The node reads a page ahead | 6.2, 5.7, 6.2, 6.0, 6.0, 5.9, around 7.2, 6.9, 6.7 without |
 
-Three guesses were wrong. A folder in memory saved only 0.5 s, so the syncs are not the limit. Another collector or a
-smaller young generation saved about as little. The rate limit never bound. What remains at this size is about 1.5 s to start the JVM and find the
+Three guesses were wrong. Six streams a node were no faster than three: 8.1, 7.5 and 7.7 s against 7.7, 7.9 and 7.9 for 1,224 MB,
+and no better with the rate limit lifted. A folder in memory saved only 0.5 s, so the syncs are not the limit. Another collector or a
+smaller young generation saved about as little. Between start and end a run reads about 290 MB/s. What remains at this size is about 1.5 s to start the JVM and find the
 nodes, and 1.2 s in which the home range is read alone. [The manual](../docs/backup.md#measured) has larger runs.
 
 ## Which order is needed
