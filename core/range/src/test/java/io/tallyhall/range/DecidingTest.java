@@ -116,6 +116,17 @@ class DecidingTest {
   }
 
   @Test
+  void callsOnASlowBeatDoNotWaitForEarlierEntriesUnlessTheLogHasStalled() {
+    rig.ranges.getFirst().frozen = true;
+    int before = rig.entriesLogged;
+    for (int i = 0; i < 20; i++) {
+      rig.send(Decide.charge(SHOP, "k" + i, tokens(1)));
+      rig.pass(2);
+    }
+    assertThat(rig.entriesLogged - before).isEqualTo(5);
+  }
+
+  @Test
   void aHoldThatExpiresBetweenAReleasesLookUpAndItsApplyIsFreedOnce() {
     rig.reserve("a", 60, 1_000);
     rig.ranges.getFirst().frozen = true;

@@ -31,11 +31,7 @@ public final class Linger {
 
   private static final long MIN_GAP_ON_FEW_CORES_NANOS = 1_200_000;
 
-  /**
-   * Syncs this quick fit inside a turn. A commit then takes one turn less, so turns can be longer.
-   */
-  private static final long QUICK_SYNC_NANOS = 750_000;
-
+  /** If the sync fits inside a turn, a commit takes one turn less, so turns can be longer. */
   private static final long GAP_ON_FEW_CORES_WITH_QUICK_SYNCS_NANOS = 2_000_000;
 
   private static final long MAX_GAP_NANOS = 1_500_000;
@@ -78,7 +74,15 @@ public final class Linger {
 
   /** How far into a turn it may wait for its sync. A slow one is better left to the next turn. */
   long syncWaitNanos() {
-    return usualSyncNanos < gapNanos / 2 ? gapNanos / 2 : 0;
+    return syncFitsInto(gapNanos) ? longestWait(gapNanos) : 0;
+  }
+
+  private boolean syncFitsInto(long gap) {
+    return 2 * usualSyncNanos < longestWait(gap);
+  }
+
+  private static long longestWait(long gap) {
+    return gap * 3 / 4;
   }
 
   /** Ends a turn, and returns the earliest time for the next. */
@@ -99,7 +103,7 @@ public final class Linger {
   }
 
   private long gapFor(int peers, double requestsPerSecond) {
-    if (hasFewCores && usualSyncNanos < QUICK_SYNC_NANOS) {
+    if (hasFewCores && syncFitsInto(GAP_ON_FEW_CORES_WITH_QUICK_SYNCS_NANOS)) {
       return GAP_ON_FEW_CORES_WITH_QUICK_SYNCS_NANOS;
     }
     long minGapNanos = hasFewCores ? MIN_GAP_ON_FEW_CORES_NANOS : MIN_GAP_NANOS;

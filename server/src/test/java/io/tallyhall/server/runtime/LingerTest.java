@@ -42,7 +42,7 @@ class LingerTest {
 
     syncsTake(300_000, 300_000, 50_000_000);
     assertThat(gapAt(20, 2)).isEqualTo(2_000_000);
-    assertThat(linger.syncWaitNanos()).isEqualTo(1_000_000);
+    assertThat(linger.syncWaitNanos()).isEqualTo(1_500_000);
 
     syncsTake(2_000_000);
     assertThat(gapAt(20, 2)).isEqualTo(1_200_000);

@@ -23,6 +23,12 @@ public final class ProposalPipeline {
   /** Beyond this, steps gather until an entry returns, so batches grow with the load. */
   private static final int SPARSE_ENTRIES_IN_FLIGHT = 2;
 
+  /** Entries this far apart are few anyway, and a slow commit should not hold up the next. */
+  private static final long SPACING_NANOS = 1_000_000;
+
+  /** Steps that wait behind an entry this old can still be refused, if the log has stalled. */
+  private static final long STALL_NANOS = 10_000_000;
+
   private static final int FULL_ENTRIES_IN_FLIGHT = 8;
 
   private final Ledger ledger;
@@ -138,10 +144,7 @@ public final class ProposalPipeline {
 
   public void flush() {
     awake = false;
-    while (!queued.isEmpty()
-        && knowsTime()
-        && replica.canPropose()
-        && inFlight.size() < mostInFlight()) {
+    while (!queued.isEmpty() && knowsTime() && replica.canPropose() && takesAnotherEntry()) {
       propose();
     }
     urgent &= !queued.isEmpty();
@@ -194,10 +197,15 @@ public final class ProposalPipeline {
     return bytes;
   }
 
-  private int mostInFlight() {
-    return urgent || queued.size() >= StepBatch.MOST_STEPS
-        ? FULL_ENTRIES_IN_FLIGHT
-        : SPARSE_ENTRIES_IN_FLIGHT;
+  private boolean takesAnotherEntry() {
+    return inFlight.size() < SPARSE_ENTRIES_IN_FLIGHT
+        || (inFlight.size() < FULL_ENTRIES_IN_FLIGHT
+            && (urgent || queued.size() >= StepBatch.MOST_STEPS || isSlowButNotStalled()));
+  }
+
+  private boolean isSlowButNotStalled() {
+    return node.nanos() - inFlight.getLast().proposedNanos >= SPACING_NANOS
+        && node.nanos() - inFlight.getFirst().proposedNanos < STALL_NANOS;
   }
 
   private void propose() {
@@ -207,6 +215,7 @@ public final class ProposalPipeline {
       byte[] entry = batch.stamp(nowMs());
       batch.promisedBytes = takePromised();
       inFlight.add(batch);
+      batch.proposedNanos = node.nanos();
       soonestExpiryInFlightMs = Math.min(soonestExpiryInFlightMs, batch.soonestExpiryMs());
       replica.propose(entry, batch);
     }

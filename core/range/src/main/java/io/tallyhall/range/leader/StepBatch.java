@@ -43,6 +43,8 @@ public final class StepBatch {
   /** The heap that {@link MemoryGuard} set aside for these commands. */
   long promisedBytes;
 
+  long proposedNanos;
+
   StepBatch(int expectedSteps, ByteWriter buffer) {
     int capacity = Math.min(MOST_STEPS, LEAST_CAPACITY + expectedSteps + expectedSteps / 4);
     commands = new Command[capacity];
