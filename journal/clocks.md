@@ -64,7 +64,7 @@ request arrived can show that the request's stamp is right.
 | **Followers refuse, and the leader stores an entry only once they have not** | The answer comes before the follower's sync, so both syncs end together. | One more small message for each entry and follower. |
 
 These were compared by reasoning; only the last two were built. In `TimeWitnessTest` a commit takes the same virtual time with and without witnesses.
-The cost of the extra message has not been measured on real machines.
+On a beat the acknowledgement now mostly [stands for the extra message](turns.md#the-sync-inside-the-turn).
 
 | Execution | Rule |
 |---|---|

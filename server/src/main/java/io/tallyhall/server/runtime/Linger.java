@@ -17,8 +17,8 @@ public final class Linger {
   /** Asks for a gap that follows the number of peers. */
   public static final int AUTOMATIC = -1;
 
-  /** A turn may write to and read from every peer, which takes about a fifth of this. */
-  private static final long NANOS_PER_PEER = 50_000;
+  /** A turn may write to and read from every peer, which takes up to a fifth of this. */
+  private static final long NANOS_PER_PEER = 150_000;
 
   /** Near capacity the fixed cost of a turn is what limits the rate, whatever the peers. */
   private static final double NANOS_PER_REQUEST_A_SECOND = 1.5;

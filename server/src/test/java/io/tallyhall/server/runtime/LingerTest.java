@@ -30,8 +30,8 @@ class LingerTest {
   @Test
   void theGapGrowsWithPeersAndRateUpToABound() {
     assertThat(gapAt(2, 2)).as("too few requests to gather another").isZero();
-    assertThat(gapAt(20, 2)).isEqualTo(200_000);
-    assertThat(gapAt(20, 12)).isEqualTo(600_000);
+    assertThat(gapAt(20, 1)).isEqualTo(200_000);
+    assertThat(gapAt(20, 4)).isEqualTo(600_000);
     assertThat(gapAt(20, 100)).isEqualTo(1_500_000);
     assertThat(gapAt(2_000, 2)).isEqualTo(600_000);
   }
@@ -55,7 +55,7 @@ class LingerTest {
     assertThat(gapAt(0, 2)).isZero();
 
     followedRate = 50_000;
-    assertThat(gapAt(0, 2)).isEqualTo(200_000);
+    assertThat(gapAt(0, 2)).isEqualTo(300_000);
   }
 
   @Test
