@@ -64,6 +64,18 @@ Loopback cannot show it. Further entries now go out if they are 1 ms apart. They
 
 Twice the beat saves only about a quarter, and each millisecond of it adds one and a half to the wait.
 
+On 12 separate servers of 4 cores, with `fleet.json` at scale 0.06 and commit `d5cd5f2`, one unaudited run of 22 s each gave:
+
+| `--turn-micros` | Median second's p50 and p99, ms | Decision thread |
+|---|--:|--:|
+| 2,000 | 11.1, 19.6 | 26% |
+| 1,000 | 9.2, 17.3 | 26%; the hosts vary by more than the change |
+| 500, with half the I/O thread's beat | 7.8, 21.5 | 32%, and twice the waiting for a core |
+
+So on few cores the beat follows the load: 1 ms until a node applies 45,000 requests a second, and 2 ms from 60,000. Those two rates were chosen to lie between that run's
+37,000 and what the same workload brings to the busiest of 8 nodes, where CPU is the goal. No measurement shows a knee there. The busiest peer's rate counts too, since a light node's
+frames and entries are a hot follower's work.
+
 A node kept a beat only for its own callers' sake, so one that led nothing took a turn and a sync for every frame. It now also keeps one while it follows 20,000 requests a second. This was not measured.
 
 ## What lost

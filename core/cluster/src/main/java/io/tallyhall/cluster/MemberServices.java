@@ -235,6 +235,10 @@ final class MemberServices {
     stalls.around(request, reply, done -> admin.handle(request, done));
   }
 
+  double busiestRate() {
+    return Math.max(load().applied(), peerLoads.mostApplied());
+  }
+
   Load load() {
     return meter.actual();
   }

@@ -189,6 +189,11 @@ public final class Node {
     return load.applied() - load.led();
   }
 
+  /** Requests a second in the ranges of this node or of a peer, whichever has most. */
+  public double busiestRate() {
+    return cluster.busiestRate();
+  }
+
   /** Whether requests here wait for verdicts from home, which take several log writes in a row. */
   public boolean awaitsVerdicts() {
     return ranges.awaitsVerdicts();

@@ -12,6 +12,9 @@ public final class Linger {
 
     /** Requests a second in the ranges that this node follows. */
     double followedRate();
+
+    /** Requests a second that this node or its busiest peer applies. A turn costs peers too. */
+    double busiestRate();
   }
 
   /** Asks for a gap that follows the number of peers. */
@@ -29,10 +32,17 @@ public final class Linger {
   /** With few cores, the turns' packets and syncs take the cores that would decide. */
   private static final int FEW_CORES = 4;
 
-  private static final long MIN_GAP_ON_FEW_CORES_NANOS = 1_200_000;
+  private static final long MIN_GAP_ON_FEW_CORES_NANOS = 1_000_000;
 
   /** If the sync fits inside a turn, a commit takes one turn less, so turns can be longer. */
-  private static final long GAP_ON_FEW_CORES_WITH_QUICK_SYNCS_NANOS = 2_000_000;
+  private static final long LOADED_GAP_WITH_QUICK_SYNCS_NANOS = 2_000_000;
+
+  private static final long LOADED_GAP_NANOS = 1_200_000;
+
+  /** Between these rates, few cores go from short waits to saving CPU. See journal/turns.md. */
+  private static final double LIGHT_RATE = 45_000;
+
+  private static final double LOADED_RATE = 60_000;
 
   private static final long MAX_GAP_NANOS = 1_500_000;
 
@@ -91,7 +101,7 @@ public final class Linger {
     if (elapsed >= WINDOW_NANOS) {
       long gap =
           turnMicros == AUTOMATIC
-              ? gapFor(demand.peers(), overlapping * 1e9 / elapsed)
+              ? gapFor(demand, overlapping * 1e9 / elapsed)
               : turnMicros * 1_000L;
       // Waiting is worth its delay only if it gathers another request.
       gapNanos =
@@ -102,13 +112,21 @@ public final class Linger {
     return startNanos + gapNanos;
   }
 
-  private long gapFor(int peers, double requestsPerSecond) {
-    if (hasFewCores && syncFitsInto(GAP_ON_FEW_CORES_WITH_QUICK_SYNCS_NANOS)) {
-      return GAP_ON_FEW_CORES_WITH_QUICK_SYNCS_NANOS;
-    }
-    long minGapNanos = hasFewCores ? MIN_GAP_ON_FEW_CORES_NANOS : MIN_GAP_NANOS;
+  private long gapFor(Demand demand, double requestsPerSecond) {
     long forRate =
         Math.min(MAX_GAP_FOR_RATE_NANOS, (long) (requestsPerSecond * NANOS_PER_REQUEST_A_SECOND));
-    return Math.clamp(Math.max(forRate, peers * NANOS_PER_PEER), minGapNanos, MAX_GAP_NANOS);
+    long gap =
+        Math.clamp(
+            Math.max(forRate, demand.peers() * NANOS_PER_PEER), MIN_GAP_NANOS, MAX_GAP_NANOS);
+    return hasFewCores ? Math.max(gap, gapOnFewCores(demand.busiestRate())) : gap;
+  }
+
+  private long gapOnFewCores(double rate) {
+    long loaded =
+        syncFitsInto(LOADED_GAP_WITH_QUICK_SYNCS_NANOS)
+            ? LOADED_GAP_WITH_QUICK_SYNCS_NANOS
+            : LOADED_GAP_NANOS;
+    double load = Math.clamp((rate - LIGHT_RATE) / (LOADED_RATE - LIGHT_RATE), 0, 1);
+    return MIN_GAP_ON_FEW_CORES_NANOS + (long) (load * (loaded - MIN_GAP_ON_FEW_CORES_NANOS));
   }
 }

@@ -45,6 +45,11 @@ public final class RunningNode {
     public double followedRate() {
       return node.awaitsVerdicts() ? 0 : node.followedRate();
     }
+
+    @Override
+    public double busiestRate() {
+      return node.awaitsVerdicts() ? 0 : node.busiestRate();
+    }
   }
 
   private final Node node;

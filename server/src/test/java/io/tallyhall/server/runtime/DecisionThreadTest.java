@@ -45,6 +45,11 @@ class DecisionThreadTest {
       return 0;
     }
 
+    @Override
+    public double busiestRate() {
+      return 0;
+    }
+
     private void record(String step) {
       if (records) {
         events.add(step);

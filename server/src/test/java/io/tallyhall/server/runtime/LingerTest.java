@@ -7,9 +7,11 @@ import org.junit.jupiter.api.Test;
 class LingerTest {
   private static final long STEP_NANOS = 1_000_000;
 
-  private record Demand(int peers, double followedRate) implements Linger.Demand {}
+  private record Demand(int peers, double followedRate, double busiestRate)
+      implements Linger.Demand {}
 
   private double followedRate;
+  private double busiestRate;
   private Linger linger = new Linger(Linger.AUTOMATIC, 8);
   private long now;
 
@@ -37,10 +39,14 @@ class LingerTest {
   }
 
   @Test
-  void aSmallMachineTakesLongerTurnsAndWaitsOnlyForQuickSyncs() {
+  void aSmallMachineTakesLongerTurnsUnderLoadAndWaitsOnlyForQuickSyncs() {
     linger = new Linger(Linger.AUTOMATIC, 4);
 
     syncsTake(300_000, 300_000, 50_000_000);
+    assertThat(gapAt(20, 2)).isEqualTo(1_000_000);
+    busiestRate = 52_500;
+    assertThat(gapAt(20, 2)).isEqualTo(1_500_000);
+    busiestRate = 500_000;
     assertThat(gapAt(20, 2)).isEqualTo(2_000_000);
     assertThat(linger.syncWaitNanos()).isEqualTo(1_500_000);
 
@@ -84,6 +90,6 @@ class LingerTest {
   private long turn(int peers) {
     long start = now;
     now += STEP_NANOS;
-    return linger.endTurn(start, start, new Demand(peers, followedRate)) - start;
+    return linger.endTurn(start, start, new Demand(peers, followedRate, busiestRate)) - start;
   }
 }

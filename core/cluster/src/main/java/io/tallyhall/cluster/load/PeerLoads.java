@@ -70,6 +70,18 @@ public final class PeerLoads {
     return nearby;
   }
 
+  /** The highest applied rate among the peers that have been heard lately. */
+  public double mostApplied() {
+    long now = clock.monotonicMillis();
+    double most = 0;
+    for (Heard heard : firstHand.values()) {
+      if (now - heard.atMillis() <= FIRST_HAND_MILLIS) {
+        most = Math.max(most, heard.load().applied());
+      }
+    }
+    return most;
+  }
+
   /**
    * The led rate of a mean node. The directory's mean lags when load sets in, and is missing while
    * it is down, so the known nodes' mean stands in when it is higher.
