@@ -2,6 +2,7 @@ package io.tallyhall.range.calls;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
@@ -38,6 +39,9 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
 
   private final long mark;
   private @Nullable Command command;
+
+  /** What a commit names. If all of it fits, the answer shares it with the request. */
+  private @Nullable Amounts committing;
 
   private boolean tooOld;
 
@@ -110,6 +114,11 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
     if (outcome instanceof KeyRecord.Charged charged) {
       reply(keys.chargedAt(charged.decidedAtMs()));
       return;
+    } else if (outcome instanceof KeyRecord.Committed record
+        && committing != null
+        && record.asked().equals(record.charged())) {
+      reply(new Answer.Committed(committing, Amounts.NONE, false));
+      return;
     } else if (outcome instanceof KeyState state) {
       // An admission's answer does not read the request, which has left the CPU cache by now.
       reply(
@@ -127,7 +136,7 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
 
   @Override
   protected long touch() {
-    return super.touch() + keys.touch(mark) + request.workspace().length();
+    return super.touch() + keys.touch(mark) + request.keyBytes().length;
   }
 
   @Override
@@ -180,6 +189,7 @@ final class KeyAttempt extends AttemptStep implements KeyRecords.Lookup, Claiman
             ? null
             : request.amounts().isEmpty() ? hold.cost() : limitSet().costOf(request.amounts());
     if (asked != null && asked.hasMetersOf(hold.cost())) {
+      committing = request.amounts().isEmpty() ? null : request.amounts();
       return new Command.Commit(position, asked, false, term.pipeline().initialProof(position));
     }
     return switch (request.op()) {

@@ -1,6 +1,7 @@
 package io.tallyhall.range.leader;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.Prefetch;
 
 /**
  * Starts calls only as fast as the range's log takes them, and a bounded number in each turn. What
@@ -111,6 +112,11 @@ public final class Intake {
     for (int i = 0; i < count; i++) {
       positions[i] = group[i].position();
     }
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += positions[i].keyLow() + group[i].touchRequest();
+    }
+    Prefetch.keep(touched);
     starter.prepare(positions, count);
     for (int i = 0; i < count; i++) {
       if (pipeline.owns(positions[i])) {

@@ -80,20 +80,26 @@ public abstract class RangeAttempt {
     }
   }
 
-  /** Loads calls that another thread has made into the cache, with the misses overlapping. */
+  /** Loads what sending these calls to their ranges will read, with the misses overlapping. */
   public static void prefetch(RangeAttempt[] attempts) {
     long touched = 0;
     for (RangeAttempt attempt : attempts) {
       touched += attempt.deadlineNanos + attempt.filesRuledOut;
     }
     for (RangeAttempt attempt : attempts) {
-      touched += attempt.position.keyLow();
-      if (attempt.request instanceof Request.Decide decide) {
-        touched += decide.ttlMs() + decide.keyBytes().length + decide.amounts().size();
-        touched += decide.workspace().length();
-      }
+      touched += attempt.position.keyLow() + (attempt.request.settles() ? 1 : 0);
     }
     Prefetch.keep(touched);
+  }
+
+  /** Loads the rest, which starting it will read. It may have waited in a backlog since. */
+  long touchRequest() {
+    return request instanceof Request.Decide decide
+        ? decide.ttlMs()
+            + decide.keyBytes().length
+            + decide.amounts().size()
+            + decide.workspace().length()
+        : 0;
   }
 
   /** Whether it is a charge, a reserve or a record. */

@@ -112,7 +112,9 @@ final class BloomFilter {
   long touch(long[] hashes, int count) {
     long touched = 0;
     for (int i = 0; i < count; i++) {
-      touched += word(lineOf(hashes[i]));
+      // Spelt out, since the compiler at times leaves a call here, and the loop then takes twice as
+      // long.
+      touched += (long) WORD.get(words, Math.unsignedMultiplyHigh(hashes[i], lines) * LINE_BYTES);
     }
     return touched;
   }
