@@ -6,17 +6,21 @@ import io.tallyhall.server.runtime.*;
 import io.tallyhall.wire.*;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Path;
+import java.net.*;
+import java.nio.file.*;
 import java.util.*;
 import java.util.concurrent.*;
-import java.util.function.Consumer;
+import java.util.function.*;
 
 /**
  * Times each stage of a call on a cluster of one, with no sockets: a second thread decodes frames
  * and encodes answers, and the two take turns. A turn is a simulated millisecond of hot-split's
- * mix. Arguments: an empty folder, calls a turn, calls a frame, turns. The first third warms up.
+ * mix. Each build gets a class loader, and the builds alternate turn by turn, so they meet the same
+ * noise and find the caches cold. The first third warms up. Prints ns/bytes a call.
+ *
+ * <p>Arguments: an empty folder, calls a turn, calls a frame, turns, then each build's class path.
  */
-public final class CallHarness implements Clock, Workers {
+public final class CallHarness implements Clock, Workers, IntConsumer {
   enum Stage { DECODE, PROBE, ENCODE, START, TURN, DONE, LOG, READ, FLUSH, MERGE }
 
   static final com.sun.management.ThreadMXBean THREADS =
@@ -39,6 +43,10 @@ public final class CallHarness implements Clock, Workers {
   final List<Attempt> answered = new ArrayList<>();
   final List<Answer> answers = new ArrayList<>();
   final long[] statuses = new long[Status.values().length];
+  final int perTurn;
+  final int perFrame;
+  final int turns;
+  final Executor io;
   RangeAttempt[] batch;
   Node node;
   long nanos;
@@ -72,11 +80,28 @@ public final class CallHarness implements Clock, Workers {
       };
 
   public static void main(String[] args) throws Exception {
-    new CallHarness().run(Path.of(args[0]), Integer.parseInt(args[1]), Integer.parseInt(args[2]), Integer.parseInt(args[3]));
+    int turns = Integer.parseInt(args[3]);
+    ExecutorService io = Executors.newSingleThreadExecutor(task -> new Thread(task, "io"));
+    List<IntConsumer> builds = new ArrayList<>();
+    for (String classPath : Arrays.copyOfRange(args, 4, args.length)) {
+      List<URL> urls = new ArrayList<>(List.of(CallHarness.class.getProtectionDomain().getCodeSource().getLocation()));
+      for (String entry : classPath.split(":")) urls.add(Path.of(entry).toUri().toURL());
+      Class<?> harness = new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader()).loadClass("CallHarness");
+      builds.add((IntConsumer) harness.getConstructors()[0].newInstance(
+          Path.of(args[0], "" + builds.size()), Integer.parseInt(args[1]), Integer.parseInt(args[2]), turns, io));
+    }
+    for (int turn = 0; turn < turns; turn++) {
+      for (IntConsumer build : builds) build.accept(turn);
+    }
+    builds.forEach(System.out::println);
     System.exit(0);
   }
 
-  void run(Path folder, int perTurn, int perFrame, int turns) throws Exception {
+  public CallHarness(Path folder, int perTurn, int perFrame, int turns, Executor io) throws IOException {
+    this.perTurn = perTurn;
+    this.perFrame = perFrame;
+    this.turns = turns;
+    this.io = io;
     node =
         Node.open(
             new NodeSettings("a", "a:1", "a:2", "a:3", "z", "h", List.of(), 1, 3, NodeSettings.MIN_RETENTION_MS, false),
@@ -87,24 +112,28 @@ public final class CallHarness implements Clock, Workers {
       turn();
     }
     for (int i = 0; i < turns + 20_001; i++) later.add(new ArrayList<>());
-    ExecutorService io = Executors.newSingleThreadExecutor(task -> new Thread(task, "io"));
-    for (int i = 0; i < turns; i++) {
-      if (i == turns / 3) {
-        Arrays.fill(cpu, 0);
-        Arrays.fill(bytes, 0);
-        calls = readJobs = 0;
-      }
-      int turn = i;
-      io.submit(() -> edge(turn, perTurn, perFrame)).get();
-      time(Stage.START, this::start);
-      turn();
+  }
+
+  @Override
+  public void accept(int turn) {
+    if (turn == turns / 3) {
+      Arrays.fill(cpu, 0);
+      Arrays.fill(bytes, 0);
+      calls = readJobs = 0;
     }
+    CompletableFuture.runAsync(() -> edge(turn, perTurn, perFrame), io).join();
+    time(Stage.START, this::start);
+    turn();
+  }
+
+  @Override
+  public String toString() {
+    String line = "io %d decision %d | ".formatted((cpu[0] + cpu[1] + cpu[2]) / calls, (cpu[3] + cpu[4] + cpu[5]) / calls);
     for (Stage stage : Stage.values()) {
-      System.out.printf("%s %d/%d  ", stage.name().toLowerCase(), cpu[stage.ordinal()] / calls, bytes[stage.ordinal()] / calls);
+      line += "%s %d/%d ".formatted(stage.name().toLowerCase(), cpu[stage.ordinal()] / calls, bytes[stage.ordinal()] / calls);
     }
-    System.out.printf("| io %d decision %d | reads %d jobs %d led %d retries %d%n",
-        (cpu[0] + cpu[1] + cpu[2]) / calls, (cpu[3] + cpu[4] + cpu[5]) / calls, node.stats().records().reads(), readJobs,
-        node.stats().leaders(), statuses[Status.BUSY.ordinal()] + statuses[Status.MOVING.ordinal()]);
+    return line + "| reads %d jobs %d retries %d".formatted(node.stats().records().reads(), readJobs,
+        statuses[Status.BUSY.ordinal()] + statuses[Status.MOVING.ordinal()]);
   }
 
   void start() {
