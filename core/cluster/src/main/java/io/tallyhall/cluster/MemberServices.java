@@ -313,7 +313,8 @@ final class MemberServices {
   /** Copies use spare time, unless they are what will end an overload or restore a lost replica. */
   private void paceCopies() {
     boolean urgent =
-        ranges.isOverloaded() || !base.replicas.peers().stream().allMatch(base.book::isReachable);
+        meter.isOverloadedByRequests()
+            || !base.replicas.peers().stream().allMatch(base.book::isReachable);
     double spare = 1 - meter.actual().busy();
     host.paceSnapshots(urgent ? 1 : Math.max(SLOWEST_COPY_PACE, spare * spare));
   }

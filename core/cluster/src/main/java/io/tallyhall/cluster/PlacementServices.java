@@ -59,7 +59,6 @@ final class PlacementServices {
             base.rpc,
             base.routes,
             host,
-            ranges,
             meter,
             failureDetector,
             handover,
@@ -111,8 +110,7 @@ final class PlacementServices {
             regrouper,
             quickestLeader,
             tolerance,
-            planner,
-            ranges);
+            planner);
     var splitPolicy =
         new SplitPolicy(
             base.timers,

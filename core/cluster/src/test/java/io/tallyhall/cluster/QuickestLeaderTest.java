@@ -37,12 +37,14 @@ class QuickestLeaderTest {
     cluster.await("the quickest leads", 5_000, () -> quickest.ranges.leads(Position.home("hot")));
 
     quickest.fixedWorkNanos = 100_000;
+    quickest.ranges.overloaded = true;
     assertLedFor(60, quickest);
   }
 
   @Test
   void aSmallDifferenceOrABriefOneMovesNothing() {
     load(80_000);
+    first.ranges.overloaded = true;
     followers.getFirst().fixedWorkNanos = 42_000;
     assertLedFor(10, first);
 
@@ -50,6 +52,19 @@ class QuickestLeaderTest {
     cluster.run(1_000);
     first.fixedWorkNanos = 50_000;
     assertLedFor(10, first);
+  }
+
+  @Test
+  void aRangeThatHasLongBeenHotMovesOnlyIfItsLeaderIsStrained() {
+    load(80_000);
+    cluster.run(10_000);
+    TestNode quicker = followers.getFirst();
+    quicker.fixedWorkNanos = 25_000;
+    assertLedFor(20, first);
+
+    first.ranges.overloaded = true;
+
+    cluster.await("the quicker leads", 5_000, () -> quicker.ranges.leads(Position.home("hot")));
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.tallyhall.cluster.routes.RangeDescriptor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -30,19 +31,22 @@ class SpreadTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
-  void everyMovedRangeJoinsItsLeadersReplicaSet(long seed) {
+  void movedRangesJoinTheirLeadersReplicaSets(long seed) {
+    List<Set<String>> sets =
+        List.of(
+            Set.of("n1", "n10", "n11"),
+            Set.of("n12", "n2", "n3"),
+            Set.of("n4", "n5", "n6"),
+            Set.of("n7", "n8", "n9"));
     TestCluster cluster = loaded(new TestCluster(seed));
 
     split(cluster);
     cluster.run(10_000);
 
-    assertThat(
-            cluster.running().stream()
-                .mapToInt(node -> node.cluster.replicas().peers().size())
-                .average()
-                .orElseThrow())
-        .as("two in its own set, and now and then one more")
-        .isLessThan(3.5);
+    assertThat(cluster.ranges("hot"))
+        .filteredOn(range -> !sets.contains(Set.copyOf(range.replicas())))
+        .as("outside the founders' sets, to even out the load")
+        .hasSizeLessThanOrEqualTo(3);
   }
 
   @Test
@@ -58,6 +62,43 @@ class SpreadTest {
     cluster.run(15_000);
 
     assertThat(cluster.running()).allMatch(node -> node.ranges.ledRate() < 12_500);
+  }
+
+  @Test
+  void briefOverloadsAndSurgesCopyNothing() {
+    TestCluster cluster = loaded(new TestCluster());
+    split(cluster);
+    cluster.run(30_000);
+
+    long copies = 0;
+    for (TestNode node : cluster.nodes) {
+      node.ranges.overloaded = true;
+      node.ranges.surge = 1.5;
+      copies += countCopies(cluster, 1_500);
+      node.ranges.overloaded = false;
+      node.ranges.surge = 1;
+      copies += countCopies(cluster, 1_500);
+    }
+
+    assertThat(copies).isZero();
+  }
+
+  @Test
+  void anOverloadThatBeginsWithTheCopiesDoesNotHurryThem() {
+    assertThat(copiesInTheSecondAfterTheFirst(true))
+        .isLessThanOrEqualTo(copiesInTheSecondAfterTheFirst(false));
+  }
+
+  private static long copiesInTheSecondAfterTheFirst(boolean overloaded) {
+    TestCluster cluster = loaded(new TestCluster());
+    split(cluster);
+    cluster.await(
+        "a copy begins",
+        5_000,
+        () -> cluster.groups().stream().anyMatch(range -> !range.learners().isEmpty()));
+    cluster.run(250);
+    cluster.running().forEach(node -> node.ranges.overloaded = overloaded);
+    return countCopies(cluster, 1_000);
   }
 
   private static TestCluster loaded(TestCluster cluster) {

@@ -1,5 +1,6 @@
 package io.tallyhall.cluster.load;
 
+import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,19 @@ public record Load(
   public Load less(double ledRate, double appliedRate) {
     return new Load(
         led - ledRate, applied - appliedRate, leaders, replicas, open, busy, fixedWorkNanos, slow);
+  }
+
+  /** With the rates and busy time that are picked from its own and the other's. */
+  Load combine(Load other, DoubleBinaryOperator pick) {
+    return new Load(
+        pick.applyAsDouble(led, other.led),
+        pick.applyAsDouble(applied, other.applied),
+        leaders,
+        replicas,
+        open,
+        pick.applyAsDouble(busy, other.busy),
+        fixedWorkNanos,
+        slow);
   }
 
   public boolean canLead() {

@@ -6,10 +6,13 @@ import io.tallyhall.platform.Clock;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.ReplicaView;
+import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +32,17 @@ public final class NodeLoadMeter {
   /** Balancing cannot even out a range that has this many times a mean node's led load. */
   private static final double HOT_TIMES_THE_MEAN = 1.5;
 
+  /** An overload that begins this soon after a copy is put down to the copy. */
+  private static final long COPY_AFTERMATH_MILLIS = 2_000;
+
+  /** Longer than a brief overload and the handovers there and back that it causes. */
+  private static final long RECENT_MILLIS = 5_000;
+
+  /** For this long after a split, the load is taken as it is: it was there before. */
+  private static final long SPREAD_MILLIS = 8_000;
+
+  private record Past(Load load, long atMillis) {}
+
   private static final class Gauge {
     double rate;
 
@@ -38,6 +52,10 @@ public final class NodeLoadMeter {
     boolean leading;
     long roleSinceMillis;
     @Nullable Bounds bounds;
+
+    boolean isSurging() {
+      return rate > SURGE * lasting;
+    }
   }
 
   /** An agreed change that the views do not show yet. */
@@ -49,8 +67,12 @@ public final class NodeLoadMeter {
   private final ResourceMeter resources;
   private final Map<Long, Gauge> gauges = new LinkedHashMap<>();
   private final Map<Long, PendingChange> pending = new LinkedHashMap<>();
+  private final Queue<Past> recent = new ArrayDeque<>();
   private long splitMillis;
   private double recentLedRate;
+  private long spreadMillis = Long.MIN_VALUE;
+  private long copiesOverMillis = Long.MIN_VALUE;
+  private boolean overloadedByRequests;
   private double hotRate = LEAST_HOT_RATE;
   private @Nullable SlowResource slow;
   private BooleanSupplier willing = () -> false;
@@ -90,6 +112,7 @@ public final class NodeLoadMeter {
       gauge.rate = 0;
       gauge.roleSinceMillis = now;
       splitMillis = now;
+      spreadMillis = now + SPREAD_MILLIS;
     }
     if (gauge.leading != view.serving()) {
       gauge.roleSinceMillis = now;
@@ -106,28 +129,39 @@ public final class NodeLoadMeter {
   /** Call a few times a second. */
   public void measure(double meanLed) {
     hotRate = Math.max(LEAST_HOT_RATE, HOT_TIMES_THE_MEAN * meanLed);
-    resources.measure(ranges.isOverloaded());
     long now = clock.monotonicMillis();
+    if (replicas.all().stream().anyMatch(view -> !view.learners().isEmpty()) || arriving() > 0) {
+      copiesOverMillis = now + COPY_AFTERMATH_MILLIS;
+    }
+    overloadedByRequests =
+        ranges.isOverloaded() && (overloadedByRequests || now >= copiesOverMillis);
+    resources.measure(overloadedByRequests);
     pending.values().removeIf(change -> change.untilMillis() < now);
     gauges.forEach(
         (group, gauge) -> {
           LedRange led = ranges.led(group);
+          boolean warmingUp = now - gauge.roleSinceMillis < WARM_UP_MILLIS;
           if (led != null) {
-            follow(gauge, led.requestsPerSecond(), now);
+            double measured = led.requestsPerSecond();
+            gauge.rate =
+                warmingUp
+                    ? Math.max(gauge.rate, measured)
+                    : gauge.rate + SMOOTHING * (measured - gauge.rate);
           }
+          double rise = (warmingUp ? 1 : LASTING_SMOOTHING) * (gauge.rate - gauge.lasting);
+          gauge.lasting = Math.min(gauge.rate, gauge.lasting + rise);
         });
     recentLedRate = Math.max(actual().led(), (1 - SMOOTHING) * recentLedRate);
+    recent.removeIf(past -> now - past.atMillis() > RECENT_MILLIS);
+    recent.add(new Past(expected(), now));
   }
 
-  private static void follow(Gauge gauge, double measured, long nowMillis) {
-    if (nowMillis - gauge.roleSinceMillis < WARM_UP_MILLIS) {
-      gauge.rate = Math.max(gauge.rate, measured);
-      gauge.lasting = gauge.rate;
-      return;
-    }
-    gauge.rate += SMOOTHING * (measured - gauge.rate);
-    gauge.lasting =
-        Math.min(gauge.rate, gauge.lasting + LASTING_SMOOTHING * (gauge.rate - gauge.lasting));
+  /**
+   * Whether this node refuses requests, and did before its present copies began. Hurrying copies
+   * that have caused an overload would only deepen it.
+   */
+  public boolean isOverloadedByRequests() {
+    return overloadedByRequests;
   }
 
   /** Takes a leader's rates for replicas here. */
@@ -167,7 +201,7 @@ public final class NodeLoadMeter {
   /** Whether a led range's rate is well above what it has kept up for the last several seconds. */
   public boolean isSurging(long group) {
     Gauge gauge = gauges.get(group);
-    return gauge != null && gauge.rate > SURGE * gauge.lasting;
+    return gauge != null && gauge.isSurging();
   }
 
   /** Whether the replica has had its present role and bounds for long enough to be measured. */
@@ -216,6 +250,37 @@ public final class NodeLoadMeter {
             slow);
     for (Gauge gauge : gauges.values()) {
       load = load.plus(gauge.rate, gauge.leading ? 1 : 0, 1);
+    }
+    return load;
+  }
+
+  /**
+   * The load that this node has had throughout the last few seconds. A replica that has just come
+   * counts at once, since unlike leadership it will not go back.
+   */
+  public Load recentLow() {
+    Load present = expected();
+    if (clock.monotonicMillis() < spreadMillis) {
+      return present;
+    }
+    double surges =
+        gauges.values().stream()
+            .filter(Gauge::isSurging)
+            .mapToDouble(gauge -> gauge.rate - gauge.lasting)
+            .sum();
+    Load low = recentExtreme(Math::min);
+    return low.less(0, low.applied() - (present.applied() - surges));
+  }
+
+  /** The most that it has had in those seconds. */
+  public Load recentHigh() {
+    return recentExtreme(Math::max);
+  }
+
+  private Load recentExtreme(DoubleBinaryOperator pick) {
+    Load load = expected();
+    for (Past past : recent) {
+      load = load.combine(past.load(), pick);
     }
     return load;
   }

@@ -1,7 +1,6 @@
 package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.Load;
-import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.placement.BalancePlanner.Plan;
@@ -50,7 +49,6 @@ public final class Balancer {
   private final QuickestLeader quickestLeader;
   private final Tolerance tolerance;
   private final BalancePlanner planner;
-  private final LocalRanges ranges;
   private final Set<Long> handedOver = new HashSet<>();
   private long unevenSinceMillis = EVEN;
   private long nextCopyMillis = Long.MIN_VALUE;
@@ -71,8 +69,7 @@ public final class Balancer {
       Regrouper regrouper,
       QuickestLeader quickestLeader,
       Tolerance tolerance,
-      BalancePlanner planner,
-      LocalRanges ranges) {
+      BalancePlanner planner) {
     this.timers = timers;
     this.replicas = replicas;
     this.host = host;
@@ -85,7 +82,6 @@ public final class Balancer {
     this.quickestLeader = quickestLeader;
     this.tolerance = tolerance;
     this.planner = planner;
-    this.ranges = ranges;
     offers.onAccepted(
         offer -> {
           if (offer.replica()) {
@@ -151,10 +147,12 @@ public final class Balancer {
     if (receiving || moveRequester.count() >= MOVES_AT_ONCE) {
       return Optional.empty();
     }
-    Optional<Plan> ledCopy = planner.best(Way.LED_COPY, movable, own);
+    // Copies cause brief overloads and surges, which must not cause more copies.
+    Load lasting = tolerance.beyondNoise(meter.recentLow());
+    Optional<Plan> ledCopy = planner.best(Way.LED_COPY, movable, lasting);
     return ledCopy.isPresent() || now < regroupedMillis
         ? ledCopy
-        : handover.or(() -> planner.best(Way.FOLLOWED_COPY, movable, own));
+        : handover.or(() -> planner.best(Way.FOLLOWED_COPY, movable, lasting));
   }
 
   private boolean isMovable(ReplicaView view) {
@@ -172,7 +170,7 @@ public final class Balancer {
     Offers.Offer offer = plan.offer();
     if (!offer.replica()) {
       offers.make(taker, offer, () -> handOver(taker, offer), this::stepSoon);
-    } else if (timers.nowMillis() >= nextCopyMillis || ranges.isOverloaded()) {
+    } else if (timers.nowMillis() >= nextCopyMillis || meter.isOverloadedByRequests()) {
       offers.make(taker, offer, () -> moveAway(taker, offer), this::stepSoon);
     }
   }

@@ -2,7 +2,6 @@ package io.tallyhall.cluster.placement;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.messaging.RouteAnnouncer;
 import io.tallyhall.cluster.net.AddressBook;
@@ -51,7 +50,6 @@ public final class MoveExecutor {
   private final AddressBook book;
   private final RpcEndpoint rpc;
   private final ReplicaHost host;
-  private final LocalRanges ranges;
   private final NodeLoadMeter meter;
   private final FailureDetector failureDetector;
   private final LeadershipTransfer handover;
@@ -65,7 +63,6 @@ public final class MoveExecutor {
       RpcEndpoint rpc,
       RouteCache routes,
       ReplicaHost host,
-      LocalRanges ranges,
       NodeLoadMeter meter,
       FailureDetector failureDetector,
       LeadershipTransfer handover,
@@ -75,7 +72,6 @@ public final class MoveExecutor {
     this.book = book;
     this.rpc = rpc;
     this.host = host;
-    this.ranges = ranges;
     this.meter = meter;
     this.failureDetector = failureDetector;
     this.handover = handover;
@@ -198,7 +194,7 @@ public final class MoveExecutor {
   private boolean callersHaveConnected(Move move, Lease lease) {
     return !move.lead()
         || meter.recentLedRate() < RouteAnnouncer.LEAST_RATE
-        || ranges.isOverloaded()
+        || meter.isOverloadedByRequests()
         || timers.nowMillis() - lease.startedMillis >= CONNECT_MILLIS;
   }
 

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * only that node knows what it has already agreed to.
  */
 public final class Offers {
-  /** Why an offer is made. The taker weighs only the first against its load. */
+  /** Why an offer is made. The taker weighs only the first against the giver. */
   enum Reason {
     BALANCE,
     REGROUP,
@@ -59,10 +59,13 @@ public final class Offers {
       return new Offer(group, rate, heapBytes, lead, replica, reason, giver, threshold, most);
     }
 
+    boolean fits(Load taker) {
+      return ceiling == 0 || taker.rate(lead) + rate <= ceiling;
+    }
+
     /** How much more even the two nodes would be; not positive if the move is not worth it. */
     double gain(Load taker) {
-      if (!(lead ? taker.canLead() : taker.takesFrom(giver))
-          || (ceiling > 0 && taker.rate(lead) + rate > ceiling)) {
+      if (!(lead ? taker.canLead() : taker.takesFrom(giver)) || !fits(taker)) {
         return 0;
       }
       // The range takes the strain with it, or one that fills a node would go from node to node.
@@ -74,7 +77,7 @@ public final class Offers {
     }
   }
 
-  /** {@code full}: it lacks memory or has too many peers, which waiting will not change. */
+  /** {@code full}: it has too little memory or too many peers, or has only just become light. */
   private record OfferReply(boolean accepted, Load load, boolean full) {}
 
   /** A range as heavy as the gap would only swap the two nodes' places, for ever. */
@@ -192,13 +195,20 @@ public final class Offers {
         && !memory.fitsReplica(growth, offer.reason() == Reason.NEEDED)) {
       return false;
     }
+    if (offer.reason() != Reason.BALANCE) {
+      return true;
+    }
     Set<Long> peers = replicas.peers();
-    return offer.reason() != Reason.BALANCE || peers.size() < MAX_PEERS || peers.contains(giver);
+    boolean brieflyLight =
+        offer.replica() && offer.gain(meter.expected()) > 0 && offer.gain(meter.recentHigh()) <= 0;
+    return !brieflyLight && (peers.size() < MAX_PEERS || peers.contains(giver));
   }
 
   private boolean accept(Offer offer) {
     Load load = meter.expected();
-    if (!load.open() || (offer.replica() && meter.arriving() >= ARRIVALS_AT_ONCE)) {
+    if (!load.open()
+        || !offer.fits(load)
+        || (offer.replica() && meter.arriving() >= ARRIVALS_AT_ONCE)) {
       return false;
     }
     boolean balancing = offer.reason() == Reason.BALANCE;

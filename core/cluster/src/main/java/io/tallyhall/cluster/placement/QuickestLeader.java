@@ -26,6 +26,10 @@ public final class QuickestLeader {
   private static final double CLEARLY_QUICKER = 0.8;
 
   private static final long TRIGGER_DELAY_MILLIS = 2_000;
+
+  /** A handover costs callers a slow second, so later it is made only if this node is strained. */
+  private static final long NEWLY_HOT_MILLIS = 5_000;
+
   private static final long KEEP_MILLIS = 10 * 60_000;
 
   private final Timers timers;
@@ -35,6 +39,7 @@ public final class QuickestLeader {
   private final PeerLoads peerLoads;
   private final Offers offers;
   private final Relocations relocations;
+  private final Map<Long, Long> hotSinceMillis = new HashMap<>();
   private final Map<Long, Long> outpacedSinceMillis = new HashMap<>();
   private final Map<Long, Long> keptUntilMillis = new HashMap<>();
 
@@ -70,10 +75,11 @@ public final class QuickestLeader {
     long now = timers.nowMillis();
     keptUntilMillis.values().removeIf(until -> until < now);
     outpacedSinceMillis.keySet().removeIf(group -> !replicas.leads(group));
+    hotSinceMillis.keySet().removeIf(group -> !replicas.leads(group) || !meter.isHot(group));
     for (ReplicaView view : replicas.all()) {
       long group = view.group();
       Optional<MemberLoad> quicker =
-          view.serving() && meter.isHot(group) && !keeps(group) && !relocations.isBusy(group)
+          view.serving() && meter.isHot(group) && isWorthAHandover(group, now)
               ? quickerFollower(view)
               : Optional.empty();
       if (quicker.isEmpty()) {
@@ -84,6 +90,13 @@ public final class QuickestLeader {
         handOver(group, quicker.get());
       }
     }
+  }
+
+  private boolean isWorthAHandover(long group, long nowMillis) {
+    long hotMillis = nowMillis - hotSinceMillis.computeIfAbsent(group, _ -> nowMillis);
+    return (hotMillis < NEWLY_HOT_MILLIS || meter.actual().strain() > 0)
+        && !keeps(group)
+        && !relocations.isBusy(group);
   }
 
   private Optional<MemberLoad> quickerFollower(ReplicaView view) {

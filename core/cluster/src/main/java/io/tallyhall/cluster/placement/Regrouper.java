@@ -32,7 +32,7 @@ public final class Regrouper {
   private static final int MOVES_AT_ONCE = 3;
 
   /** A node with this many shares of the applied load is left out, as when a cluster has grown. */
-  private static final double OVERFILLED = 1.3;
+  private static final double OVERFILLED = 1.2;
 
   private final Timers timers;
   private final AddressBook book;
@@ -115,7 +115,7 @@ public final class Regrouper {
             if (wouldUnbalance(view, from.get(), taker.load())) {
               pending.remove(view.group());
             } else {
-              move(view.group(), from.get(), to);
+              move(view, from.get(), to);
             }
             return;
           }
@@ -138,17 +138,23 @@ public final class Regrouper {
   private boolean wouldUnbalance(ReplicaView view, Member from, Load to) {
     MemberLoad giver = peerLoads.all().get(from.id());
     Load after = to.plus(meter.rate(view.group()), 0, 1);
-    return after.applied() > OVERFILLED * tolerance.mean(view.voters().size())
+    return after.applied() > ceiling(view)
         || (giver != null
             && after.appliedWeight() > (1 + Tolerance.SHARE) * giver.load().appliedWeight());
   }
 
-  private void move(long group, Member from, Member to) {
+  private void move(ReplicaView view, Member from, Member to) {
+    long group = view.group();
     offers.make(
         to.id(),
         Offers.Offer.regardlessOfLoad(
-            Offers.Reason.REGROUP, group, meter.rate(group), memory.bytesOf(group), false),
+                Offers.Reason.REGROUP, group, meter.rate(group), memory.bytesOf(group), false)
+            .upTo(ceiling(view)),
         () -> moveRequester.start(group, from.id(), to.id(), false, this::moveEnded));
+  }
+
+  private double ceiling(ReplicaView view) {
+    return OVERFILLED * tolerance.mean(view.voters().size());
   }
 
   private void moveEnded(Move.State state) {
