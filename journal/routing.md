@@ -68,7 +68,7 @@ Thread CPU per charge, in batches of 256 over 64 routes, with no sockets:
 | Decode the answer and complete | 40 to 50 |
 
 A charge with a UUID key is 76 bytes, and its answer 13. That was cheap enough to keep records, a `TreeMap` of routes
-and a hash map of attempts; no flyweight was tried.
+and a hash map of attempts; no flyweight was tried. The routes [are now one array](generator-cost.md#the-router).
 
 ## Python and TypeScript use HTTP
 
