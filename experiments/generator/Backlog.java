@@ -10,6 +10,14 @@ import java.util.*;
  */
 public class Backlog implements Scheduler {
   static final long MS = 1_000_000, ONE_WAY = 4 * MS;
+
+  /** As in retry-storm: the stall is a move, and callers retry together every half second. */
+  static final boolean STORM = Boolean.getBoolean("storm");
+
+  /** The load is doubled instead of the node stalled. */
+  static final boolean SURGE = Boolean.getBoolean("surge");
+
+  static final long TIMEOUT_MS = STORM ? 200 : 100;
   static final int CALLERS = 200, SECONDS = 12;
 
   record Task(long at, long order, Runnable run) {}
@@ -21,7 +29,7 @@ public class Backlog implements Scheduler {
   final Map<String, Node> nodes = new TreeMap<>();
   final List<List<Long>> waits = new ArrayList<>();
   final Map<String, Integer> counts = new TreeMap<>();
-  long now, order, keys, capacity, stallMs, splitMs;
+  long lastSlowAt, now, order, keys, capacity, stallMs, splitMs;
 
   public long nanos() {
     return now;
@@ -46,7 +54,9 @@ public class Backlog implements Scheduler {
     }
   }
 
-  String run() {
+  boolean isStalled() { return now >= 2000 * MS && now < (2000 + stallMs) * MS; }
+
+ String run() {
     List<String> names = List.of("a", "b", "c");
     names.forEach(name -> nodes.put(name, new Node(name)));
     for (int c = 0; c < CALLERS; c++) {
@@ -76,18 +86,17 @@ public class Backlog implements Scheduler {
         task.run.run();
       }
       now = ms * MS;
-      for (int i = 0; ms < SECONDS * 1000L && i < 118; i++)
-        new Call(i < 80 ? 0 : i < 112 ? 1 : 2).start();
+      for (int i = 0; ms < SECONDS * 1000L && i < (SURGE && isStalled() ? 236 : 118); i++) new Call(i % 118 < 80 ? 0 : i % 118 < 112 ? 1 : 2).start();
       nodes.values().forEach(Node::serve);
     }
-    StringBuilder p50 = new StringBuilder("p50"), p99 = new StringBuilder("  p99");
+    long p50 = 0, p99 = 0;
     for (List<Long> second : waits.subList(1, SECONDS - 1)) {
       Collections.sort(second);
-      p50.append(" ").append(second.get(second.size() / 2) / MS);
-      p99.append(" ").append(second.get(second.size() * 99 / 100) / MS);
+      p50 = Math.max(p50, second.get(second.size() / 2) / MS);
+      p99 = Math.max(p99, second.get(second.size() * 99 / 100) / MS);
     }
-    counts.remove("ok");
-    return p50 + "" + p99 + (Boolean.getBoolean("counts") ? "  " + counts : "");
+    long drainedMs = Math.max(0, lastSlowAt / MS - 2000 - stallMs);
+    return "worst p50 %d, p99 %d, drained %d ms after%s".formatted(p50, p99, drainedMs, Boolean.getBoolean("counts") ? " " + counts : "");
   }
 
   static final long W = Position.home("quillbyte").workspace();
@@ -128,7 +137,7 @@ public class Backlog implements Scheduler {
     }
 
     void start() {
-      if (random.nextInt(10) == 0)
+      if (random.nextInt(10) == 0 && !STORM)
         after(
             10 * MS,
             () -> {
@@ -139,8 +148,7 @@ public class Backlog implements Scheduler {
 
     void send(int from, boolean primary) {
       boolean[] over = {false};
-      after(
-          100 * MS,
+      after(TIMEOUT_MS * MS,
           () -> {
             if (!over[0]) {
               over[0] = true;
@@ -149,8 +157,7 @@ public class Backlog implements Scheduler {
           });
       routers[from].attempt(
           request,
-          position,
-          100,
+          position, TIMEOUT_MS,
           answer -> {
             counts.merge(
                 answer instanceof Answer.Retry r
@@ -169,10 +176,7 @@ public class Backlog implements Scheduler {
     void retry(long hintMs) {
       if (ended) return;
       after(
-          (long)
-              (MS
-                  * Math.max(
-                      hintMs, random.nextDouble() * Math.min(1000, Math.scalb(10.0, retries++)))),
+          STORM ? 500 * MS - now % (500 * MS) : (long) (MS * Math.max(hintMs, random.nextDouble() * Math.min(1000, Math.scalb(10.0, retries++)))),
           () -> {
             if (!ended && now - startAt > 15_000 * MS) end();
             else if (!ended) send(caller, true);
@@ -181,6 +185,7 @@ public class Backlog implements Scheduler {
 
     void end() {
       ended = true;
+ if (now - startAt > 250 * MS) lastSlowAt = now;
       if (kind == 0) waits.get((int) (startAt / 1000 / MS)).add(now - startAt);
     }
   }
@@ -213,13 +218,12 @@ public class Backlog implements Scheduler {
     }
 
     void serve() {
-      if (name.equals("a") && now >= 2000 * MS && now < (2000 + stallMs) * MS) return;
+      if (name.equals("a") && isStalled() && !STORM && !SURGE) return;
       for (long left = capacity / 1000; left > 0 && !queue.isEmpty(); ) {
         Admitted next = queue.remove();
         Route route = now < splitMs * MS ? null : child(next.position.keyHigh() >>> 62);
         Answer answer =
-            route != null && !route.leader().equals(name)
-                ? new Answer.Retry(Status.MOVING, "moving", 0, route)
+            STORM && isStalled() ? new Answer.Retry(Status.MOVING, "moving", 2, null) : route != null && !route.leader().equals(name) ? new Answer.Retry(Status.MOVING, "moving", 0, route)
                 : now > next.deadline
                     ? new Answer.Retry(Status.BUSY, "late", 2, null)
                     : new Answer.Allowed(1, null, false);

@@ -28,8 +28,8 @@ public final class FlowController {
   /** As when a follower begins to lead: there is no time to find the pace step by step. */
   private static final double SUDDEN_EXCESS = 1.5;
 
-  /** In a stall few frames come, and the pace must still be there when the backlog does. */
-  private static final double PACE_HALF_LIFE_NANOS = 2.8e9;
+  /** In a stall few frames come, and pace and shares must still be there when the backlog does. */
+  private static final double HALF_LIFE_NANOS = 2.8e9;
 
   /** A connection that would gather fewer is not paced: that adds delay and saves little. */
   private static final int LEAST_CALLS_PER_FRAME = 1;
@@ -43,6 +43,9 @@ public final class FlowController {
 
   /** The part of the room that one connection may take. Few want it all, so the parts exceed 1. */
   private double share = FULLEST;
+
+  /** The most connections that were lately active in one interval. */
+  private double recentConnections;
 
   private long interval;
   private long ageNanos;
@@ -72,13 +75,15 @@ public final class FlowController {
     // At this pace the connections cannot send too many frames, however many calls they have.
     double safeMicros = Math.max(PACE_STEP_MICROS, activeConnections * 1e6 / affordable);
     double next = excess > SUDDEN_EXCESS ? safeMicros : Math.min(safeMicros, paceMicros * excess);
-    double faded = paceMicros * Math.pow(0.5, elapsedNanos / PACE_HALF_LIFE_NANOS);
+    double fading = Math.pow(0.5, elapsedNanos / HALF_LIFE_NANOS);
+    double faded = paceMicros * fading;
     paceMicros =
         Math.clamp(Math.max(next, faded), PACE_STEP_MICROS * (busy ? 1 : 0.5), MOST_PACE_MICROS);
     announcedPaceMicros = ((int) (paceMicros / PACE_STEP_MICROS)) * PACE_STEP_MICROS;
 
     // About half of a window is on its way or waits for the pace, and takes no room here.
-    double equalShare = Math.min(FULLEST, 2 * FULLEST / Math.max(1, activeConnections));
+    recentConnections = Math.max(activeConnections, recentConnections * fading);
+    double equalShare = Math.min(FULLEST, 2 * FULLEST / Math.max(1, recentConnections));
     double growth = Math.clamp(FULLEST / Math.max(fullness, 0.01), 0.5, 1.25);
     share = overrun ? equalShare : Math.clamp(share * growth, equalShare, FULLEST);
 

@@ -165,6 +165,20 @@ class ConcurrencyLimiterTest {
   }
 
   @Test
+  void callersThatFallSilentInAStallKeepTheirPartOfTheRoom() {
+    List<FlowController.Connection> callers = open(50);
+    callers.forEach(FlowController.Connection::frameRead);
+    flood("hot", 100);
+    nextInterval();
+
+    callers.getFirst().frameRead();
+    flood("hot", 100);
+    nextInterval();
+
+    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(60, 0));
+  }
+
+  @Test
   void aFewRefusalsOfImpatientCallersCutNoWindow() {
     List<FlowController.Connection> callers = open(50);
     callers.forEach(FlowController.Connection::frameRead);
