@@ -2,7 +2,6 @@ package io.tallyhall.routing;
 
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
-import io.tallyhall.api.Route;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +29,8 @@ final class Attempt {
   /** The nodes that have turned it away. */
   List<Destination> visited = List.of();
 
-  /** The cached route when it began to wait for a window. */
-  @Nullable Route queuedBy;
+  /** Its range's leader, as far as was known when it began to wait for a window. */
+  @Nullable String leaderWhenQueued;
 
   /** The id of the router's last request when this attempt began. */
   long beganAfterId;

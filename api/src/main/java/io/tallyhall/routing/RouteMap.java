@@ -3,7 +3,6 @@ package io.tallyhall.routing;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Route;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -12,14 +11,10 @@ import org.jspecify.annotations.Nullable;
  * lives on in whatever part no newer one has claimed.
  *
  * <p>The whole keyspace is cut into pieces, each reaching to the start of the next. Every attempt
- * searches their starts, so those lie side by side in one array.
+ * searches their starts, so those lie side by side in one array. Nothing here calls a record's
+ * {@code equals}, which is very slow until it is compiled, and routes change too rarely for that.
  */
 final class RouteMap {
-  private static final Comparator<Route> OLDEST_FIRST =
-      Comparator.comparingLong(Route::generation)
-          .thenComparingLong(Route::term)
-          .thenComparing(route -> route.leader() != null);
-
   private static final int LONGS_PER_START = 3;
 
   private long[] starts = new long[LONGS_PER_START];
@@ -33,26 +28,36 @@ final class RouteMap {
   /**
    * Claims every position in the route's bounds that no newer one holds. It wins ties.
    *
-   * @return whether any position has another route than before
+   * @return whether any position has another leader than before
    */
+  @SuppressWarnings("ReferenceEquality")
   boolean put(Route route) {
     Position last = route.bounds().last();
     int from = cutAt(route.bounds().first());
-    int to = last.equals(Position.MAX) ? pieces : cutAt(last.next());
+    int to = last.compareTo(Position.MAX) == 0 ? pieces : cutAt(last.next());
     boolean changed = false;
     for (int piece = from; piece < to; piece++) {
       Route known = routes[piece];
-      if (known == null || (OLDEST_FIRST.compare(known, route) <= 0 && !known.equals(route))) {
+      if (known == null || !isNewer(known, route)) {
         routes[piece] = route;
-        changed = true;
+        changed |= known == null || !Objects.equals(known.leader(), route.leader());
       }
     }
     for (int piece = Math.min(to, pieces - 1); piece >= Math.max(from, 1); piece--) {
-      if (Objects.equals(routes[piece - 1], routes[piece])) {
+      if (routes[piece - 1] == routes[piece]) {
         moveTail(piece + 1, piece);
       }
     }
     return changed;
+  }
+
+  private static boolean isNewer(Route one, Route other) {
+    if (one.generation() != other.generation()) {
+      return one.generation() > other.generation();
+    }
+    return one.term() != other.term()
+        ? one.term() > other.term()
+        : one.leader() != null && other.leader() == null;
   }
 
   private int pieceAt(Position position) {
@@ -77,7 +82,7 @@ final class RouteMap {
   /** Returns the piece that starts there. */
   private int cutAt(Position start) {
     int piece = pieceAt(start);
-    if (startOf(piece).equals(start)) {
+    if (startOf(piece).compareTo(start) == 0) {
       return piece;
     }
     moveTail(piece, piece + 1);

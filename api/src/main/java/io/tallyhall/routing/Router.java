@@ -10,6 +10,7 @@ import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -123,8 +124,13 @@ public final class Router {
   }
 
   private boolean hasLeft(Destination node, Attempt waiting) {
-    Route route = routes.get(waiting.position);
-    return route != null && !route.equals(waiting.queuedBy) && !node.address.equals(route.leader());
+    String leader = leaderOf(waiting);
+    return !Objects.equals(leader, waiting.leaderWhenQueued) && !node.address.equals(leader);
+  }
+
+  private @Nullable String leaderOf(Attempt attempt) {
+    Route route = routes.get(attempt.position);
+    return route == null ? null : route.leader();
   }
 
   /** From the transport: an answer arrived. */
@@ -297,7 +303,7 @@ public final class Router {
     if (attempt.direct || window.hasRoomFor(attempt)) {
       send(node, attempt, timeoutMs);
     } else {
-      attempt.queuedBy = routes.get(attempt.position);
+      attempt.leaderWhenQueued = leaderOf(attempt);
       window.enqueue(attempt, scheduler.nanos(), scheduler.wallMillis());
       scheduleSweep();
     }

@@ -48,9 +48,9 @@ class RouteMapTest {
   }
 
   @Test
-  void routesReachBothEndsOfTheKeyspaceAndOnlyNewsIsAChange() {
+  void routesReachBothEndsOfTheKeyspaceAndOnlyAnotherLeaderIsAChange() {
     RouteMap map = new RouteMap();
-    Route whole = new Route(1, Bounds.ALL, 2, 0, null, List.of());
+    Route whole = new Route(1, Bounds.ALL, 2, 0, "a", List.of());
 
     assertThat(map.put(route(5, 9, 1))).isTrue();
     assertThat(map.put(whole)).isTrue();

@@ -121,13 +121,13 @@ public record Group(
   }
 
   /**
-   * About the cores that one part needs to send its share. A call costs 6 us, and a frame 18 more;
+   * About the cores that one part needs to send its share. A call costs 6 us, and a frame 30 more;
    * a connection sends a frame for each call, but at most one a millisecond.
    */
   public double generatorCores(double scale, int parts, int nodes) {
     double calls = rate.peak() * callsPerArrival() * scale / parts;
     double connections = Math.ceil(client.callerCount() * scale / parts) * nodes;
-    return calls * 6e-6 + Math.min(calls, connections * 1_000) * 18e-6;
+    return calls * 6e-6 + Math.min(calls, connections * 1_000) * 30e-6;
   }
 
   /** The spread that the file fixes, or 0 if the service decides. */
