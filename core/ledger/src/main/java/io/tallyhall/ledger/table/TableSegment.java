@@ -299,6 +299,8 @@ final class TableSegment {
   }
 
   private int[] byKey(int[] index) {
+    // Sorting reads the rows in no order, and would wait for each.
+    Prefetch.keep(Row.prefetch(rows, 0, rows.length));
     int[] live = new int[index.length];
     int count = 0;
     for (int slot : index) {
