@@ -105,6 +105,68 @@ without the rule on surges, and is uneven on 2 to 4. At 100,000 it is late on 8,
 relays and applicants drew other random numbers. Smoothing noise harder, and a wider allowance for it,
 showed nothing above chance.
 
+## Each range moves once
+
+Spreading a 32-way split over 12 nodes needs 72 copies and made 116. With replica sets, a growing cluster was also often uneven after 30 s.
+Traces of the simulation showed five causes.
+
+| Cause | Change |
+|---|---|
+| A gap to a giver with ten shares justified any move, so the first taker got nine ranges where three fit, and passed them on | An offer has a ceiling, which the taker checks. Only the lightest node may take a range to lead |
+| A taker evened out small ranges while large ones were still arriving | It gives no replica away for 2.5 s after it has taken one |
+| New nodes had no replica set, and so copied each range back to the node that had just given it | Regrouping has a ceiling too |
+| Regrouping gave a range up if it looked while the giver was still its fourth voter | It waits |
+| The gap of 200 ms between copies ended at the next tick, and a refusal used it up | It has a timer, and begins when an offer is accepted |
+
+Simulated, means of 18 to 60 seeds, 10 s after the split and 30 s after nine nodes joined three:
+
+| | Before | After |
+|---|--:|--:|
+| Split on 12 nodes: copies, later handovers, peers of a node | 116, 81, 5.3 | 76, 36, 2.4 |
+| ...its last move, s | Still going at 10 | 7.9 |
+| Split on 8 nodes: seeds with a node over a quarter from the mean | 4 of 24 | 0 of 60 |
+| Growth at 100,000 a second: copies, handovers | 137, 80 | 108, 43 |
+
+Each rule was then left out in turn, on 12 seeds, before the fourth cause was found. The first three rows overlap: each covers for the others.
+
+| Without | Split: copies, handovers | Growth: copies, seconds to the last move |
+|---|--:|--:|
+| Nothing | 76, 34 | 107, 21.6 |
+| The ceiling on offers | 75, 47 | 109, 22.6 |
+| Preferring the lightest taker to a peer | 76, 35 | 106, 21.0 |
+| The taker's rest | 80, 39 | 108, 21.2 |
+| Copies before handovers among the overloaded | 75, 42 | 109, 21.8 |
+| The ceiling on regrouping | 76, 34 | 119, 26.5 |
+| The gap's timer | Not done at 10 s | 114, 27.6 |
+| Regrouping's next step at once, not at the next tick | 76, 34 | 107, 21.6 |
+
+Mending the fourth cause, by itself, took the peers from 5.0 to 2.3 and the last move from 8.9 s to 7.7. Two more ideas lost. Breaking ties between takers by
+applied load made 77 copies against 74. Holding back a taker's handovers as well as its copies made 81 against 77, and ended 1.7 s later.
+
+On 90 nodes, with six seeds, copies fell from 332 to 282, but a node's peers rose from 3.9 to 4.9. That too was before the fourth cause.
+
+## Coming to rest
+
+Only the gap had a margin against noise, and only on a node that had just given something. Any other rule could still tip. Now every node is thorough while
+ranges move near it, and at rest a giver subtracts its noise from its own load before any rule is applied. At 5,000 requests a second, late moves
+went from 5 seeds of 48 to none of 60. The subtraction alone left 2 of 60.
+
+## Copies that caused copies
+
+When a workspace stepped to 300,000 requests a second on 8 real nodes, replicas were still moving 20 s later. A copy overloaded a node for a moment.
+That doubled the node's weight and inflated its rate with refusals, so it gave ranges away, and being overloaded it did so in a hurry.
+
+| Option | Simulated: each of 12 nodes in turn is overloaded for 1.5 s, with 1.5 times its rate |
+|---|---|
+| As it was | 149 copies, and 9.4 peers a node |
+| A giver counts only its lasting rates | 59 copies, on one seed. A node that had just handed over its ranges looked light, and was given others |
+| **A giver counts its lowest load of 5 s, and a taker its highest** | 3 copies, and 2.0 peers |
+
+Handovers still answer at once. For 8 s after a split the giver's load is taken as it is. An overload that begins during copies no longer hurries them.
+
+Simulated, that step is now spread within a quarter of the mean after 7.8 s, against 12.8 s. Real runs before and after were on a 32-core machine at loads of
+41 and 75, and neither was normal within 10 s. They show the loop, and say nothing of the cure.
+
 ## Not done
 
 Disk use is not balanced by itself; it follows load, since records are a day of requests. Cold ranges

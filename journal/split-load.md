@@ -26,3 +26,32 @@ three quarters busy as soon as it led its third.
 
 The least rate of copies was an eighth in those runs, and spreading took 8 to 10 s. It was raised to a third on that evidence alone.
 Lowering the priority of the compiler and of merges was not tried.
+
+## What a handover makes callers wait for
+
+A handover takes seven hops and two syncs from the moment that the leader stops proposing. The old leader sends its callers on after two of
+those hops, so they reached the successor before it served. It refused them, they tried the other replicas, and then backed off. They now wait
+there, for 100 ms at most (`EarlyAttempts`).
+
+A shared machine's own stalls hid this, so it was measured in virtual time: 12 whole nodes and 20 real routers, 25,000 charges a second, hops
+of 1.75 ms, syncs of 2 ms, turns every 1.2 ms, a pace of 4 ms, and work that takes no time. One seed each. The split's second shows the wait at the successor
+by itself. The moves also have [fewer handovers](placement.md#each-range-moves-once).
+
+| | Before | After |
+|---|--:|--:|
+| p99 with nothing moving, ms | 22 | 22 |
+| The split's second: p99, and the longest wait | 38, 63 | 29, 50 |
+| The moves: the worst second's p99, and the longest wait | 33, 64 | 24, 45 |
+| `moving` answers in the split's second, and in the moves | 1,219; 3,393 | 414; 273 |
+| Seconds with a handover, after the split's | 6 | 3 |
+
+So the protocol adds 7 ms to the worst second, and the rest of what real machines show is CPU. On the 12 VMs the split's second was then 63, 59 and 83 ms, against
+about 38 before it; in the third run the compiler took 32% of a core on one follower, and the next second was 246 ms. A node with a third of the
+calls handles as many packets as the leader did with all of them, since its connections are too quiet to be paced.
+
+Serving before the new term's first entry commits would save one more sync. It was not built: changes of membership rest on that commit.
+
+## Slow links
+
+Probe and drain had to fit in 500 ms, so a leader with 400 to 600 ms of delay knew that it was slow and never got away. The limit now grows by
+three times what the probe took. With 520 ms of delay on real processes, the leader handed over in 2.2 s; with 100 ms, in 1.6 s.
