@@ -36,6 +36,7 @@ public final class AuditedKey {
   private boolean finished;
   private boolean reported;
   private boolean lookedUp;
+  private boolean abandoned;
 
   AuditedKey(HistoryRecorder recorder, AuditedWorkspace workspace, long number) {
     this.number = number;
@@ -45,6 +46,7 @@ public final class AuditedKey {
 
   /** Notes one attempt, before it leaves. */
   public void sent(Request.Decide request, long now) {
+    abandoned = false;
     Exchange unanswered = unanswered(request);
     if (unanswered == null) {
       attempts.add(new Exchange(request, now));
@@ -72,6 +74,25 @@ public final class AuditedKey {
     reported = reported || recorder.report(KeyRules.check(outcome));
     if (!finished && outcome.isKnown()) {
       finish(outcome);
+    }
+    packIfOnlyRefused();
+  }
+
+  /** Nobody will send this key again, until it is among {@link HistoryRecorder#openKeys}. */
+  public void abandon() {
+    abandoned = true;
+    packIfOnlyRefused();
+  }
+
+  /** Takes up a key that was packed. */
+  void unpack(Exchange refused) {
+    attempts.add(refused);
+  }
+
+  private void packIfOnlyRefused() {
+    if (abandoned && attempts.size() == 1 && attempts.getFirst().wasTurnedAway()) {
+      recorder.open.remove(this);
+      recorder.refused.add(workspace, attempts.removeFirst());
     }
   }
 

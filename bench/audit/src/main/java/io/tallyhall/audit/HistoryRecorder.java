@@ -23,6 +23,8 @@ public final class HistoryRecorder {
   final List<WorkspaceRead> reads = new ArrayList<>();
 
   final OpenKeys open = new OpenKeys();
+  final RefusedKeys refused = new RefusedKeys();
+  private long keysOpened;
 
   HistoryRecorder(AuditSettings settings) {
     this.settings = settings;
@@ -31,7 +33,12 @@ public final class HistoryRecorder {
 
   /** Starts to follow a key that has never been sent. */
   public AuditedKey newKey(AuditedWorkspace workspace) {
-    AuditedKey key = new AuditedKey(this, workspace, findings.keys++);
+    findings.keys++;
+    return openKey(workspace);
+  }
+
+  private AuditedKey openKey(AuditedWorkspace workspace) {
+    AuditedKey key = new AuditedKey(this, workspace, keysOpened++);
     open.add(key);
     return key;
   }
@@ -71,8 +78,9 @@ public final class HistoryRecorder {
         new WorkspaceRead(workspace, new Exchange(request, sentAt).finish(answer, now), true));
   }
 
-  /** The keys whose outcome is not yet known in full, oldest first. */
+  /** The keys whose outcome is not yet known in full, oldest first, and abandoned ones last. */
   public List<AuditedKey> openKeys() {
+    refused.drainTo((workspace, attempt) -> openKey(workspace).unpack(attempt));
     return open.oldestFirst();
   }
 

@@ -25,6 +25,7 @@ import io.tallyhall.audit.history.Promise;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -240,6 +241,35 @@ class AuditTest {
     call(charge("a", 10), REPLAYED);
     first.answered(MOVING, now);
     broken(P6);
+  }
+
+  @Test
+  void p6AnAbandonedKeyThatChargedIsStillFound() {
+    call(charge("a", 10), MOVING);
+    history.abandon("a");
+    history.answerQuestions(REPLAYED, now);
+    broken(P6);
+  }
+
+  @Test
+  void everyAbandonedKeyIsAskedAboutOnceWhetherItsRefusalCameEarlyOrLate() {
+    List<Decide> charges = IntStream.range(0, 2_500).mapToObj(i -> charge("k" + i, 1)).toList();
+    for (Decide charge : charges.subList(1, charges.size())) {
+      call(charge, MOVING);
+      history.abandon(charge.key());
+    }
+    ScriptedClient.Attempt late = history.sent(charges.getFirst(), now);
+    history.abandon("k0");
+    late.answered(MOVING, now);
+
+    assertThat(history.questions())
+        .containsExactlyInAnyOrderElementsOf(charges.stream().map(Decide::asFinishOnly).toList());
+    history.answerQuestions(VOIDED, now);
+
+    assertThat(history.questions()).isEmpty();
+    Findings findings = history.finish();
+    assertThat(findings.examples).isEmpty();
+    assertThat(findings.keys).isEqualTo(2_500);
   }
 
   @Test

@@ -50,6 +50,19 @@ final class ScriptedClient {
     };
   }
 
+  void abandon(String key) {
+    keys.remove(key).abandon();
+  }
+
+  /** Gives every question this answer. */
+  void answerQuestions(Answer answer, long now) {
+    for (AuditedKey key : recorder.openKeys()) {
+      Request.Decide question = key.question();
+      key.sent(question, now);
+      key.answered(question, answer, now, now + 1);
+    }
+  }
+
   /** Finish-only resends, look-ups and releases that settle the keys still in doubt or held. */
   List<Request.Decide> questions() {
     return recorder.openKeys().stream().map(AuditedKey::question).filter(Objects::nonNull).toList();

@@ -25,6 +25,7 @@ final class FirstCall extends KeyedCall {
 
   private List<FollowUp> followUps = List.of();
   private @Nullable Settlement settlement;
+  private boolean resentEvenIfUndecided;
 
   private FirstCall(GroupLoad load, Decide request, AuditedKey auditedKey, long startAt) {
     super(load, CallKind.DECISIONS, request, request.position(), auditedKey, startAt);
@@ -51,6 +52,13 @@ final class FirstCall extends KeyedCall {
     load.waiting++;
     load.stats.arrivals.count(startAt);
     load.stats.firstSends.count(call.start());
+  }
+
+  @Override
+  void gaveUp() {
+    if (!resentEvenIfUndecided) {
+      auditedKey.abandon();
+    }
   }
 
   @Override
@@ -94,7 +102,10 @@ final class FirstCall extends KeyedCall {
         : resend.kind()) {
       case BLIND -> then(decide, delayNanos);
       case CHANGED -> then(asking(load.plan.amounts(asked, 1)), delayNanos);
-      case FINISH_ONLY -> resendAt(afterSending, decide.asFinishOnly());
+      case FINISH_ONLY -> {
+        resentEvenIfUndecided = true;
+        resendAt(afterSending, decide.asFinishOnly());
+      }
       case ORPHAN -> {
         Decide orphan = load.newRequest(tenant, decide.op(), asked, startAt).asFinishOnly();
         load.unlessOver(afterSending, () -> load.sendOrphan(tenant, orphan, afterSending));

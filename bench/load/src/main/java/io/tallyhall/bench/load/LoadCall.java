@@ -45,6 +45,9 @@ abstract class LoadCall {
   /** The caller has its final answer. */
   void decided(Answer answer, boolean afterRefusal, long now) {}
 
+  /** No further attempt will be made, though no final answer has come. */
+  void gaveUp() {}
+
   /** The caller has its final answer, or has given up. */
   void ended(long now) {}
 
@@ -108,6 +111,7 @@ abstract class LoadCall {
 
   private void giveUp(long now) {
     stats.waits.recordUndecided();
+    gaveUp();
     end(now);
   }
 
