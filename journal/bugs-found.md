@@ -383,6 +383,12 @@ still fall on the wrong side. It was missed because no test of lost keys deleted
 Found by a model that checked restores as a user. After a salvage that lost a range, a limit that was by then deleted or replaced read 516 for 600: only live limits
 were given the total of the logged work. The simulation demands that total only of limits that the backup must have.
 
+## A vouch for a name with two identities
+
+Seed 5318, on a build of `b2666bf`'s time. A wiped node became a learner under a new identity, and then came back on its first disk. The directory was among the ranges
+that waited for the dead learner, so it could not list the first identity again. `status` advised a vouch for that node's name, and the vouch went to the listed, dead
+identity for ever. It now tries each identity known under that name and address.
+
 ## Runs of 100,000 new seeds
 
 Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. Only the last was clean. The four before it each had one or two failures, all of different causes,

@@ -14,6 +14,7 @@ import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.admin.AdminRequest.Vouch;
 import io.tallyhall.cluster.admin.AdminRequest.VouchAlone;
 import io.tallyhall.cluster.routes.RangeDescriptor;
+import io.tallyhall.platform.fake.MemoryDisk;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -83,6 +84,31 @@ class VouchingTest {
     assertThat(waits(cluster, cluster.node("n1")))
         .singleElement()
         .matches(wait -> wait.vouch() != null && wait.nodes().equals(List.of("n3")));
+  }
+
+  @Test
+  void aVouchReachesANodeThatIsBackUnderAnIdentityNoLongerListed() {
+    TestCluster cluster = TestCluster.ready(3);
+    TestNode returning = cluster.node("n2");
+    TestNode asked = cluster.node("n1");
+    MemoryDisk firstDisk = returning.disk.copy();
+    returning.wipe();
+    returning.start();
+    cluster.await(
+        "its second identity is a learner of the directory",
+        20_000,
+        () ->
+            cluster.groups().stream()
+                .anyMatch(group -> group.group() == 0 && !group.learners().isEmpty()));
+    List<TestNode> restarted = List.of(returning, cluster.node("n3"));
+    restarted.forEach(TestNode::kill);
+    returning.disk = firstDisk;
+    restarted.forEach(TestNode::start);
+    cluster.run(5_000);
+
+    Vouched reply = cluster.admin(asked, new Vouch("n2"), Vouched.class);
+
+    assertThat(reply.changed()).anyMatch(note -> note.node().equals("n2") && note.range() == 0);
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.tallyhall.cluster.operations.VouchService.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Carries an operator's vouch to each node's {@link VouchService}. It first calls that node's peers
@@ -47,18 +48,33 @@ public final class VouchCommand {
     book.learn(batch);
     AsyncSteps.forAll(
         batch,
-        (member, next) -> prepare(member, scope, report, next),
+        (member, next) -> prepare(identitiesOf(member), scope, report, next),
         () -> vouch(rest.subList(batch.size(), rest.size()), scope, report, done));
   }
 
-  private void prepare(Member member, Scope scope, VouchReport report, Runnable done) {
+  /**
+   * A wiped node that returns on its old disk has an identity that the directory no longer lists.
+   * The operator means whichever one runs under that name and address.
+   */
+  private List<Member> identitiesOf(Member listed) {
+    return Stream.concat(
+            Stream.of(listed, book.self()), book.members(book.idsAt(listed.peer())).stream())
+        .filter(each -> each.name().equals(listed.name()) && each.peer().equals(listed.peer()))
+        .distinct()
+        .toList();
+  }
+
+  private void prepare(List<Member> identities, Scope scope, VouchReport report, Runnable done) {
+    Member member = identities.getFirst();
     rpc.call(
         member.id(),
         VouchService.PREPARE,
         scope,
         TIMEOUT_MILLIS,
         peers -> {
-          if (peers == null) {
+          if (peers == null && identities.size() > 1) {
+            prepare(identities.subList(1, identities.size()), scope, report, done);
+          } else if (peers == null) {
             report.silent(member.name());
             done.run();
           } else {
