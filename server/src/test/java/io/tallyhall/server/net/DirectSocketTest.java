@@ -72,7 +72,9 @@ class DirectSocketTest {
     echo(credentials("a", provider).forPeers());
     Caller caller = new Caller(credentials("b", provider).toNodes(), 10);
 
-    assertThat(caller.closed.get(60, SECONDS)).containsInstanceOf(SSLException.class);
+    assertThat(caller.closed.get(60, SECONDS).orElseThrow())
+        .isInstanceOf(SSLException.class)
+        .hasMessageContaining("PKIX path");
     assertThat(serverClosed.get(60, SECONDS)).containsInstanceOf(SSLException.class);
     assertThat(caller.heard.size()).isZero();
   }

@@ -15,11 +15,13 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhall.wire.ByteSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.security.cert.CertificateException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -285,8 +287,15 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
     }
     if (wasOpen) {
       channel.close();
-      listener.closed(cause);
+      listener.closed(withReason(cause));
     }
+  }
+
+  /** BoringSSL says why it distrusts a certificate only in the cause. */
+  private static @Nullable Throwable withReason(@Nullable Throwable failure) {
+    return failure instanceof SSLException && failure.getCause() instanceof CertificateException why
+        ? new SSLException(why.getMessage(), failure)
+        : failure;
   }
 
   /** One read a round, into the end of the thread's buffer. */
