@@ -27,6 +27,8 @@ each thread that is running Java or is inside the VM, so a compiler or merge tha
 server of its own the pause frees the cores and nothing happens, but a node cannot know that it has one. Nor can it take the setting back when it sees trouble:
 leaving the idle class, or lowering niceness, needs a privilege.
 
+One run on twelve servers of four cores put the same threads in the idle class. Its worst second was 246 ms against 104, but a profiler ran in it too.
+
 Short slices (`sched_setattr`) looked like the ideal, since they starve nobody. They did nothing for the tail.
 
 ## What was built

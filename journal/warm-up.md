@@ -102,6 +102,19 @@ is one round, which the node waits for, because the two would not fit together.
 | CPU in the first 40 s | 14 s | 33 s |
 | Memory when idle, [after a fix](collector-and-transport.md#a-start-is-not-load) | 896 MB | 368 MB |
 
+### Result
+
+| Both compilers of eight nodes, in % of a core, in the 10 s after the split | `dd9c820` | Now | Ratio |
+|---|--:|--:|--:|
+| A quiet 32-core VM, in turn | 124, 138, 146 | 53, 57, 56 | 0.41 |
+| The crowded one, at a load average of 70 to 86 | 121, 107 | 59, 75 | 0.49, 0.70 |
+
+The aim was 0.2. The compilers use 10 to 25% before the split too, on a long tail of methods that are called a few hundred times a second. Of the code compiled after it, 30 to 40%
+had been compiled before. The rest is new: the rounds that fit in 16 s, 3 to 11 on servers of four cores, do not call it 5,000 times.
+
+On twelve such servers, in one run each, the worst second was 104 ms with the trap limit at 1, during a handover, and 61 ms at 0. The split's own second took 63 and 59 ms, and a
+decision 72 and 77 µs of CPU. Two runs cannot say whether the limit caused the handover's second.
+
 ### Sockets and TLS
 
 A rehearsal of 400 handshakes had been tried for the JDK's TLS. With BoringSSL it was not built: accepting and shaking hands took an I/O thread at most 35 ms in the 10 s after a split, and the decision thread
