@@ -56,9 +56,30 @@ Other workspaces are not affected, since each has its own place in the queue.
 An attempt that waited for a full window noticed its range's new leader only when its turn came. It now leaves as soon as the route is known. The model
 showed no difference; it is kept because a node that has handed over and then stalls would hold those attempts until they expired.
 
+## Windows in a stall
+
+In a stall of 300 ms the node refused 44,000 calls, and its hints scattered them over a second. Windows should have kept them in the clients.
+
+| The worst second's p99 in the model, ms | Stall of 100 ms | 300 ms | 1 s | 3 s, at 250,000 a second |
+|---|--:|--:|--:|--:|
+| Before | 195 | 809 | 2,980 | 6,619 |
+| Every window held at 48, which is the equal share | 198 | 485 | 2,009 | 7,007 |
+| ...at 24 | 169 | 495 | 1,982 | 3,994 |
+| **The equal share counts the connections that were lately active** | 195 | 485 | 2,113 | 6,813 |
+| ...and no window grows past its connection's rate times half its timeout | 197 | 500 | 2,198 | 6,792 |
+| ...and the equal share is halved | 202 | 561 | 2,097 | 7,399 |
+
+The first guess was that windows grow too large while all is calm. The real fault was smaller: callers with full windows send nothing, so in a stall few connections
+looked active, and an equal share became large just when it had to be small. A fixed 24 is best here, but it is less than a pace of 16 ms keeps in transit.
+
+Both changes, against neither, in two more modelled cases:
+
+| | Before | After |
+|---|--:|--:|
+| The load doubled for 3 s on a node of 200,000 a second: the worst p99; until no call waits over 250 ms | 3,728 ms; 2.6 s | 1,421 ms; 2.1 s |
+| `retry-storm.json`'s callers, on a node of 250,000 and of 180,000: drained after the move | 5.1 and 7.6 s | 5.0 and 7.0 s |
+
 ## What is left
 
-- **The windows add up to far more than the node's room** while all is calm, so a stall floods the node, and its hints scatter the refused callers over seconds. Holding each
-  window at 48 gave 198, 485 and 2,009 ms for the three stalls. At 24 it gave 169, 495 and 1,982, with 45 refusals by the node in the second case instead of 44,000.
-- A stall of 3 s at 250,000 a second costs 6.5 s in either order, and 4.0 s with windows of 24.
+- In the storm, each beat's resends pass through the windows as fast as the node refuses them, so a beat drains little more than one room. They cannot wait longer than their 200 ms either, so at these capacities 3 s is out of reach.
 - A range's own backlog still serves the newest first.

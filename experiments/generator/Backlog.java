@@ -54,9 +54,11 @@ public class Backlog implements Scheduler {
     }
   }
 
-  boolean isStalled() { return now >= 2000 * MS && now < (2000 + stallMs) * MS; }
+  boolean isStalled() {
+    return now >= 2000 * MS && now < (2000 + stallMs) * MS;
+  }
 
- String run() {
+  String run() {
     List<String> names = List.of("a", "b", "c");
     names.forEach(name -> nodes.put(name, new Node(name)));
     for (int c = 0; c < CALLERS; c++) {
@@ -86,7 +88,8 @@ public class Backlog implements Scheduler {
         task.run.run();
       }
       now = ms * MS;
-      for (int i = 0; ms < SECONDS * 1000L && i < (SURGE && isStalled() ? 236 : 118); i++) new Call(i % 118 < 80 ? 0 : i % 118 < 112 ? 1 : 2).start();
+      for (int i = 0; ms < SECONDS * 1000L && i < (SURGE && isStalled() ? 236 : 118); i++)
+        new Call(i % 118 < 80 ? 0 : i % 118 < 112 ? 1 : 2).start();
       nodes.values().forEach(Node::serve);
     }
     long p50 = 0, p99 = 0;
@@ -96,7 +99,8 @@ public class Backlog implements Scheduler {
       p99 = Math.max(p99, second.get(second.size() * 99 / 100) / MS);
     }
     long drainedMs = Math.max(0, lastSlowAt / MS - 2000 - stallMs);
-    return "worst p50 %d, p99 %d, drained %d ms after%s".formatted(p50, p99, drainedMs, Boolean.getBoolean("counts") ? " " + counts : "");
+    return "worst p50 %d, p99 %d, drained %d ms after%s"
+        .formatted(p50, p99, drainedMs, Boolean.getBoolean("counts") ? " " + counts : "");
   }
 
   static final long W = Position.home("quillbyte").workspace();
@@ -148,7 +152,8 @@ public class Backlog implements Scheduler {
 
     void send(int from, boolean primary) {
       boolean[] over = {false};
-      after(TIMEOUT_MS * MS,
+      after(
+          TIMEOUT_MS * MS,
           () -> {
             if (!over[0]) {
               over[0] = true;
@@ -157,7 +162,8 @@ public class Backlog implements Scheduler {
           });
       routers[from].attempt(
           request,
-          position, TIMEOUT_MS,
+          position,
+          TIMEOUT_MS,
           answer -> {
             counts.merge(
                 answer instanceof Answer.Retry r
@@ -176,7 +182,13 @@ public class Backlog implements Scheduler {
     void retry(long hintMs) {
       if (ended) return;
       after(
-          STORM ? 500 * MS - now % (500 * MS) : (long) (MS * Math.max(hintMs, random.nextDouble() * Math.min(1000, Math.scalb(10.0, retries++)))),
+          STORM
+              ? 500 * MS - now % (500 * MS)
+              : (long)
+                  (MS
+                      * Math.max(
+                          hintMs,
+                          random.nextDouble() * Math.min(1000, Math.scalb(10.0, retries++)))),
           () -> {
             if (!ended && now - startAt > 15_000 * MS) end();
             else if (!ended) send(caller, true);
@@ -185,7 +197,7 @@ public class Backlog implements Scheduler {
 
     void end() {
       ended = true;
- if (now - startAt > 250 * MS) lastSlowAt = now;
+      if (now - startAt > 250 * MS) lastSlowAt = now;
       if (kind == 0) waits.get((int) (startAt / 1000 / MS)).add(now - startAt);
     }
   }
@@ -223,10 +235,13 @@ public class Backlog implements Scheduler {
         Admitted next = queue.remove();
         Route route = now < splitMs * MS ? null : child(next.position.keyHigh() >>> 62);
         Answer answer =
-            STORM && isStalled() ? new Answer.Retry(Status.MOVING, "moving", 2, null) : route != null && !route.leader().equals(name) ? new Answer.Retry(Status.MOVING, "moving", 0, route)
-                : now > next.deadline
-                    ? new Answer.Retry(Status.BUSY, "late", 2, null)
-                    : new Answer.Allowed(1, null, false);
+            STORM && isStalled()
+                ? new Answer.Retry(Status.MOVING, "moving", 2, null)
+                : route != null && !route.leader().equals(name)
+                    ? new Answer.Retry(Status.MOVING, "moving", 0, route)
+                    : now > next.deadline
+                        ? new Answer.Retry(Status.BUSY, "late", 2, null)
+                        : new Answer.Allowed(1, null, false);
         left -= answer instanceof Answer.Retry ? 0 : 1;
         limiter.leave(1, 1, answer);
         answer(next.caller, next.id, answer);

@@ -13,7 +13,8 @@ import java.util.*;
 import java.util.concurrent.TimeUnit;
 
 /**
- * CPU of the generator for one-range.json with no sockets and no resends: arrivals a second, lanes, the file.
+ * CPU of the generator for one-range.json with no sockets and no resends: arrivals a second, lanes,
+ * the file.
  */
 public class LaneCost {
   public static void main(String[] args) throws Exception {
