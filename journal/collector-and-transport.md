@@ -90,7 +90,7 @@ So the ballast stays, though there is less garbage now. The heap grows to half o
 The other collectors were tried again, with a young generation of 256 MB and huge pages. Their nodes needed about 900 MB against 1,400, and the decision thread about a tenth less CPU. But G1 paused
 for 4 to 30 ms in the 15 s before the split and up to 89 after it, and Parallel for 9 to 19 and up to 265, on a machine that the split overloaded. ZGC stays. Its heap is shared memory, which gets huge
 pages only where the operator has turned on `shmem_enabled`, so the node does not ask for them. Forcing them with `MADV_COLLAPSE` in mid-run took about 10 s for each node. In two runs the one
-node done in time then needed 8 and 9% less of its decision thread than four others on average, which differed by 8 and 12% among themselves. It was not built.
+node done in time then needed 8 and 10% less of its decision thread than four others on average, which differed by 12 and 8% among themselves. It was not built, and deserves a trial on a quiet machine.
 
 ## Transports
 

@@ -102,7 +102,11 @@ public final class Rehearsal {
     for (int i = 0; i < MOVES; i++) {
       // Listed afresh, since the balancer moves them too.
       if (admin(new AdminRequest.ListRanges(HOT)) instanceof AdminReply.Ranges listed) {
-        moveLeader(listed.ranges().get(i % listed.ranges().size()));
+        listed.ranges().stream()
+            .skip(i)
+            .filter(Rehearsal::isAtRest)
+            .findFirst()
+            .ifPresent(this::moveLeader);
       }
     }
     send(Decide.commit(SCARCE, "most", Amounts.NONE));
@@ -111,6 +115,11 @@ public final class Rehearsal {
     admin(new AdminRequest.ReadStatus());
     scene();
     return outcome;
+  }
+
+  /** A range that is being moved has a copy on every node. */
+  private static boolean isAtRest(AdminReply.RangeInfo range) {
+    return range.replicas().size() + range.learners().size() < RehearsalCluster.NAMES.size();
   }
 
   private void moveLeader(AdminReply.RangeInfo range) {
