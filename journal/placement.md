@@ -113,7 +113,7 @@ Traces of the simulation showed five causes.
 | Cause | Change |
 |---|---|
 | A gap to a giver with ten shares justified any move, so the first taker got nine ranges where three fit, and passed them on | An offer has a ceiling, which the taker checks. Only the lightest node may take a range to lead |
-| A taker evened out small ranges while large ones were still arriving | It gives no replica away for 2.5 s after it has taken one |
+| A taker evened out small ranges while large ones were still arriving | It gives no replica away for 1.5 s after it has taken one |
 | New nodes had no replica set, and so copied each range back to the node that had just given it | Regrouping has a ceiling too |
 | Regrouping gave a range up if it looked while the giver was still its fourth voter | It waits |
 | The gap of 200 ms between copies ended at the next tick, and a refusal used it up | It has a timer, and begins when an offer is accepted |
@@ -143,7 +143,13 @@ Each rule was then left out in turn, on 12 seeds, before the fourth cause was fo
 Mending the fourth cause, by itself, took the peers from 5.0 to 2.3 and the last move from 8.9 s to 7.7. Two more ideas lost. Breaking ties between takers by
 applied load made 77 copies against 74. Holding back a taker's handovers as well as its copies made 81 against 77, and ended 1.7 s later.
 
-On 90 nodes, with six seeds, copies fell from 332 to 282, but a node's peers rose from 3.9 to 4.9. That too was before the fourth cause.
+On 90 nodes, with six seeds, copies fell from 332 to 216, and a node's peers from 3.9 to 2.2.
+
+`PlacementTest` then still failed on 3 seeds of 40, for three reasons:
+
+- Any split stopped its nodes' balancing for 2 s. Now only a split of a tenth of their load does, which by itself ended the growth 2.6 s sooner.
+- Two workspaces that turned hot on one node each made the other look usual, and waited 5 s for a split.
+- The taker's rest was 2.5 s in the trials above, which left the last moves too late.
 
 ## Coming to rest
 

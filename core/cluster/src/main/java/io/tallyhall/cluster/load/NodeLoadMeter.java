@@ -41,6 +41,9 @@ public final class NodeLoadMeter {
   /** For this long after a split, the load is taken as it is: it was there before. */
   private static final long SPREAD_MILLIS = 8_000;
 
+  /** Of the applied load. A smaller range's split hardly changes what this node seems to have. */
+  private static final double LARGE_SPLIT = 0.1;
+
   private record Past(Load load, long atMillis) {}
 
   private static final class Gauge {
@@ -109,9 +112,11 @@ public final class NodeLoadMeter {
       gauges.put(view.group(), gauge);
     }
     if (gauge.bounds != null && !gauge.bounds.equals(view.bounds())) {
+      if (gauge.rate >= LARGE_SPLIT * actual().applied()) {
+        splitMillis = now;
+      }
       gauge.rate = 0;
       gauge.roleSinceMillis = now;
-      splitMillis = now;
       spreadMillis = now + SPREAD_MILLIS;
     }
     if (gauge.leading != view.serving()) {
@@ -210,7 +215,7 @@ public final class NodeLoadMeter {
     return gauge != null && clock.monotonicMillis() - gauge.roleSinceMillis >= WARM_UP_MILLIS;
   }
 
-  /** False soon after a split, while the children's rates are still too low. */
+  /** False soon after a large split, while the children's rates are still too low. */
   public boolean isSteady() {
     return clock.monotonicMillis() - splitMillis >= WARM_UP_MILLIS;
   }

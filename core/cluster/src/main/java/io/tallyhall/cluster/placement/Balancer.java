@@ -30,7 +30,7 @@ public final class Balancer {
   /** A node that is being given replicas gives none away, unless it has this many shares. */
   private static final double OVERFILLED = 1.5;
 
-  private static final long RECEIVING_MILLIS = 2_500;
+  private static final long RECEIVING_MILLIS = 1_500;
   private static final long TRIGGER_DELAY_MILLIS = 500;
   private static final long STEP_GAP_MILLIS = 20;
   private static final long HANDOVER_MILLIS = 500;

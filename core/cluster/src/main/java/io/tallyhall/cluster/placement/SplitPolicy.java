@@ -49,6 +49,9 @@ public final class SplitPolicy {
    */
   private static final long SETTLED_AFTER_MILLIS = 5_000;
 
+  /** How many times its median range a node's mean range may be, with none of them hot. */
+  private static final double MOST_SKEW = 4;
+
   private static final double OVERLOAD = 1.1;
   private static final long TRIGGER_DELAY_MILLIS = 750;
   private static final long SIZE_CHECK_MILLIS = 2_000;
@@ -141,7 +144,7 @@ public final class SplitPolicy {
     double rate = Math.min(led.requestsPerSecond(), meter.rate(range.group()));
     boolean rising = now < risingUntilMillis;
     // While load sets in, the mean lags behind; this node's other ranges are a fresher measure.
-    double share = rising ? Math.max(mean, own.led() - rate) : mean;
+    double share = rising ? Math.max(mean, otherLoad(own, rate)) : mean;
     double limit = Math.max(settings.minSplitRate(), SHARE_OF_MEAN * share);
     limit = own.leaders() < USUAL_MOST_LED ? limit : Math.max(limit, SATURATING_RATE);
     double margin = now - changedMillis > SETTLED_AFTER_MILLIS ? SETTLED_MARGIN : 1;
@@ -156,6 +159,13 @@ public final class SplitPolicy {
       boolean inTheWay = own.led() > margin * OVERLOAD * mean || rate > margin * 2 * limit;
       split(range, byLoad(range.bounds(), led, rising ? 2 * limit : limit, inTheWay), "load");
     }
+  }
+
+  /** Bounded by the median range, or two hot ones here would each make the other look usual. */
+  private double otherLoad(Load own, double rate) {
+    double[] rates =
+        replicas.led().stream().mapToDouble(range -> meter.rate(range.group())).sorted().toArray();
+    return Math.min(own.led() - rate, MOST_SKEW * rates.length * rates[(rates.length - 1) / 2]);
   }
 
   private void split(RangeDescriptor range, List<Position> points, String cause) {
