@@ -13,6 +13,7 @@ from pathlib import Path
 from ..history import Attempt, Json, instant
 from ..record.caller import Caller, Journal
 from ..record.cluster import Cluster
+from ..record.faults import LONGER_RETENTION
 from ..record.session import Settings
 from .jobs import METER, Job, name_of, stand_in
 from .load import WORKSPACES
@@ -51,7 +52,9 @@ class Restores:
         settings, folder = self.settings, self.settings.folder / "restored"
         shutil.rmtree(folder, ignore_errors=True)
         size = random.choice([size for size in (1, 3, 4) if size != settings.nodes])
-        with contextlib.closing(Cluster(settings.launcher, folder, size, settings.port)) as cluster:
+        # A restore refuses a retention below the backup's, which a fault may have raised.
+        cluster = Cluster(settings.launcher, folder, size, settings.port, LONGER_RETENTION)
+        with contextlib.closing(cluster):
             yield [node.address for node in cluster.nodes]
 
     def _pass_through(self, folder: Path) -> Path:

@@ -16,7 +16,7 @@ from .cluster import Cluster, Node, stop
 _STALL = {"stall_ms": 3500}
 _MOST_WAYS = 16
 _HOUR_MS = 3_600_000
-_LONGER_RETENTION = "--retention-hours=72"
+LONGER_RETENTION = "--retention-hours=72"
 
 
 class Faults:
@@ -94,11 +94,11 @@ class Faults:
     def retention(self) -> str:
         """Raises it on one node, which raises it for all, or takes that back."""
         for node in self._nodes:
-            if _LONGER_RETENTION in node.command:
-                node.command.remove(_LONGER_RETENTION)
+            if LONGER_RETENTION in node.command:
+                node.command.remove(LONGER_RETENTION)
                 return self._restart([node], lambda: None) + " back to 24"
         node = self._any()
-        node.command.append(_LONGER_RETENTION)
+        node.command.append(LONGER_RETENTION)
         return self._restart([node], lambda: None) + " up to 72"
 
     def _copy(self) -> Path:
