@@ -32,6 +32,8 @@ Each row is one such run. Compare only within a row. The p99s were noise.
 
 One caller alone over HTTP waited 2.56 and 1.85 ms at the median before the first four changes, and 2.48 and 1.78 ms after them, on the same loaded machine.
 
+An idle node's decision thread took 2.5% of a core before them and 2.0% after, in its second minute, and woke 68 and 65 times a second.
+
 ## One connection for two peers
 
 The profile had `tcp_transmit_skb` under `recv`. Each node sent over the connection that it had dialled, and Linux does not delay acknowledgements on a connection that never sends.
@@ -92,4 +94,4 @@ The wrong guess was that the witnesses' messages, a third of all, were a large c
 
 ## What is left
 
-Peers. Founders have two to four, but balancing gave each of eight nodes five to seven within half a minute, and each costs about 4% of a decision thread.
+Each peer costs about 4% of a decision thread. In these runs balancing had given each of eight nodes five to seven, where founders have two to four; [placement](replica-sets.md) has since been changed to keep them fewer.
