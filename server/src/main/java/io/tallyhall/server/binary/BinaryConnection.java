@@ -107,6 +107,9 @@ public final class BinaryConnection
       greet(Hello.read(body, offset, length));
     } else {
       access = admitted ? tokens.accessOf(tokenHash) : NO_ROOM;
+      if (version < 2) {
+        flow.unpacedFrameArrived(socket.isBehind());
+      }
       flow.frameRead();
       callsInNewestFrame = 0;
       Frames.readRequests(version, body, offset, length, this);
@@ -119,11 +122,12 @@ public final class BinaryConnection
     flow.requestRead(timeoutMs);
     unanswered++;
     callsInNewestFrame++;
-    if (!node.isCrowded(timeoutMs) || !(access instanceof Access.Granted)) {
+    boolean late = flow.isFarBehind(timeoutMs);
+    if (!(late || node.isCrowded(timeoutMs)) || !(access instanceof Access.Granted)) {
       return false;
     }
     Op op = RequestCodec.readOp(request);
-    Answer refusal = op == null ? null : node.refuseUnread(op, request.string(), timeoutMs);
+    Answer refusal = op == null ? null : node.refuseUnread(op, request.string(), timeoutMs, late);
     if (refusal != null) {
       answer(id, refusal);
     }

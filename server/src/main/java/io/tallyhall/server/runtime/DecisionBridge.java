@@ -106,10 +106,15 @@ public final class DecisionBridge implements LocalNode {
     return limiter.isCrowded(timeoutMs);
   }
 
-  /** On the I/O thread: the answer to a decision that there is no room for, or else null. */
-  public @Nullable Answer refuseUnread(Op op, String workspace, long timeoutMs) {
+  /**
+   * On the I/O thread: the answer to a decision that there is no room for, or else null.
+   *
+   * @param late it has lain in its socket for long, so only a settlement is worth starting
+   */
+  public @Nullable Answer refuseUnread(Op op, String workspace, long timeoutMs, boolean late) {
     int hash = ConcurrencyLimiter.hashOf(workspace);
-    if (limiter.admits(hash, ConcurrencyLimiter.DECISION_WEIGHT, timeoutMs, op.settles())) {
+    if ((!late || op.settles())
+        && limiter.admits(hash, ConcurrencyLimiter.DECISION_WEIGHT, timeoutMs, op.settles())) {
       return null;
     }
     beginRound();

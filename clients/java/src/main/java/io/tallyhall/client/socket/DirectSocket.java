@@ -61,6 +61,7 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
   private byte @Nullable [] undecrypted;
   private long queuedBytes;
   private boolean open = true;
+  private boolean behind;
 
   /**
    * Takes over a channel that is not yet active.
@@ -89,6 +90,11 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
 
   public boolean isOpen() {
     return open;
+  }
+
+  /** Whether the last read took all that a round may, so that more is likely to be waiting. */
+  public boolean isBehind() {
+    return behind;
   }
 
   /** What the kernel has not yet taken. */
@@ -130,7 +136,9 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object read) throws IOException {
-    take(((ByteBuf) read).writerIndex());
+    int end = ((ByteBuf) read).writerIndex();
+    behind = end == buffers.fromSocket.capacity();
+    take(end);
   }
 
   @Override

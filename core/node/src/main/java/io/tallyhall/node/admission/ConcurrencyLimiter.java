@@ -30,7 +30,7 @@ public final class ConcurrencyLimiter {
   /** Refused requests a second that a full node can be expected to take back. */
   private static final int SPARE_RATE = 50_000;
 
-  private static final long INTERVAL_NANOS = 40_000_000;
+  static final long INTERVAL_NANOS = 40_000_000;
   private static final double PEAK_MEMORY_NANOS = 10e9;
   private static final int COUNTER_BITS = 14;
 

@@ -100,14 +100,36 @@ public final class FlowController {
     private static final long RATE_WINDOW_NANOS = 200_000_000;
     private static final int CALLS_THAT_SHOW_A_RATE = 6;
 
+    /** So that a request spends about a quarter of its time unread at most. */
+    private static final long PATIENCE_PER_INTERVAL_BEHIND_MS =
+        4 * ConcurrencyLimiter.INTERVAL_NANOS / 1_000_000;
+
     private FlowControl told = FlowControl.INITIAL;
     private long lastActiveInterval = -1;
     private double usualTimeoutMs = Double.NaN;
     private long countingSinceNanos = ageNanos;
     private int counted;
     private double callsPerMicro;
+    private int intervalsBehind;
 
     private Connection() {}
+
+    /**
+     * Comes before {@link #frameRead}, for a caller that has no window to bound what it has sent.
+     *
+     * @param behind more of its bytes wait to be read
+     */
+    public void unpacedFrameArrived(boolean behind) {
+      intervalsBehind = behind ? intervalsBehind + (lastActiveInterval == interval ? 0 : 1) : 0;
+    }
+
+    /**
+     * Whether a request may have spent much of its time unread. If the I/O thread is the slow one,
+     * the limiter never fills, and only refusing catches up with the socket.
+     */
+    public boolean isFarBehind(long timeoutMs) {
+      return intervalsBehind > 1 && intervalsBehind > timeoutMs / PATIENCE_PER_INTERVAL_BEHIND_MS;
+    }
 
     public void frameRead() {
       frames++;

@@ -7,6 +7,7 @@ import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -176,6 +177,26 @@ class ConcurrencyLimiterTest {
     nextInterval();
 
     assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(60, 0));
+  }
+
+  @Test
+  void anUnpacedCallerIsFarBehindFromAQuarterOfItsPatienceUntilItsSocketIsEmpty() {
+    FlowController.Connection caller = open(1).getFirst();
+    Consumer<Boolean> read =
+        behind -> {
+          caller.unpacedFrameArrived(behind);
+          caller.frameRead();
+        };
+    IntStream.range(0, 100).forEach(_ -> read.accept(true));
+    assertThat(caller.isFarBehind(1)).as("one burst").isFalse();
+
+    nextInterval();
+    read.accept(true);
+    assertThat(caller.isFarBehind(250)).isTrue();
+    assertThat(caller.isFarBehind(2_000)).isFalse();
+
+    read.accept(false);
+    assertThat(caller.isFarBehind(250)).isFalse();
   }
 
   @Test
