@@ -67,5 +67,22 @@ for those reasons, not for the worst second. The question deserves more runs.
 2. **The spread after the split takes 8 to 10 s**, during which the three first replicas stay at 260 to 300% of their 400.
 3. **After the spread, a usual second's p99 is 40 to 60 ms.** Each caller then sends about 50 requests a second to each server, so every request is a frame
    of its own, and no pace of a few milliseconds can join them. All 12 servers are over 60% busy with 13,000 calls a second each.
-4. Callers that obey no pacing are refused before decoding, and a repeated refusal takes four bytes on version 2. They are not held back by reading less, and their
-   goodput under a flood has not been measured on this design.
+4. Callers that obey no pacing are refused before decoding, and a repeated refusal takes four bytes on version 2. They are not held back by reading less.
+
+## A flood that the limiter never sees
+
+Under `variants/flood.json`, nodes of one core decided nothing in time from the flood's second second until the run ended, and refused nothing either. The I/O thread was the slow part.
+It admitted all that it read, the decision thread kept up, and so the limiter never filled, while the backlog grew in the sockets. Every request had outlived its caller before it was read.
+Removing the count of a socket's lag had been a mistake for callers that no window bounds.
+
+A version 1 connection whose reads keep coming back full, for about a quarter of a request's timeout, is now refused unread until a read comes back short. Settlements are exempt.
+
+| Goodput as a share of its peak; `--scale 0.6` on one shared 32-core VM, old and new in turn | Before | After |
+|---|--:|--:|
+| Each node confined to one core | 1%, and none after the flood | 63%, 81%, and normal a second after it |
+| `-XX:ActiveProcessorCount=4`, so one I/O thread | 45% (under a profiler), 97% | 96%, 98% |
+| All cores, at scale 1 | | 91% |
+
+In the last two rows the ramp ended below the capacity, so the peak fell inside the flood, which was only two to three times that peak.
+
+The rule leaves later versions alone: their sockets may be behind for good reason, by a window at most. A client that claims version 2 and ignores its window can still do this to a node.
