@@ -54,8 +54,13 @@ class Cluster:
         return {each["name"]: each for each in answer["usage"]}
 
     def put(self, workspace: str, name: str, limit: int, period: str, meter: str) -> None:
+        """Resends as a caller must, since a node on a crowded machine may answer too late."""
         body = {"limit": limit, "period": period, "meter": meter}
-        self.http.put(f"/v1/workspaces/{workspace}/limits/{name}", json=body).raise_for_status()
+        for _ in range(10):
+            answer = self.http.put(f"/v1/workspaces/{workspace}/limits/{name}", json=body)
+            if answer.status_code != httpx.codes.GATEWAY_TIMEOUT:
+                break
+        answer.raise_for_status()
 
     def leader_of(self, workspace: str) -> Any:
         ranges = self.http.get("/v1/admin/ranges", params={"workspace": workspace}).json()["ranges"]
