@@ -61,6 +61,27 @@ The runs were stopped before their audits. CPU is in percent of a core, and wait
 | ...and with it | 61, 50, 64 | 16.6, 14.7, 17.2 | 441, 439, 479 | 7.0, 7.3, 8.5 |
 | ...and half the frames allowed, paced from one call a frame | 45, 63, 57 | 16.9, 16.8, 16.2 | 395, 413, 407 | 13.7, 14.1, 14.1 |
 
+A second series, on later builds that also have the cheaper call and the generator's beat:
+
+| Build | Hot I/O thread | Its p50, ms | All I/O threads after the spread | Their p50, ms |
+|---|--:|--:|--:|--:|
+| `dd9c820` | 77, 80, 81 | 16.5, 17.5, 17.8 | 548, 552, 544 | 16.5, 16.2, 15.9 |
+| With the beat (`a6d4eb5`) | 51, 54, 54 | 15.0, 15.4, 15.3 | 377, 370, 367 | 6.8, 6.5, 6.6 |
+| ...and the pace worked out, sooner, and from one call a frame (`5ab608b`) | 52, 50, 56 | 15.5, 15.5, 15.5 | 335, 338, 334 | 13.4, 13.6, 13.1 |
+| ...and one answer for a frame (`d5cd5f2`) | 51, 49, 53 | 15.9, 15.6, 15.8 | 336, 319, 322 | 10.4, 10.1, 10.2 |
+
+The beat gains about 7% after the spread and nothing before it, where the pace has already made frames rare. The earlier pace buys a tenth of the
+I/O threads' CPU for twice the median, and the mended count wins half of that back. We kept it, since on small servers the tunnel's cost for each packet
+comes on top. One answer for a frame gained 3% at most, less than the segment counts promised.
+
+## What is left
+
+On the 4-core servers, just before these last two changes, the hot I/O thread spent 38% in the kernel, 14% in TLS, 33% on the calls and 15% on Netty's read
+path and tasks. Without that last 15% it would still cost over half of `dd9c820`'s. Going lower takes fewer frames, and so a longer wait, or TLS in the kernel, which
+Java's engines cannot hand their keys to.
+
+After a record that fails its check, BoringSSL sends its alert, but the socket stays open until its next byte or the idle limit. It accepts nothing more.
+
 ## Wrong guesses
 
 - **That native TLS and epoll would be a large gain.** With the steadier pace they took the busiest I/O thread from 82, 80, 82 to 79, 79, 76. Both
