@@ -37,6 +37,7 @@ The whole workload, audited, at `4517866`, with `bench/threads/run` and `--rehea
 | The median wait, ms | 23.6, 16.6, 16.5 | 12.9, 13.1, 12.4 | |
 
 On all 32 cores and without TLS, in turn with `ef508bb`, the worst second was 47, 54 and 33 ms against 221 (a busy host), 54 and 68.
+A trial build shortly before that, offered 400,000 a second of `one-range.json`, fell behind after 17 s: p99 1,884 ms, at 9.6 µs a decision.
 One thing looks worse: 256 single HTTP calls at once now reach 91,000 a second, where 0.1.0 had 144,000 on another machine. We guessed the longer turns, but `--turn-micros 200` gave only 96,000. It is not traced.
 
 About 60% of a follower's decision thread is now the cost of its turns: frames to and from seven peers, timers, and waking. Apply is under a third. Turns of
