@@ -15,6 +15,26 @@ class UpgradeTest {
   private final TestCluster cluster = TestCluster.ready(3);
 
   @Test
+  void aNewClusterUsesFormatFour() {
+    assertThat(cluster.nodes).allMatch(node -> formatOf(node) == 4);
+  }
+
+  @Test
+  void aClusterOfFormatThreeKeepsItUntilItsLastNodeIsUpgraded() {
+    TestCluster old = new TestCluster(1).plan(3);
+    old.nodes.forEach(node -> node.format = 3);
+    old.startAll().run(10_000);
+    for (TestNode next : old.nodes) {
+      assertThat(old.nodes).allMatch(node -> formatOf(node) == 3);
+      next.kill();
+      next.format = TODAY;
+      next.start();
+      old.run(5_000);
+    }
+    assertThat(old.nodes).allMatch(node -> formatOf(node) == TODAY);
+  }
+
+  @Test
   void aNewFormatBeginsOnlyWhenEveryMemberReadsIt() {
     upgrade("n1");
     upgrade("n2");

@@ -11,8 +11,11 @@ import org.slf4j.LoggerFactory;
  * {@link #inUse}, which is what lets releases run side by side during an upgrade.
  */
 public final class ClusterFormat {
+  /** What release 0.4.0 added may be sent, logged or stored only from this version on. */
+  public static final int RELEASE_0_4 = 4;
+
   /** The newest version that this release reads. */
-  public static final int NEWEST = 3;
+  public static final int NEWEST = RELEASE_0_4;
 
   /** Nodes of version 1 cannot run beside later ones. */
   static final int OLDEST = 2;
