@@ -36,7 +36,8 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
 
   private static final int MAX_READ_BYTES = 64 << 10;
 
-  private static final long HELLO_TIMEOUT_SECONDS = 5;
+  /** For each of connecting, TLS and the hello: two round trips of 3 s, and some slack. */
+  private static final long STEP_TIMEOUT_SECONDS = 8;
 
   /** A node that takes no more than this is not reading, and is dropped. */
   private static final long MAX_UNSENT_BYTES = 64 << 20;
@@ -54,7 +55,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
   private byte[] hello = {};
   private @Nullable Channel channel;
   private @Nullable DirectSocket socket;
-  private @Nullable Future<?> idleCheck;
+  private @Nullable Future<?> timeout;
   private long heardNanos;
 
   private boolean greeted;
@@ -82,22 +83,14 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     ChannelFuture connecting =
         bootstrap.clone().handler(initializer(remote, settings.tls())).connect(remote);
     channel = connecting.channel();
+    awaitStep("its name was not looked up, or it was not reached, in time");
     var unused =
         connecting.addListener(
             result -> {
               if (!result.isSuccess()) {
                 end(String.valueOf(result.cause().getMessage()));
-              }
-            });
-    new LoopScheduler(loop)
-        .after(
-            TimeUnit.SECONDS.toNanos(HELLO_TIMEOUT_SECONDS),
-            () -> {
-              if (!greeted) {
-                end(
-                    connecting.isSuccess()
-                        ? "it sent no hello; is this a node's binary port?"
-                        : "its name was not looked up, or it was not reached, in time");
+              } else if (settings.tls() != null) {
+                awaitStep("it did not finish the TLS handshake; is this a node's binary port?");
               }
             });
   }
@@ -115,6 +108,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
 
   @Override
   public void opened() {
+    awaitStep("it sent no hello; is this a node's binary port?");
     requireNonNull(socket).write(hello, 0, hello.length);
   }
 
@@ -135,6 +129,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     int version = Hello.read(body, offset, length).version();
     if (version == Hello.VERSION) {
       greeted = true;
+      cancelTimeout();
       endIfIdle();
       flush();
     } else {
@@ -161,10 +156,23 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
             : String.valueOf(cause.getMessage()));
   }
 
+  private void awaitStep(String otherwise) {
+    cancelTimeout();
+    if (!ended && !loop.isShuttingDown()) {
+      timeout = loop.schedule(() -> end(otherwise), STEP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  private void cancelTimeout() {
+    if (timeout != null) {
+      timeout.cancel(false);
+    }
+  }
+
   private void endIfIdle() {
     long leftNanos = heardNanos + IDLE_NANOS - loop.ticker().nanoTime();
     if (leftNanos > 0) {
-      idleCheck = loop.schedule(this::endIfIdle, leftNanos, TimeUnit.NANOSECONDS);
+      timeout = loop.schedule(this::endIfIdle, leftNanos, TimeUnit.NANOSECONDS);
     } else {
       end("it was idle");
     }
@@ -206,9 +214,7 @@ final class Connection implements DirectSocket.Listener, Frames.AnswerHandler {
     } else {
       router.unreachable(address, reason);
     }
-    if (idleCheck != null) {
-      idleCheck.cancel(false);
-    }
+    cancelTimeout();
     if (socket != null) {
       socket.close();
     } else if (channel != null) {

@@ -7,6 +7,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.client.socket.DirectSocket;
 import io.tallyhall.routing.Resender;
 import io.tallyhall.routing.Router;
 import java.util.HashMap;
@@ -21,8 +22,6 @@ import java.util.random.RandomGenerator;
  * node. Callers share connections and routes by sharing one of these.
  */
 public final class LoopClient implements AutoCloseable {
-  private static final int CONNECT_TIMEOUT_MS = 2_000;
-
   private final EventLoop loop;
   private final ClientSettings settings;
   private final Bootstrap bootstrap;
@@ -44,7 +43,7 @@ public final class LoopClient implements AutoCloseable {
             .group(loop)
             .channel(channelType)
             .resolver(BackgroundResolver.SHARED)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, DirectSocket.CONNECT_TIMEOUT_MS);
     LoopScheduler scheduler = new LoopScheduler(loop);
     RandomGenerator random = new SplittableRandom();
     // A call that is resent may still have an earlier attempt in flight.

@@ -22,26 +22,20 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhall.client.BackgroundResolver;
+import io.tallyhall.client.socket.DirectSocket;
+import io.tallyhall.client.socket.HandshakeThreads;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /** A set of I/O threads. */
 public final class Sockets {
-  /** Allows a round trip of 3 s. The kernel repeats its first packet meanwhile. */
-  private static final int CONNECT_TIMEOUT_MS = 4_000;
-
   private static final int LINGER_SECONDS = 2;
-
-  /** TLS handshakes take milliseconds, which would block an I/O thread. */
-  private static final Executor SLOW_WORK =
-      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("connect").factory());
 
   private final EventLoopGroup acceptors;
   private final EventLoopGroup loops;
@@ -124,7 +118,7 @@ public final class Sockets {
         .group(loop)
         .channel(CHANNEL_TYPE)
         .resolver(BackgroundResolver.SHARED)
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, DirectSocket.CONNECT_TIMEOUT_MS)
         .handler(initializer(tls, prepare))
         .connect(address.host(), address.port())
         .addListener(
@@ -182,7 +176,8 @@ public final class Sockets {
       @Override
       protected void initChannel(Channel channel) {
         if (tls != null) {
-          channel.pipeline().addLast(tls.newHandler(channel.alloc(), SLOW_WORK));
+          SSLEngine engine = tls.newEngine(channel.alloc());
+          channel.pipeline().addLast(new SslHandler(engine, HandshakeThreads.of(engine)));
         }
         prepare.accept(channel);
       }

@@ -1,5 +1,6 @@
 package io.tallyhall.client.socket;
 
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -15,12 +16,17 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 public final class BestTransport {
   private static final boolean EPOLL = Epoll.isAvailable();
 
+  /** A socket that is closed for its memory gives that back only when the thread's round ends. */
+  private static final int MAX_SOCKETS_PER_ROUND = 256;
+
   public static final Class<? extends SocketChannel> CHANNEL_TYPE =
       EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
   public static final Class<? extends ServerSocketChannel> LISTENER_TYPE =
       EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
   public static final IoHandlerFactory POLLERS =
-      EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+      EPOLL
+          ? EpollIoHandler.newFactory(MAX_SOCKETS_PER_ROUND, DefaultSelectStrategyFactory.INSTANCE)
+          : NioIoHandler.newFactory();
 
   private BestTransport() {}
 }

@@ -10,16 +10,15 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
+import io.netty.util.AttributeKey;
 import io.netty.util.UncheckedBooleanSupplier;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhall.wire.ByteSink;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +30,14 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures reach the listener.
 public final class DirectSocket extends ChannelInboundHandlerAdapter implements ByteSink {
-  /** A handshake takes milliseconds, for which a thread's other sockets would wait. */
-  private static final Executor HANDSHAKES = handshakeThreads();
+  /** Allows a round trip of 3 s. The kernel repeats its first packet meanwhile. */
+  public static final int CONNECT_TIMEOUT_MS = 4_000;
+
+  /**
+   * While this holds, all that the socket sends passes the channel's outbound handlers, where a
+   * test may hold it back. Set it before the socket is made.
+   */
+  public static final AttributeKey<BooleanSupplier> DETOUR = AttributeKey.valueOf("detour");
 
   /** What {@link #received} throws closes the socket. */
   public interface Listener {
@@ -41,6 +46,9 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
 
     /** The bytes are reused once this returns. */
     void received(byte[] bytes, int offset, int length);
+
+    /** How many bytes have arrived and are kept for TLS, whenever that changes. */
+    default void undecrypted(int bytes) {}
 
     /** The channel's backlog has passed one of its water marks. */
     default void writabilityChanged() {}
@@ -52,16 +60,21 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
     void closed(@Nullable Throwable cause);
   }
 
+  private static final byte[] NOTHING = {};
+
   private final Channel channel;
   private final Listener listener;
   private final ThreadBuffers buffers = ThreadBuffers.ofThisThread();
   private final @Nullable Socket descriptor;
   private final @Nullable TlsSession tls;
+  private final @Nullable BooleanSupplier detour;
   private final int readOffset;
-  private byte @Nullable [] undecrypted;
+  private byte[] undecrypted = NOTHING;
+  private int reportedBytes;
   private long queuedBytes;
   private boolean open = true;
   private boolean behind;
+  private volatile boolean endedBeforeDecrypted;
 
   /**
    * Takes over a channel that is not yet active.
@@ -74,18 +87,10 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
     this.listener = listener;
     this.descriptor = channel instanceof UnixChannel unix ? (Socket) unix.fd() : null;
     this.tls = engine == null ? null : new TlsSession(engine, this, buffers);
+    this.detour = channel.attr(DETOUR).get();
     this.readOffset = buffers.fromSocket.capacity() - maxReadBytes;
     channel.config().setRecvByteBufAllocator(new SharedReads());
     channel.pipeline().addFirst(this);
-  }
-
-  /** The queue has at most one task for each socket. */
-  private static Executor handshakeThreads() {
-    var threads = new DefaultThreadFactory("tallyhall-tls", true);
-    var pool =
-        new ThreadPoolExecutor(2, 2, 15, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), threads);
-    pool.allowCoreThreadTimeOut(true);
-    return pool;
   }
 
   public boolean isOpen() {
@@ -157,14 +162,17 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
             });
   }
 
+  /** What came behind a handshake is still delivered once its tasks have run. */
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    end(null);
+    if (tls == null || !tls.awaitsTasks() || !endedBeforeDecrypted) {
+      end(null);
+    }
   }
 
   @Override
   public void handlerRemoved(ChannelHandlerContext context) {
-    if (tls != null) {
+    if (tls != null && !tls.awaitsTasks()) {
       tls.release();
     }
   }
@@ -189,14 +197,16 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
   }
 
   /** Reads nothing until a handshake's tasks have run on another thread. */
-  void pauseFor(Runnable tasks) {
+  void pauseFor(Executor threads, Runnable tasks) {
     channel.config().setAutoRead(false);
-    HANDSHAKES.execute(
+    threads.execute(
         () -> {
           try {
-            tasks.run();
+            if (channel.isOpen() || endedBeforeDecrypted) {
+              tasks.run();
+            }
           } finally {
-            channel.eventLoop().execute(this::resume);
+            resumeOnOwnThread();
           }
         });
   }
@@ -217,7 +227,8 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
     if (size == 0 || !channel.isOpen()) {
       return;
     }
-    int sent = descriptor == null || queuedBytes > 0 ? 0 : descriptor.send(output, 0, size);
+    boolean waits = queuedBytes > 0 || (detour != null && detour.getAsBoolean());
+    int sent = descriptor == null || waits ? 0 : descriptor.send(output, 0, size);
     if (sent < size) {
       queue(channel.alloc().ioBuffer(size - sent).writeBytes(output.slice(sent, size - sent)));
     }
@@ -253,36 +264,63 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
       deliver(input);
       return;
     }
-    if (undecrypted != null) {
-      if (undecrypted.length > readOffset) {
-        throw new IOException("too much arrived during the TLS handshake");
-      }
-      int start = readOffset - undecrypted.length;
-      input.put(start, undecrypted).position(start);
-      undecrypted = null;
+    if (undecrypted.length > 0) {
+      input = behindUndecrypted(input);
+      undecrypted = NOTHING;
     }
     tls.decrypt(input);
-    if (input.hasRemaining()) {
+    if (open && input.hasRemaining()) {
       undecrypted = new byte[input.remaining()];
       input.get(undecrypted);
+    }
+    int kept = undecrypted.length + tls.absorbedBytes();
+    if (kept != reportedBytes && open) {
+      reportedBytes = kept;
+      listener.undecrypted(kept);
+    }
+  }
+
+  /** Part of a record fits in front of a read. What waited for a handshake may be a whole read. */
+  private ByteBuffer behindUndecrypted(ByteBuffer read) {
+    int start = readOffset - undecrypted.length;
+    return start >= 0
+        ? read.put(start, undecrypted).position(start)
+        : ByteBuffer.allocate(undecrypted.length + read.remaining())
+            .put(undecrypted)
+            .put(read)
+            .flip();
+  }
+
+  private void resumeOnOwnThread() {
+    try {
+      channel.eventLoop().execute(this::resume);
+    } catch (RejectedExecutionException threadHasEnded) {
+      requireNonNull(tls).release();
     }
   }
 
   private void resume() {
-    if (open && channel.isOpen()) {
-      try {
+    TlsSession session = requireNonNull(tls);
+    session.tasksEnded();
+    try {
+      if (open) {
         channel.config().setAutoRead(true);
-        requireNonNull(tls).resume();
+        session.resume();
         take(readOffset);
-      } catch (IOException | RuntimeException e) {
-        end(e);
       }
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      end(e);
+    }
+    if (!channel.isOpen() && !session.awaitsTasks()) {
+      end(null);
+      session.release();
     }
   }
 
   private void end(@Nullable Throwable cause) {
     boolean wasOpen = open;
     open = false;
+    undecrypted = NOTHING;
     try {
       if (wasOpen && tls != null && channel.isActive()) {
         tls.sendLastAlert();
@@ -314,6 +352,14 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
         @Override
         public ByteBuf allocate(ByteBufAllocator unused) {
           return buffers.readTarget.setIndex(readOffset, readOffset);
+        }
+
+        @Override
+        public void lastBytesRead(int bytes) {
+          super.lastBytesRead(bytes);
+          if (bytes < 0) {
+            endedBeforeDecrypted = undecrypted.length > 0;
+          }
         }
 
         @Override

@@ -19,6 +19,8 @@ final class TlsSession {
   private final ThreadBuffers buffers;
   private boolean established;
   private boolean awaitsTasks;
+  private boolean released;
+  private int absorbedBytes;
 
   TlsSession(SSLEngine engine, DirectSocket socket, ThreadBuffers buffers) {
     this.engine = engine;
@@ -40,9 +42,22 @@ final class TlsSession {
     }
   }
 
+  /** Taken since the engine last gave text, so it may be keeping them as part of a message. */
+  int absorbedBytes() {
+    return absorbedBytes;
+  }
+
+  /** While this holds, another thread is using the engine. */
+  boolean awaitsTasks() {
+    return awaitsTasks;
+  }
+
+  void tasksEnded() {
+    awaitsTasks = false;
+  }
+
   /** Goes on with the handshake once its tasks have run. */
   void resume() throws IOException {
-    awaitsTasks = false;
     // Unlike asking for the status, this reports a failed task and the handshake's end.
     proceed(wrapOwnMessage());
   }
@@ -67,12 +82,16 @@ final class TlsSession {
   }
 
   void release() {
-    ReferenceCountUtil.release(engine);
+    if (!released) {
+      released = true;
+      ReferenceCountUtil.release(engine);
+    }
   }
 
   /** False if it needs more bytes. */
   private boolean unwrap(ByteBuffer records) throws IOException {
     SSLEngineResult result = engine.unwrap(records, buffers.decrypted.clear());
+    absorbedBytes = result.bytesProduced() > 0 ? 0 : absorbedBytes + result.bytesConsumed();
     proceed(result.getHandshakeStatus());
     if (result.bytesProduced() > 0) {
       socket.deliver(buffers.decrypted.flip());
@@ -93,8 +112,12 @@ final class TlsSession {
     return engine.wrap(buffers.toEncrypt.clear().put(bytes, offset, length).flip(), output);
   }
 
+  /** BoringSSL first gives its alert about a bad record, and fails only when it is asked again. */
   private SSLEngineResult.HandshakeStatus wrapOwnMessage() throws IOException {
-    return wrap(new byte[0], 0, 0).getHandshakeStatus();
+    SSLEngineResult result = wrap(new byte[0], 0, 0);
+    SSLEngineResult.HandshakeStatus status = result.getHandshakeStatus();
+    boolean mayHideFailure = result.bytesProduced() > 0 && result.getStatus() != CLOSED;
+    return mayHideFailure && status != FINISHED && status != NEED_TASK ? NEED_WRAP : status;
   }
 
   private void proceed(SSLEngineResult.HandshakeStatus status) throws IOException {
@@ -106,9 +129,10 @@ final class TlsSession {
       throw new SSLException("TLS cannot be renegotiated");
     } else if (status == NEED_TASK) {
       awaitsTasks = true;
-      socket.pauseFor(this::runTasks);
+      socket.pauseFor(HandshakeThreads.of(engine), this::runTasks);
     } else if (status == FINISHED && !established) {
       established = true;
+      absorbedBytes = 0;
       socket.opened();
     }
   }
