@@ -127,11 +127,11 @@ class DirectSocketSplitsTest {
     for (long seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
       Random random = new Random(seed * 0x9E3779B97F4A7C15L);
       Random cuts = new Random(random.nextLong());
-      int leastPiece = random.nextBoolean() ? 1 : anySize(random, 18);
+      int least = random.nextInt(3) == 0 ? 3 * RECORD_BYTES : 0;
       int readBytes = random.nextBoolean() ? 64 << 10 : 100 + anySize(random, 15);
-      try (Link link = new Link(setup, readBytes, at -> at + leastPiece + anySize(cuts, 17))) {
+      try (Link link = new Link(setup, readBytes, at -> at + least + anySize(cuts, 17))) {
         for (int writes = 1 + random.nextInt(6); writes > 0; writes--) {
-          link.write(random, anySize(random, 18));
+          link.write(random, least + anySize(random, 18));
           if (random.nextInt(4) == 0 && setup.role().version.equals("TLSv1.3")) {
             link.other.startHandshake(); // Asks for new keys.
           }
