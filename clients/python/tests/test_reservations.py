@@ -3,13 +3,21 @@
 import asyncio
 import threading
 from collections.abc import AsyncIterator
+from datetime import datetime
 from typing import Any
 
 import pytest
-from script import ALLOWED, BUSY, COMMITTED, LOST, RELEASED, Script
+from script import ALLOWED, AT, BUSY, COMMITTED, LOST, RELEASED, Script
 from tallyhall import Refused, record_key
 
 NINE = {"tokens": 9}
+
+
+def test_a_scope_shows_when_its_hold_was_admitted() -> None:
+    reserved = {**ALLOWED, "expires_at": "2099-01-01T00:00:00Z"}
+    with Script(reserved, COMMITTED).client().reservation("w", NINE) as hold:
+        assert hold.decided_at == datetime.fromisoformat(AT)
+    assert hold.decided_at == datetime.fromisoformat(AT)
 
 
 def test_a_cancelled_task_still_commits_what_it_used() -> None:

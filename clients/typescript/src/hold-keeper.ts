@@ -40,6 +40,7 @@ export class HoldKeeper {
   /** What closing made it give up on. */
   readonly unbilled: Bill[] = [];
   key = "";
+  decidedAt = new Date(0);
   expiresAt = new Date(0);
   usage?: Usage[];
   settlement?: Settled;
@@ -125,6 +126,7 @@ export class HoldKeeper {
     this.key = this.#lastKey = answer.key;
     this.usage = answer.usage;
     if (answer.status === "allowed") {
+      this.decidedAt = new Date(answer.decided_at);
       this.expiresAt = new Date(`${answer.expires_at}`);
     }
     return answer;

@@ -59,6 +59,11 @@ export class Reservation {
     return this.#keeper.key;
   }
 
+  /** When the hold was admitted, which names the period that its commit is billed in. */
+  get decidedAt(): Date {
+    return this.#keeper.decidedAt;
+  }
+
   get expiresAt(): Date {
     return this.#keeper.expiresAt;
   }

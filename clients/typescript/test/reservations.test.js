@@ -17,6 +17,12 @@ async function until(condition) {
   }
 }
 
+test("a scope shows when its hold was admitted", async () => {
+  const { client } = scripted(1_000, { ...ALLOWED, expires_at: "2099-01-01T00:00:00Z" }, COMMITTED);
+  const hold = await client.withReservation("w", NINE, { key: "k" }, (open) => open);
+  assert.deepEqual(hold.decidedAt, new Date(ALLOWED.decided_at));
+});
+
 test("a settlement that times out is resent until it is billed", async () => {
   let healed = false;
   const answer = ({ key }) => (key === "k" ? { status: "expired" } : COMMITTED);

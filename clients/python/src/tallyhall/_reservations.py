@@ -30,6 +30,11 @@ class _Hold(Generic[Result]):
         return self._keeper.key
 
     @property
+    def decided_at(self) -> datetime | None:
+        """When the hold was admitted, which names the period that its commit is billed in."""
+        return self._keeper.reserved.decided_at
+
+    @property
     def expires_at(self) -> datetime | None:
         return self._keeper.expires_at
 

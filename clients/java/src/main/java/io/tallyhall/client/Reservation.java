@@ -47,6 +47,11 @@ public final class Reservation {
     return keeper.reserve.key();
   }
 
+  /** When the hold was admitted, which names the period that its commit is billed in. */
+  public Instant decidedAt() {
+    return Instant.ofEpochMilli(((Answer.Allowed) keeper.reserved.join().answer()).decidedAtMs());
+  }
+
   public Instant expiresAt() {
     return Instant.ofEpochMilli(keeper.expiresAtMs.get());
   }

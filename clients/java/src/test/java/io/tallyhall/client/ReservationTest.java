@@ -60,6 +60,15 @@ class ReservationTest {
   }
 
   @Test
+  void aScopeShowsWhenItsHoldWasAdmitted() throws Exception {
+    try (var node = new ScriptedNode(ReservationTest::agree);
+        var client = new TallyhallClient(node.settings())) {
+      Reservation ended = client.withReservation(RESERVE, hold -> hold);
+      assertThat(ended.decidedAt().toEpochMilli()).isEqualTo(1);
+    }
+  }
+
+  @Test
   void closingWaitsForWorkThatEndsSoon() throws Exception {
     try (var node = new ScriptedNode(ReservationTest::agree)) {
       var client = new TallyhallClient(node.settings());
