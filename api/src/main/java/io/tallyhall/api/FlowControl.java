@@ -1,7 +1,7 @@
 package io.tallyhall.api;
 
 /**
- * What a node asks of one connection, from version 2 on. It holds until the next one.
+ * What a node asks of one connection. It holds until the next one.
  *
  * @param window how many requests may be unanswered
  * @param paceMicros the least time between two writes

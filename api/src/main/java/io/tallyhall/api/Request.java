@@ -159,7 +159,7 @@ public sealed interface Request {
     }
 
     /** Reads what {@link #write} wrote. */
-    public static Decide read(Op op, boolean withOwner, ByteReader in) {
+    public static Decide read(Op op, ByteReader in) {
       return new Decide(
           op,
           WorkspaceName.read(in),
@@ -168,14 +168,14 @@ public sealed interface Request {
           in.varint(),
           in.bool(),
           in.varint(),
-          withOwner && op == Op.RESERVE ? Rules.decode(in.bytes()) : "");
+          op == Op.RESERVE ? Rules.decode(in.bytes()) : "");
     }
 
     /** Every field but the {@link #op}, in the order of the binary protocol. */
-    public void write(boolean withOwner, ByteWriter out) {
+    public void write(ByteWriter out) {
       amounts.write(out.raw(workspace.encoded, 0, workspace.encoded.length).bytes(key));
       out.varint(ttlMs).bool(finishOnly).varint(firstSentAtMs);
-      if (withOwner && op == Op.RESERVE) {
+      if (op == Op.RESERVE) {
         out.string(owner);
       }
     }

@@ -14,10 +14,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An answer as a tag and its fields. A later version's fields come last, and an earlier version is
- * not sent them.
- */
+/** An answer as a tag and its fields. */
 public final class AnswerCodec {
   private static final Status[] STATUSES = Status.values();
   private static final HoldState[] HOLD_STATES = HoldState.values();
@@ -49,10 +46,6 @@ public final class AnswerCodec {
   private AnswerCodec() {}
 
   public static void write(Answer answer, ByteWriter out) {
-    write(answer, Hello.VERSION, out);
-  }
-
-  static void write(Answer answer, int version, ByteWriter out) {
     if (answer instanceof Answer.Allowed a) {
       out.u8(ALLOWED).varint(a.decidedAtMs());
       Fields.writeOptional(a.hold(), out, AnswerCodec::writeHold);
@@ -64,9 +57,7 @@ public final class AnswerCodec {
       a.amounts().write(out.u8(COMMITTED));
       a.shortfall().write(out);
       out.bool(a.replayed());
-      if (version >= 2) {
-        Fields.writeOptional(a.decidedAtMs(), out, Fields::writeNumber);
-      }
+      Fields.writeOptional(a.decidedAtMs(), out, Fields::writeNumber);
     } else if (answer instanceof Answer.Closed a) {
       out.u8(CLOSED).u8(a.status().ordinal()).bool(a.replayed());
     } else if (answer instanceof Answer.Extended a) {
@@ -78,10 +69,8 @@ public final class AnswerCodec {
       a.amounts().write(out.u8(FOUND).u8(a.decision().ordinal()));
       Fields.writeOptional(a.hold(), out.varint(a.decidedAtMs()), AnswerCodec::writeHold);
       a.committed().write(out);
-      if (version >= 2) {
-        a.shortfall().write(out);
-        Fields.writeOptional(a.limit(), out, Fields::writeString);
-      }
+      a.shortfall().write(out);
+      Fields.writeOptional(a.limit(), out, Fields::writeString);
     } else if (answer instanceof Answer.Retry a) {
       out.u8(RETRY).u8(a.status().ordinal()).string(a.message()).varint(a.retryAfterMs());
       Fields.writeOptional(a.route(), out, AnswerCodec::writeRoute);
@@ -90,13 +79,13 @@ public final class AnswerCodec {
     } else if (answer instanceof Answer.Granted a) {
       out.u8(GRANTED).varint(a.amount()).varint(a.periodStartMs()).bool(a.replayed());
     } else {
-      writeRead(answer, version, out);
+      writeRead(answer, out);
     }
   }
 
-  private static void writeRead(Answer answer, int version, ByteWriter out) {
+  private static void writeRead(Answer answer, ByteWriter out) {
     if (answer instanceof Answer.Usage a) {
-      out.u8(USAGE).list(a.limits(), (usage, to) -> writeUsage(usage, version, to));
+      out.u8(USAGE).list(a.limits(), AnswerCodec::writeUsage);
     } else if (answer instanceof Answer.Limit a) {
       writeLimit(a, out.u8(LIMIT));
     } else if (answer instanceof Answer.Limits a) {
@@ -122,10 +111,10 @@ public final class AnswerCodec {
 
   /** Throws {@link MalformedException} or {@link InvalidRequestException} on bad bytes. */
   public static Answer read(ByteReader in) {
-    return read(Hello.VERSION, in.u8(), in);
+    return read(in.u8(), in);
   }
 
-  static Answer read(int version, int tag, ByteReader in) {
+  static Answer read(int tag, ByteReader in) {
     return switch (tag) {
       case ALLOWED -> new Answer.Allowed(in.varint(), readHold(in), in.bool());
       case DENIED -> new Answer.Denied(in.varint(), in.string(), in.varint(), in.bool());
@@ -134,7 +123,7 @@ public final class AnswerCodec {
               Amounts.read(in),
               Amounts.read(in),
               in.bool(),
-              version >= 2 ? Fields.readOptional(in, ByteReader::varint) : null);
+              Fields.readOptional(in, ByteReader::varint));
       case CLOSED -> new Answer.Closed(in.oneOf(STATUSES), in.bool());
       case EXTENDED -> new Answer.Extended(in.varint());
       case CONFLICT -> new Answer.Conflict(in.string(), in.bool() ? in.oneOf(HOLD_STATES) : null);
@@ -145,8 +134,8 @@ public final class AnswerCodec {
               in.varint(),
               readHold(in),
               Amounts.read(in),
-              version >= 2 ? Amounts.read(in) : Amounts.NONE,
-              version >= 2 ? Fields.readOptional(in, ByteReader::string) : null);
+              Amounts.read(in),
+              Fields.readOptional(in, ByteReader::string));
       case RETRY ->
           new Answer.Retry(
               in.oneOf(STATUSES),
@@ -155,7 +144,7 @@ public final class AnswerCodec {
               Fields.readOptional(in, AnswerCodec::readRoute));
       case REFUSED -> new Answer.Refused(in.oneOf(STATUSES), in.string());
       case GRANTED -> new Answer.Granted(in.varint(), in.varint(), in.bool());
-      case USAGE -> new Answer.Usage(in.list(from -> readUsage(version, from)));
+      case USAGE -> new Answer.Usage(in.list(AnswerCodec::readUsage));
       case LIMIT -> readLimit(in);
       case LIMITS -> new Answer.Limits(in.list(AnswerCodec::readLimit));
       case HOLDS -> new Answer.Holds(in.list(AnswerCodec::readOpenHold), readNext(in));
@@ -208,17 +197,15 @@ public final class AnswerCodec {
     return new Answer.Grant(in.string(), in.string(), in.varint(), in.varint());
   }
 
-  private static void writeUsage(LimitUsage usage, int version, ByteWriter out) {
+  private static void writeUsage(LimitUsage usage, ByteWriter out) {
     out.string(usage.name()).string(usage.meter());
     out.varint(usage.limit()).varint(usage.used()).varint(usage.held()).varint(usage.nextLimit());
     out.varint(usage.periodStartMs()).varint(usage.periodEndMs()).bool(usage.closed());
     out.bool(usage.deleted());
-    if (version >= 2) {
-      out.varint(usage.overage());
-    }
+    out.varint(usage.overage());
   }
 
-  private static LimitUsage readUsage(int version, ByteReader in) {
+  private static LimitUsage readUsage(ByteReader in) {
     return new LimitUsage(
         in.string(),
         in.string(),
@@ -230,7 +217,7 @@ public final class AnswerCodec {
         in.varint(),
         in.bool(),
         in.bool(),
-        version >= 2 ? in.varint() : 0);
+        in.varint());
   }
 
   private static void writeRoute(Route route, ByteWriter out) {

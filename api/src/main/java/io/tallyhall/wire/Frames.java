@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
 /**
  * Reads frames. A frame is a big-endian 4-byte length and then a body of that many bytes; these
  * methods take the body. A {@link MalformedException} from them means the connection must be
- * closed. Without a version, they read the newest.
+ * closed.
  */
 public final class Frames {
   public static final int LENGTH_BYTES = 4;
@@ -48,11 +48,6 @@ public final class Frames {
   private Frames() {}
 
   public static void readRequests(byte[] body, int offset, int length, RequestHandler handler) {
-    readRequests(Hello.VERSION, body, offset, length, handler);
-  }
-
-  public static void readRequests(
-      int version, byte[] body, int offset, int length, RequestHandler handler) {
     int end = offset + length;
     for (int at = offset; at < end; ) {
       ByteReader header = new ByteReader(body, at, end - at);
@@ -70,7 +65,7 @@ public final class Frames {
         if (handler.answersUnread(id, timeoutMs, new ByteReader(body, start, size))) {
           continue;
         }
-        request = RequestCodec.readWhole(version, new ByteReader(body, start, size));
+        request = RequestCodec.readWhole(new ByteReader(body, start, size));
       } catch (InvalidRequestException | MalformedException e) {
         handler.invalid(id, new Answer.Refused(Status.INVALID, String.valueOf(e.getMessage())));
         continue;
@@ -80,35 +75,30 @@ public final class Frames {
   }
 
   public static void readAnswers(byte[] body, int offset, int length, AnswerHandler handler) {
-    readAnswers(Hello.VERSION, body, offset, length, handler);
-  }
-
-  public static void readAnswers(
-      int version, byte[] body, int offset, int length, AnswerHandler handler) {
     ByteReader in = new ByteReader(body, offset, length);
     Answer.Retry lastRetry = null;
     while (in.remaining() > 0) {
       long id = in.varint();
       int tag = in.u8();
-      if (tag == AnswerCodec.FLOW_CONTROL && version >= 2) {
+      if (tag == AnswerCodec.FLOW_CONTROL) {
         handler.flowControl(
             new FlowControl(in.upTo(Integer.MAX_VALUE), in.upTo(FlowControl.MAX_PACE_MICROS)));
-      } else if (tag == AnswerCodec.SAME_RETRY && version >= 2 && lastRetry != null) {
+      } else if (tag == AnswerCodec.SAME_RETRY && lastRetry != null) {
         handler.answer(
             id,
             new Answer.Retry(
                 lastRetry.status(), lastRetry.message(), in.varint(), lastRetry.route()));
       } else {
-        Answer answer = readAnswer(version, tag, in);
+        Answer answer = readAnswer(tag, in);
         lastRetry = answer instanceof Answer.Retry retry ? retry : lastRetry;
         handler.answer(id, answer);
       }
     }
   }
 
-  private static Answer readAnswer(int version, int tag, ByteReader in) {
+  private static Answer readAnswer(int tag, ByteReader in) {
     try {
-      return AnswerCodec.read(version, tag, in);
+      return AnswerCodec.read(tag, in);
     } catch (InvalidRequestException e) {
       throw new MalformedException("an answer breaks a rule: " + e.getMessage());
     }

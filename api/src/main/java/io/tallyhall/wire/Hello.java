@@ -6,12 +6,11 @@ import io.tallyhall.api.bytes.MalformedException;
 
 /**
  * The first frame each way. The client names the newest version that it speaks, and the node the
- * version that both will use.
+ * only one that it serves.
  *
  * @param token a bearer token, or empty; always empty from a node
  */
 public record Hello(int version, String token) {
-  public static final int OLDEST_VERSION = 1;
   public static final int VERSION = 2;
   public static final int MAX_TOKEN_LENGTH = 1_024;
 
@@ -20,11 +19,6 @@ public record Hello(int version, String token) {
 
   public static Hello of(String token) {
     return new Hello(VERSION, token);
-  }
-
-  /** A node's reply to this hello. If it names a later version, the node closes after it. */
-  public Hello reply() {
-    return new Hello(Math.max(OLDEST_VERSION, Math.min(version, VERSION)), "");
   }
 
   /** The whole frame, length included. */

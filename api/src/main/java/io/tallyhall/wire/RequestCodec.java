@@ -12,10 +12,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A request as a tag and its fields. Tags below 16 are for the {@link Op} of a decision. A later
- * version's fields come last, and a request that needs them is never written without them.
- */
+/** A request as a tag and its fields. Tags below 16 are for the {@link Op} of a decision. */
 public final class RequestCodec {
   private static final Op[] OPS = Op.values();
   private static final int READ_USAGE = 16;
@@ -32,34 +29,23 @@ public final class RequestCodec {
   private RequestCodec() {}
 
   public static void write(Request request, ByteWriter out) {
-    write(request, Hello.VERSION, out);
-  }
-
-  static void write(Request request, int version, ByteWriter out) {
-    checkVersion(request, version);
     if (request instanceof Request.Decide r) {
-      r.write(version >= 2, out.u8(r.op().ordinal()));
+      r.write(out.u8(r.op().ordinal()));
     } else if (request instanceof Request.ReadUsage r) {
       out.u8(READ_USAGE).string(r.workspace());
       Fields.writeOptional(r.atMs(), out, Fields::writeNumber);
       out.bool(r.includeDeleted());
-      if (version >= 2) {
-        Fields.writeOptional(r.ended(), out, UsageWindow::write);
-      }
+      Fields.writeOptional(r.ended(), out, UsageWindow::write);
     } else if (request instanceof Request.PutLimit r) {
       r.spec().write(out.u8(PUT_LIMIT).string(r.workspace()).string(r.name()));
       Fields.writeOptional(r.ifVersion(), out.varint(r.size()), Fields::writeNumber);
       out.fixed64(r.changeId());
-      if (version >= 2) {
-        out.bool(r.replace()).string(r.key());
-      }
+      out.bool(r.replace()).string(r.key());
     } else if (request instanceof Request.DeleteLimit r) {
       out.u8(DELETE_LIMIT).string(r.workspace()).string(r.name());
       Fields.writeOptional(r.ifVersion(), out, Fields::writeNumber);
       out.fixed64(r.changeId());
-      if (version >= 2) {
-        out.string(r.key());
-      }
+      out.string(r.key());
     } else if (request instanceof Request.ListLimits r) {
       out.u8(LIST_LIMITS).string(r.workspace());
     } else if (request instanceof Request.Grant r) {
@@ -83,21 +69,14 @@ public final class RequestCodec {
 
   /** Throws {@link MalformedException} or {@link InvalidRequestException} on bad bytes. */
   public static Request read(ByteReader in) {
-    return read(Hello.VERSION, in);
-  }
-
-  private static Request read(int version, ByteReader in) {
     int tag = in.u8();
     if (tag < OPS.length) {
-      return Request.Decide.read(OPS[tag], version >= 2, in);
+      return Request.Decide.read(OPS[tag], in);
     }
     return switch (tag) {
       case READ_USAGE ->
           new Request.ReadUsage(
-              text(in),
-              optionalNumber(in),
-              in.bool(),
-              version >= 2 ? Fields.readOptional(in, UsageWindow::read) : null);
+              text(in), optionalNumber(in), in.bool(), Fields.readOptional(in, UsageWindow::read));
       case PUT_LIMIT ->
           new Request.PutLimit(
               text(in),
@@ -106,15 +85,11 @@ public final class RequestCodec {
               in.varint(),
               optionalNumber(in),
               in.fixed64(),
-              version >= 2 && in.bool(),
-              version >= 2 ? text(in) : "");
+              in.bool(),
+              text(in));
       case DELETE_LIMIT ->
           new Request.DeleteLimit(
-              text(in),
-              in.string(),
-              optionalNumber(in),
-              in.fixed64(),
-              version >= 2 ? text(in) : "");
+              text(in), in.string(), optionalNumber(in), in.fixed64(), text(in));
       case LIST_LIMITS -> new Request.ListLimits(text(in));
       case GRANT -> new Request.Grant(text(in), in.string(), text(in), in.varint());
       case LIST_HOLDS ->
@@ -135,28 +110,12 @@ public final class RequestCodec {
   }
 
   /** Bytes left over would be a field that this version does not know, and must not ignore. */
-  static Request readWhole(int version, ByteReader in) {
-    Request request = read(version, in);
-    checkVersion(request, version);
+  static Request readWhole(ByteReader in) {
+    Request request = read(in);
     if (in.remaining() > 0) {
       throw new MalformedException("the request has bytes after its last field");
     }
     return request;
-  }
-
-  private static void checkVersion(Request request, int version) {
-    if (version < 2 && needsVersionTwo(request)) {
-      throw new InvalidRequestException("this request needs version 2 of the binary protocol");
-    }
-  }
-
-  private static boolean needsVersionTwo(Request request) {
-    return (request instanceof Request.Decide decide
-            && (decide.op() == Op.RECORD || !decide.owner().isEmpty()))
-        || (request instanceof Request.PutLimit put && put.replace())
-        || (request instanceof Request.LimitChange change && !change.key().isEmpty())
-        || (request instanceof Request.ReadUsage read && read.ended() != null)
-        || request instanceof Request.FindGrants;
   }
 
   private static @Nullable Long optionalNumber(ByteReader in) {

@@ -45,8 +45,8 @@ class FramesTest {
   private static final Answer.HoldView HOLD = new Answer.HoldView(HoldState.EXPIRED, 77);
   private static final Answer.Limit LIMIT = new Answer.Limit("monthly", SPEC, 5, 6);
 
-  /** In the order of protocol-1.txt, as are the answers. */
-  private static final List<Request> VERSION_ONE_REQUESTS =
+  /** In the order of protocol-2.txt, as are the answers. */
+  private static final List<Request> REQUESTS =
       List.of(
           Request.Decide.charge("wö", "k\uFFFD", AMOUNTS).asFinishOnly().firstSentAt(99),
           Request.Decide.reserve("w", "k", AMOUNTS, 500),
@@ -64,9 +64,16 @@ class FramesTest {
           new Request.ListHolds("wö", POSITION, 10),
           new Request.ReadAllotments("wö", POSITION),
           new Request.ListWorkspaces(POSITION, 1_000),
-          new Request.FindRoutes(Position.MAX));
+          new Request.FindRoutes(Position.MAX),
+          Request.Decide.record("w", "k", AMOUNTS),
+          Request.Decide.reserve("w", "k", AMOUNTS, 500).ownedBy("wörker\n1"),
+          new Request.PutLimit("w", "monthly", SPEC, 5, 0L, -8).replacing(),
+          new Request.PutLimit("w", "monthly", SPEC, 5, 0L, -8).withKey("k"),
+          new Request.DeleteLimit("w", "monthly", null, 8).withKey("k"),
+          new Request.ReadUsage("w", null, true, new UsageWindow(-1, 5, "monthly")),
+          new Request.FindGrants("w", "k"));
 
-  private static final List<Answer> VERSION_ONE_ANSWERS =
+  private static final List<Answer> ANSWERS =
       List.of(
           new Answer.Allowed(1, null, false),
           new Answer.Allowed(1, HOLD, true),
@@ -85,35 +92,11 @@ class FramesTest {
           new Answer.Holds(List.of(new Answer.OpenHold("k", AMOUNTS, 1, 2)), POSITION),
           new Answer.Workspaces(List.of("w", "x"), null),
           new Answer.Allotments(9, List.of(new Answer.Share("a", 1, 2)), POSITION),
-          new Answer.Routes(List.of(ROUTE)));
-
-  private static final List<Request> VERSION_TWO_REQUESTS =
-      List.of(
-          Request.Decide.record("w", "k", AMOUNTS),
-          Request.Decide.reserve("w", "k", AMOUNTS, 500).ownedBy("wörker\n1"),
-          new Request.PutLimit("w", "monthly", SPEC, 5, 0L, -8).replacing(),
-          new Request.PutLimit("w", "monthly", SPEC, 5, 0L, -8).withKey("k"),
-          new Request.DeleteLimit("w", "monthly", null, 8).withKey("k"),
-          new Request.ReadUsage("w", null, true, new UsageWindow(-1, 5, "monthly")),
-          new Request.FindGrants("w", "k"));
-
-  private static final Answer FOUND_IN_FULL =
-      new Answer.Found(Status.ALLOWED, AMOUNTS, 3, HOLD, Amounts.NONE, AMOUNTS, "monthly");
-  private static final Answer USAGE_WITH_OVERAGE =
-      new Answer.Usage(List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 7)));
-
-  private static final List<Request> REQUESTS =
-      Stream.concat(VERSION_ONE_REQUESTS.stream(), VERSION_TWO_REQUESTS.stream()).toList();
-
-  private static final List<Answer> ANSWERS =
-      Stream.concat(
-              VERSION_ONE_ANSWERS.stream(),
-              Stream.of(
-                  FOUND_IN_FULL,
-                  new Answer.Committed(AMOUNTS, Amounts.NONE, false, 5L),
-                  USAGE_WITH_OVERAGE,
-                  new Answer.Grants(List.of(new Answer.Grant("monthly", "k", 4, -2)))))
-          .toList();
+          new Answer.Routes(List.of(ROUTE)),
+          new Answer.Found(Status.ALLOWED, AMOUNTS, 3, HOLD, Amounts.NONE, AMOUNTS, "monthly"),
+          new Answer.Committed(AMOUNTS, Amounts.NONE, false, 5L),
+          new Answer.Usage(List.of(new LimitUsage("a", "b", 1, 2, 3, 4, 5, 6, false, true, 7))),
+          new Answer.Grants(List.of(new Answer.Grant("monthly", "k", 4, -2))));
 
   /** Requests, and answers to the invalid ones, by id. */
   private static final class Received extends TreeMap<Long, Object>
@@ -144,7 +127,7 @@ class FramesTest {
   @Test
   void everyAnswerSurvivesTheWire() {
     List<Answer> read = new ArrayList<>();
-    byte[] body = answerBody();
+    byte[] body = answerBody(ANSWERS);
     Frames.readAnswers(body, 0, body.length, (id, answer) -> read.add(answer));
     assertThat(read).isEqualTo(ANSWERS);
   }
@@ -189,46 +172,21 @@ class FramesTest {
   }
 
   @Test
-  void versionOneIsSentNoFlowControl() {
-    FrameWriter writer = new FrameWriter(1);
-    writer.flowControl(new FlowControl(30, 4_000));
-    assertThat(writer.isEmpty()).isTrue();
+  void aHelloKeepsItsBytes() {
+    assertThat(HexFormat.of().formatHex(Hello.of("t").toFrame()))
+        .isEqualTo("0000000b" + "54414c4c5948414c" + "02" + "0174");
   }
 
   @Test
-  void versionOneKeepsItsBytes() {
-    Request charge = Request.Decide.charge("w", "k", Amounts.of("t", 300));
-    assertThat(HexFormat.of().formatHex(requestBodies(List.of(charge)).get(0)))
-        .isEqualTo("00" + "64" + "0d" + "00" + "0177" + "016b" + "010174ac02" + "000000");
-    assertThat(HexFormat.of().formatHex(new Hello(1, "t").toFrame()))
-        .isEqualTo("0000000b" + "54414c4c5948414c" + "01" + "0174");
+  void requestsKeepTheRecordedBytes() throws IOException {
+    assertThat(REQUESTS.stream().map(request -> requestBodies(List.of(request)).get(0)))
+        .containsExactlyElementsOf(recorded("request"));
   }
 
   @Test
-  void requestsRecordedFromAVersionOneClientAreUnderstood() throws IOException {
-    List<Object> read = new ArrayList<>();
-    for (byte[] body : recorded("request")) {
-      read.add(readVersionOne(body));
-    }
-    assertThat(read).isEqualTo(VERSION_ONE_REQUESTS);
-  }
-
-  @Test
-  void aVersionOneClientIsAnsweredInTheRecordedBytes() throws IOException {
-    assertThat(VERSION_ONE_ANSWERS.stream().map(FramesTest::inVersionOne))
+  void answersKeepTheRecordedBytes() throws IOException {
+    assertThat(ANSWERS.stream().map(answer -> answerBody(List.of(answer))))
         .containsExactlyElementsOf(recorded("answer"));
-    assertThat(inVersionOne(FOUND_IN_FULL)).isIn(recorded("answer"));
-    assertThat(inVersionOne(USAGE_WITH_OVERAGE)).isIn(recorded("answer"));
-  }
-
-  @Test
-  void versionOneRefusesWhatItCannotCarry() {
-    for (Request request : VERSION_TWO_REQUESTS) {
-      assertThatThrownBy(() -> new FrameWriter(1).request(0, 100, request))
-          .hasMessageContaining("needs version 2");
-      assertThat(readVersionOne(requestBodies(List.of(request)).get(0)).toString())
-          .contains("INVALID");
-    }
   }
 
   @Test
@@ -259,13 +217,10 @@ class FramesTest {
   }
 
   @Test
-  void aNodeAgreesOnTheNewestVersionThatBothSpeak() {
+  void aLaterVersionsHelloIsRead() {
     byte[] frame = Arrays.copyOf(new Hello(99, "secret").toFrame(), 40);
     Hello later = Hello.read(frame, 4, frame.length - 4);
     assertThat(later).isEqualTo(new Hello(99, "secret"));
-    assertThat(later.reply()).isEqualTo(new Hello(Hello.VERSION, ""));
-    assertThat(new Hello(1, "secret").reply()).isEqualTo(new Hello(1, ""));
-    assertThat(new Hello(0, "secret").reply()).isEqualTo(new Hello(1, ""));
   }
 
   @Test
@@ -279,7 +234,7 @@ class FramesTest {
   @Test
   void damagedFramesAreReadOrRefusedAsMalformed() {
     byte[] requests = requestBodies(REQUESTS).get(0);
-    byte[] answers = answerBody();
+    byte[] answers = answerBody(ANSWERS);
     Random random = new Random(1);
     int refused = 0;
     for (int round = 0; round < 40_000; round++) {
@@ -333,27 +288,15 @@ class FramesTest {
     assertThat(read(requestBodies(requests)).values()).containsExactlyElementsOf(requests);
   }
 
-  /** Frame bodies written by release 0.1.0, one to a line. */
+  /** Frame bodies written by release 0.3.0, one to a line. */
   private static List<byte[]> recorded(String kind) throws IOException {
-    try (InputStream file = FramesTest.class.getResourceAsStream("/protocol-1.txt")) {
+    try (InputStream file = FramesTest.class.getResourceAsStream("/protocol-2.txt")) {
       return new String(file.readAllBytes(), StandardCharsets.US_ASCII)
           .lines()
           .filter(line -> line.startsWith(kind))
           .map(line -> HexFormat.of().parseHex(line.substring(kind.length() + 1)))
           .toList();
     }
-  }
-
-  private static Object readVersionOne(byte[] body) {
-    Received received = new Received();
-    Frames.readRequests(1, body, 0, body.length, received);
-    return received.firstEntry().getValue();
-  }
-
-  private static byte[] inVersionOne(Answer answer) {
-    FrameWriter writer = new FrameWriter(1);
-    writer.answer(1, answer);
-    return bodies(writer).get(0);
   }
 
   private static Stream<Class<?>> kinds(Class<?> type) {
@@ -376,9 +319,9 @@ class FramesTest {
     return bodies(writer);
   }
 
-  private static byte[] answerBody() {
+  private static byte[] answerBody(List<Answer> answers) {
     FrameWriter writer = new FrameWriter();
-    ANSWERS.forEach(answer -> writer.answer(1, answer));
+    answers.forEach(answer -> writer.answer(1, answer));
     return bodies(writer).get(0);
   }
 

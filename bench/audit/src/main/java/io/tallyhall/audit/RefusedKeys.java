@@ -30,7 +30,7 @@ final class RefusedKeys {
 
   void add(AuditedWorkspace workspace, Exchange refused) {
     workspaces.add(workspace);
-    refused.decide().write(true, attempts.u8(refused.op().ordinal()));
+    refused.decide().write(attempts.u8(refused.op().ordinal()));
     attempts.fixed64(refused.start()).fixed64(refused.end()).bool(refused.status() == Status.BUSY);
     if (workspaces.size() == KEYS_PER_CHUNK) {
       endChunk();
@@ -43,7 +43,7 @@ final class RefusedKeys {
     for (Chunk chunk; (chunk = chunks.poll()) != null; ) {
       ByteReader in = new ByteReader(chunk.attempts());
       for (AuditedWorkspace workspace : chunk.workspaces()) {
-        Request sent = Request.Decide.read(in.oneOf(OPS), true, in);
+        Request sent = Request.Decide.read(in.oneOf(OPS), in);
         Exchange refused = new Exchange(sent, in.fixed64());
         long end = in.fixed64();
         Status status = in.bool() ? Status.BUSY : Status.MOVING;

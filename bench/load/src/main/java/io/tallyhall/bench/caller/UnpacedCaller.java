@@ -15,6 +15,7 @@ import io.tallyhall.api.Route;
 import io.tallyhall.api.Status;
 import io.tallyhall.client.ClientSettings;
 import io.tallyhall.routing.AttemptListener;
+import io.tallyhall.routing.Router;
 import io.tallyhall.wire.FrameWriter;
 import io.tallyhall.wire.Frames;
 import io.tallyhall.wire.Hello;
@@ -29,11 +30,10 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Sends every attempt at once, in version 1 of the binary protocol, as the Java client of 0.1.0
- * did. It has no pace and no window, and joins no resends.
+ * Sends every attempt at once in the binary protocol. It ignores its pace, its window and announced
+ * routes, and joins no resends.
  */
 public final class UnpacedCaller implements Caller {
-  private static final int VERSION = 1;
   private static final int MAX_HOPS = 4;
   private static final long MAX_UNSENT_BYTES = 64 << 20;
   private static final long SWEEP_MS = 250;
@@ -132,7 +132,7 @@ public final class UnpacedCaller implements Caller {
 
   private final class Connection extends Link<ByteBuf> {
     private final String address;
-    private final FrameWriter requests = new FrameWriter(VERSION);
+    private final FrameWriter requests = new FrameWriter();
     private final Long2ObjectMap<Attempt> unanswered = new Long2ObjectOpenHashMap<>();
     private boolean greeted;
     private int silentSweeps;
@@ -157,7 +157,7 @@ public final class UnpacedCaller implements Caller {
 
     @Override
     void connected() {
-      write(Unpooled.wrappedBuffer(new Hello(VERSION, settings.token()).toFrame()));
+      write(Unpooled.wrappedBuffer(Hello.of(settings.token()).toFrame()));
     }
 
     @Override
@@ -168,8 +168,13 @@ public final class UnpacedCaller implements Caller {
         flush();
       } else if (!hasEnded()) {
         byte[] body = ByteBufUtil.getBytes(frame);
-        Frames.readAnswers(
-            VERSION, body, 0, body.length, (id, answer) -> answered(unanswered.remove(id), answer));
+        Frames.readAnswers(body, 0, body.length, this::answerRead);
+      }
+    }
+
+    private void answerRead(long id, Answer answer) {
+      if (id != Router.ANNOUNCEMENT) {
+        answered(unanswered.remove(id), answer);
       }
     }
 

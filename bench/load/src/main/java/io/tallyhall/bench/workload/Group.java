@@ -35,9 +35,6 @@ public record Group(
     Checks.within("the number of limits", limits.size(), 1, 32);
     Checks.within("history", (double) history, 0, 1e11);
     Checks.that(holds != null || mix.reserve() == 0, "holds is required with reserve");
-    Checks.that(
-        client.protocolUsed() != Client.Protocol.UNPACED || mix.record() == 0,
-        "unpaced callers speak version 1, which has no record");
   }
 
   public record Mix(

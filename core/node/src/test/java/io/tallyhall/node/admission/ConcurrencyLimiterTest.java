@@ -7,7 +7,6 @@ import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -180,23 +179,39 @@ class ConcurrencyLimiterTest {
   }
 
   @Test
-  void anUnpacedCallerIsFarBehindFromAQuarterOfItsPatienceUntilItsSocketIsEmpty() {
+  void aCallerWhoseSocketStaysBehindHasItsWindowCutAndIsNotRefusedIfItObeys() {
     FlowController.Connection caller = open(1).getFirst();
-    Consumer<Boolean> read =
-        behind -> {
-          caller.unpacedFrameArrived(behind);
-          caller.frameRead();
-        };
-    IntStream.range(0, 100).forEach(_ -> read.accept(true));
-    assertThat(caller.isFarBehind(1)).as("one burst").isFalse();
+    IntStream.range(0, 100).forEach(_ -> readFrame(caller, true));
+    assertThat(caller.update().window()).as("one burst").isGreaterThan(1_000);
 
-    nextInterval();
-    read.accept(true);
+    for (int overloads = 0; overloads < 10; overloads++) {
+      stayBehind(caller, 2);
+      assertThat(caller.update().window()).isEqualTo(8);
+      assertThat(caller.isFarBehind(1)).isFalse();
+      readFrame(caller, false);
+      assertThat(caller.update().window()).isGreaterThan(8);
+    }
+  }
+
+  @Test
+  void aCallerBeyondItsWindowIsFarBehindFromAQuarterOfItsPatienceUntilItsSocketIsEmpty() {
+    FlowController.Connection caller = open(1).getFirst();
+    stayBehind(caller, 4);
     assertThat(caller.isFarBehind(250)).isTrue();
     assertThat(caller.isFarBehind(2_000)).isFalse();
 
-    read.accept(false);
-    assertThat(caller.isFarBehind(250)).isFalse();
+    for (int floods = 0; floods < 100; floods++) {
+      readFrame(caller, false);
+      stayBehind(caller, 1);
+      assertThat(caller.isFarBehind(1)).as("one burst").isFalse();
+      stayBehind(caller, 1);
+      assertThat(caller.isFarBehind(250)).isTrue();
+    }
+
+    readFrame(caller, false);
+    IntStream.range(0, 125).forEach(_ -> nextInterval());
+    stayBehind(caller, 2);
+    assertThat(caller.isFarBehind(250)).as("trusted again").isFalse();
   }
 
   @Test
@@ -208,6 +223,18 @@ class ConcurrencyLimiterTest {
     serve("hot", 1_000);
     nextInterval();
     assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(1_500, 0));
+  }
+
+  private void stayBehind(FlowController.Connection caller, int intervals) {
+    for (int i = 0; i < intervals; i++) {
+      nextInterval();
+      readFrame(caller, true);
+    }
+  }
+
+  private static void readFrame(FlowController.Connection caller, boolean behind) {
+    caller.frameArrived(behind);
+    caller.frameRead();
   }
 
   private List<FlowController.Connection> open(int count) {

@@ -1,0 +1,54 @@
+package io.tallyhall.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
+import java.util.HexFormat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** A node's binary port, greeted by clients of other versions. */
+@ExtendWith(ProcessCluster.Shared.class)
+class ProtocolVersionTest {
+  /** Id 1, 1,000 ms and 9 bytes: a look-up of "k" in the workspace "1". */
+  private static final String LOOK_UP = "01" + "e807" + "09" + "060131016b00000000";
+
+  /** The client of 0.1.0 then fails with "it speaks protocol version 2, and this client 1". */
+  @Test
+  void versionOneIsToldTheNodesVersionAndClosed(ProcessCluster cluster) throws IOException {
+    try (Socket socket = connect(cluster)) {
+      assertThat(exchange(socket, hello(1))).isEqualTo(hello(2));
+      assertThat(socket.getInputStream().read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void aLaterVersionIsServedInTheNodes(ProcessCluster cluster) throws IOException {
+    try (Socket socket = connect(cluster)) {
+      assertThat(exchange(socket, hello(99))).isEqualTo(hello(2));
+      assertThat(exchange(socket, LOOK_UP)).isNotEmpty();
+    }
+  }
+
+  private static String hello(int version) {
+    return "54414c4c5948414c%02x00".formatted(version);
+  }
+
+  private static Socket connect(ProcessCluster cluster) throws IOException {
+    URI address = URI.create("tcp://" + cluster.binary(0));
+    Socket socket = new Socket(address.getHost(), address.getPort());
+    socket.setSoTimeout(30_000);
+    return socket;
+  }
+
+  private static String exchange(Socket socket, String body) throws IOException {
+    socket
+        .getOutputStream()
+        .write(HexFormat.of().parseHex("%08x".formatted(body.length() / 2) + body));
+    DataInputStream in = new DataInputStream(socket.getInputStream());
+    return HexFormat.of().formatHex(in.readNBytes(in.readInt()));
+  }
+}
