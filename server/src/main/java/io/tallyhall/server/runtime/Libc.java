@@ -11,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The C functions that a node calls. All are linked when the first is used. */
 enum Libc {
-  ALIGNED_ALLOC("aligned_alloc", FunctionDescriptor.of(ADDRESS, JAVA_LONG, JAVA_LONG)),
-  FREE("free", FunctionDescriptor.ofVoid(ADDRESS)),
+  MMAP(
+      "mmap",
+      FunctionDescriptor.of(ADDRESS, ADDRESS, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG)),
+  MUNMAP("munmap", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG)),
   MADVISE("madvise", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT)),
   GETPRIORITY("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT)),
   SETPRIORITY("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
