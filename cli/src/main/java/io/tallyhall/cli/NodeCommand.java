@@ -1,16 +1,15 @@
 package io.tallyhall.cli;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.server.Server;
 import io.tallyhall.server.ServerSettings;
 import io.tallyhall.server.net.Address;
 import io.tallyhall.server.runtime.BackgroundThreads;
 import io.tallyhall.server.runtime.HeapTarget;
+import io.tallyhall.server.runtime.IndexMemory;
 import io.tallyhall.server.runtime.Linger;
 import io.tallyhall.server.runtime.WarmUp;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -141,11 +140,8 @@ final class NodeCommand implements Callable<Integer> {
       names = "--index-memory-mb",
       paramLabel = "N",
       description =
-          "For the key records' filters; when full, new keys are refused (a quarter of the memory).")
-  int indexMemoryMb =
-      (int)
-          (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-              / (4 << 20));
+          "For the key records' filters; when full, new keys are refused (half of the memory, or down to a quarter beside a large heap).")
+  int indexMemoryMb = (int) (IndexMemory.defaultBytes() >> 20);
 
   @Option(
       names = "--io-threads",
