@@ -1,5 +1,6 @@
 package io.tallyhall.keybench;
 
+import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.platform.AgreedClock;
 import io.tallyhall.platform.Clock;
@@ -12,16 +13,24 @@ import io.tallyhall.server.runtime.HugePages;
 import io.tallyhall.server.runtime.WorkerThreads;
 import io.tallyhall.storage.KeyRecords;
 import io.tallyhall.storage.StorageSettings;
+import io.tallyhall.storage.log.LogPosition;
+import io.tallyhall.storage.records.RecordExport;
+import io.tallyhall.storage.records.RecordImport;
 import io.tallyhall.storage.records.RecordStore;
+import io.tallyhall.storage.records.StoreVersion;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +43,7 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
   private static final long NAP_NANOS = 200_000;
   private static final int KEYS_PER_TURN = 1_024;
   private static final int MAX_FILES = 48;
+  private static final int MAX_IMPORTING_CHUNKS = 16;
 
   final Keys keys;
 
@@ -137,6 +147,39 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
     }
   }
 
+  /** Adds the other's records, as a snapshot would. */
+  void importAllOf(DrivenStore source) throws IOException {
+    RecordExport export = source.store.export(Bounds.ALL, 0);
+    RecordImport incoming = store.beginImport(Bounds.ALL);
+    List<IOException> failures = new ArrayList<>();
+    List<Optional<byte[]>> read = new ArrayList<>();
+    for (boolean more = true; more && failures.isEmpty(); read.clear()) {
+      export.next(read::add, failures::add);
+      source.runUntil(() -> !read.isEmpty() || !failures.isEmpty());
+      more = !read.isEmpty() && read.getFirst().isPresent();
+      if (more) {
+        incoming.add(read.getFirst().orElseThrow(), () -> {}, failures::add);
+        runUntil(() -> jobs < MAX_IMPORTING_CHUNKS);
+      }
+    }
+    export.close();
+    if (failures.isEmpty()) {
+      incoming.finish(() -> {}, failures::add);
+    } else {
+      incoming.abandon();
+    }
+    runUntil(() -> jobs == 0);
+    if (!failures.isEmpty()) {
+      throw failures.getFirst();
+    }
+  }
+
+  private void runUntil(BooleanSupplier done) {
+    while (!done.getAsBoolean()) {
+      nap(NAP_NANOS);
+    }
+  }
+
   /** Returns the seconds that opening took. */
   double restart() throws IOException {
     settle();
@@ -203,7 +246,12 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
             this::submit,
             new HugePages(),
             Zones.UTC_ONLY);
-    return RecordStore.open(environment, StorageSettings.DEFAULT, this, () -> Keys.DAY_MS);
+    RecordStore opened =
+        RecordStore.open(environment, StorageSettings.DEFAULT, this, () -> Keys.DAY_MS);
+    // A node's folder stays tied to its log.
+    LogPosition logSynced = opened.check().logSynced();
+    opened.check().keep(StoreVersion.UNNUMBERED, () -> logSynced);
+    return opened;
   }
 
   private <T extends @Nullable Object> void submit(

@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "fill",
     description =
-        "Write made-up keys of the last 24 hours into a new folder, for a test node to start on.")
+        "Write made-up keys of the last 24 hours into a new folder, for `copy` to give to test nodes.")
 final class FillCommand implements Callable<Integer> {
   private static final int WORKSPACES = 40_000;
 

@@ -5,5 +5,5 @@ import picocli.CommandLine.Command;
 @Command(
     name = "keybench",
     description = "Measures the key record store alone.",
-    subcommands = {DayCommand.class, SoakCommand.class, FillCommand.class})
+    subcommands = {DayCommand.class, SoakCommand.class, FillCommand.class, CopyCommand.class})
 public final class KeybenchCommand {}

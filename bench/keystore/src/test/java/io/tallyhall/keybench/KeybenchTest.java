@@ -2,10 +2,12 @@ package io.tallyhall.keybench;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,5 +25,24 @@ class KeybenchTest {
         .isZero();
     assertThat(out.toString()).contains("wrong answers: 0");
     assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void aCopiedHistoryJoinsAStoresOwnRecords(@TempDir Path folder) throws IOException {
+    String history = folder.resolve("history").toString();
+    Path data = folder.resolve("data");
+    Keys keys = new Keys(System.currentTimeMillis(), 1_000_000, 1);
+    DrivenStore own = new DrivenStore(data, keys, false);
+    own.repeat(own::putNext, 10);
+    own.closeAndKeepFiles();
+
+    assertThat(new CommandLine(new KeybenchCommand()).execute("fill", history, "--keys=50000"))
+        .isZero();
+    assertThat(new CommandLine(new KeybenchCommand()).execute("copy", history, data.toString()))
+        .isZero();
+
+    try (DrivenStore both = new DrivenStore(data, keys, false)) {
+      assertThat(both.stats().records()).isEqualTo(50_010);
+    }
   }
 }
