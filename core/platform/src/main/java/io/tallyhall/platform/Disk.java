@@ -11,7 +11,7 @@ import java.util.List;
  */
 public interface Disk {
   /** A write found no room. The file is as it was, or has a part of the write. */
-  final class FullException extends IOException {
+  class FullException extends IOException {
     public FullException(String message) {
       super(message);
     }

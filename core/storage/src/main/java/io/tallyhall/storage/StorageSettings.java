@@ -7,7 +7,7 @@ package io.tallyhall.storage;
  * @param maxSegmentBytes a log segment on a busy node
  * @param tableRecords the recent table is sealed at this many records, at most 2^20 - 1
  * @param blockBytes what one look-up reads from disk; an exported chunk is 16 blocks
- * @param memoryBytes filters and indexes beyond which new decisions are refused
+ * @param memoryBytes the most that filters and indexes may take
  * @param reserveBytes free disk below which new decisions are refused
  * @param waitingLogBytes unwritten log beyond which a node takes no more entries
  */

@@ -106,6 +106,10 @@ final class Segments {
     }
   }
 
+  long filledBytes() {
+    return filledBytes;
+  }
+
   long usedBytes() {
     return filledBytes + current.segment().usedBytes;
   }

@@ -138,6 +138,11 @@ public final class SharedLog {
     return segments.usedBytes() + waiting.size() - LogFrame.HEADER_BYTES;
   }
 
+  /** The part of {@link #bytes} that a checkpoint would free. */
+  public long droppableBytes() {
+    return segments.filledBytes();
+  }
+
   /** False while the disk is full or far behind. Appended records wait, and are written later. */
   public boolean hasRoom() {
     return !full && waiting.size() < maxWaitingBytes;

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BloomFilter {
   static final int LINE_BYTES = 64;
+  static final int SMALL_FILE_BITS = 24;
 
   /** Under the node's JIT options, {@link MemorySegment#get} takes four times as long as this. */
   private static final VarHandle WORD =
@@ -22,25 +23,44 @@ final class BloomFilter {
 
   private static final int BITS_PER_WORD_CHOICE = 6;
   private static final int LARGE_FILE_BITS = 17;
-  private static final int SMALL_FILE_BITS = 24;
   private static final long SMALL_FILE_RECORDS = 2 << 20;
   private static final long COLLECTED_BYTES = 16 << 10;
 
   private final @Nullable Arena owner;
   private final MemorySegment words;
   private final long lines;
+  private final int folds;
 
-  /** Tiny filters are left to the collector, since closing an arena pauses all threads. */
-  BloomFilter(Memory memory, long bytes) {
+  /** Each of the {@code folds} lays every two neighbouring lines of those bytes on one. */
+  BloomFilter(Memory memory, long unfoldedBytes, int folds) {
+    long bytes = foldedBytes(unfoldedBytes, folds);
+    // Tiny filters are left to the collector, since closing an arena pauses all threads.
     owner = bytes > COLLECTED_BYTES ? Arena.ofShared() : null;
     words = memory.allocate(owner == null ? Arena.ofAuto() : owner, bytes);
-    lines = bytes / LINE_BYTES;
+    lines = unfoldedBytes / LINE_BYTES;
+    this.folds = folds;
+  }
+
+  static BloomFilter forRecords(Memory memory, long records) {
+    return new BloomFilter(memory, bytesFor(records), 0);
   }
 
   /** Small files are many but hold few of the records, so they can afford more bits. */
-  static BloomFilter forRecords(Memory memory, long records) {
+  static long bytesFor(long records) {
     long bits = records * (records <= SMALL_FILE_RECORDS ? SMALL_FILE_BITS : LARGE_FILE_BITS);
-    return new BloomFilter(memory, (bits / (LINE_BYTES * Byte.SIZE) + 1) * LINE_BYTES);
+    return (bits / (LINE_BYTES * Byte.SIZE) + 1) * LINE_BYTES;
+  }
+
+  static long foldedBytes(long bytes, int folds) {
+    return Math.ceilDiv(bytes / LINE_BYTES, 1L << folds) * LINE_BYTES;
+  }
+
+  /** Replaces this filter, which must not be folded or in use. */
+  BloomFilter folded(Memory memory, int times) {
+    BloomFilter folded = new BloomFilter(memory, bytes(), times);
+    folded.foldIn(0, words);
+    free();
+    return folded;
   }
 
   void addAll(long[] hashes, int count) {
@@ -98,8 +118,13 @@ final class BloomFilter {
     MemorySegment.copy(words, ValueLayout.JAVA_BYTE, offset, target, 0, length);
   }
 
+  /** The offset is in the unfolded filter. */
   void copyFrom(long offset, byte[] source, int length) {
-    MemorySegment.copy(source, 0, words, ValueLayout.JAVA_BYTE, offset, length);
+    if (folds == 0) {
+      MemorySegment.copy(source, 0, words, ValueLayout.JAVA_BYTE, offset, length);
+    } else {
+      foldIn(offset, MemorySegment.ofArray(source).asSlice(0, length));
+    }
   }
 
   void free() {
@@ -114,9 +139,17 @@ final class BloomFilter {
     for (int i = 0; i < count; i++) {
       // Spelt out, since the compiler at times leaves a call here, and the loop then takes twice as
       // long.
-      touched += (long) WORD.get(words, Math.unsignedMultiplyHigh(hashes[i], lines) * LINE_BYTES);
+      long line = Math.unsignedMultiplyHigh(hashes[i], lines) >>> folds;
+      touched += (long) WORD.get(words, line * LINE_BYTES);
     }
     return touched;
+  }
+
+  private void foldIn(long offset, MemorySegment unfolded) {
+    for (long at = 0; at < unfolded.byteSize(); at += Long.BYTES) {
+      long target = (((offset + at) / LINE_BYTES) >>> folds) * LINE_BYTES + at % LINE_BYTES;
+      WORD.set(words, target, word(target) | (long) WORD.get(unfolded, at));
+    }
   }
 
   private long word(long offset) {
@@ -124,6 +157,6 @@ final class BloomFilter {
   }
 
   private long lineOf(long hash) {
-    return Math.unsignedMultiplyHigh(hash, lines) * LINE_BYTES;
+    return (Math.unsignedMultiplyHigh(hash, lines) >>> folds) * LINE_BYTES;
   }
 }

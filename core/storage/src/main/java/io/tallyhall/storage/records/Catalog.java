@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -25,11 +26,20 @@ import org.slf4j.LoggerFactory;
 final class Catalog implements StoreCheck {
   private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
 
+  private interface Deletion {
+    void deleteFrom(Disk disk) throws IOException;
+  }
+
   private final Environment environment;
   private final List<RecordFile> files = new ArrayList<>();
   private final List<Runnable> damageListeners = new ArrayList<>();
   private final List<String> unusableFiles = new ArrayList<>();
   private final List<String> rubbish = new ArrayList<>();
+  private final List<String> tombstones = new ArrayList<>();
+
+  /** No longer live, but the saved manifest may name them. */
+  private final List<RecordFile> retired = new ArrayList<>();
+
   private final long run;
   private Lineage lineage;
   private Supplier<LogPosition> logSynced = () -> LogPosition.UNKNOWN;
@@ -45,11 +55,13 @@ final class Catalog implements StoreCheck {
   private long nextId;
   private long mark;
   private long memoryBytes;
+  private long wantedMemoryBytes;
+  private long expiredBeforeMs = Long.MIN_VALUE;
   private long damageCount;
   private long forgottenThroughMs;
 
   /** Blocks while it loads the filters. */
-  Catalog(Environment environment) throws IOException {
+  Catalog(Environment environment, long mostMemoryBytes) throws IOException {
     this.environment = environment;
     Disk disk = environment.disk();
     Manifest manifest = Manifest.load(disk);
@@ -59,11 +71,22 @@ final class Catalog implements StoreCheck {
     forgottenThroughMs = manifest.forgottenThroughMs();
     TreeSet<Long> unnamed = new TreeSet<>(RecordFile.NAMES.list(disk));
     nextId = unnamed.isEmpty() ? 1 : unnamed.last() + 1;
+    TreeSet<Long> buried = new TreeSet<>(Tombstones.NAMES.list(disk));
+    Map<Long, Integer> folds =
+        FilterFolds.toFit(
+            manifest.files().stream().map(Manifest.Entry::summary).toList(), mostMemoryBytes);
     for (Manifest.Entry entry : manifest.files()) {
       FileSummary summary = entry.summary();
       nextId = Math.max(nextId, summary.id() + 1);
+      if (buried.remove(Tombstones.numberOf(summary))) {
+        tombstones.add(Tombstones.nameOf(summary));
+        noteForgotten(summary.newestMs());
+        continue;
+      }
       Optional<RecordFile> file =
-          unnamed.contains(summary.id()) ? RecordFile.load(environment, summary) : Optional.empty();
+          unnamed.contains(summary.id())
+              ? RecordFile.load(environment, summary, folds.getOrDefault(summary.id(), 0))
+              : Optional.empty();
       if (file.isPresent()) {
         file.get().badBlocks.addAll(entry.badBlocks());
         files.add(file.get());
@@ -76,6 +99,7 @@ final class Catalog implements StoreCheck {
     }
     // Not yet: the manifest may be the wrong one, and the node may refuse to start.
     unnamed.forEach(id -> rubbish.add(RecordFile.NAMES.of(id)));
+    buried.forEach(number -> rubbish.add(Tombstones.NAMES.of(number)));
     reindex();
   }
 
@@ -102,11 +126,16 @@ final class Catalog implements StoreCheck {
       saveNow();
     }
     deleteRubbish();
+    for (String name : tombstones) {
+      Tombstones.empty(environment.disk(), name);
+      whenSaved(() -> delete(disk -> disk.delete(name)));
+    }
   }
 
   @Override
   public void discard(boolean lost, Supplier<LogPosition> logSynced) throws IOException {
     this.logSynced = logSynced;
+    rubbish.addAll(tombstones);
     deleteRubbish();
     while (!files.isEmpty()) {
       files.removeLast().delete(environment.disk());
@@ -160,6 +189,11 @@ final class Catalog implements StoreCheck {
     return memoryBytes;
   }
 
+  /** What {@link #memoryBytes} would be if no filter were folded. */
+  long wantedMemoryBytes() {
+    return wantedMemoryBytes;
+  }
+
   /** The first of {@code count} unused file ids. */
   long reserveIds(int count) {
     nextId += count;
@@ -193,11 +227,16 @@ final class Catalog implements StoreCheck {
   }
 
   private void replace(List<RecordFile> removed, List<RecordFile> added) {
-    List<RecordFile> retired = removed.stream().filter(files::contains).toList();
-    files.removeAll(retired);
+    List<RecordFile> gone = removed.stream().filter(files::contains).toList();
+    files.removeAll(gone);
     files.addAll(added);
+    retired.addAll(gone);
     reindex();
-    whenSaved(() -> release(retired));
+    whenSaved(
+        () -> {
+          retired.removeAll(gone);
+          release(gone);
+        });
     changeListener.run();
   }
 
@@ -218,6 +257,7 @@ final class Catalog implements StoreCheck {
 
   /** Forgets the files and losses whose records are all older than that. */
   void expire(long oldestKeptMs) {
+    expiredBeforeMs = oldestKeptMs;
     List<RecordFile> expired =
         files.stream().filter(file -> file.summary.newestMs() < oldestKeptMs).toList();
     List<LostRecords> lapsed =
@@ -284,16 +324,7 @@ final class Catalog implements StoreCheck {
   void release(List<RecordFile> used) {
     for (RecordFile file : used) {
       if (--file.users == 0) {
-        environment
-            .workers()
-            .submit(
-                Workers.Lane.MERGE,
-                () -> {
-                  file.delete(environment.disk());
-                  return file;
-                },
-                _ -> {},
-                DiskFailures::stopUnlessFull);
+        delete(file::delete);
       }
     }
   }
@@ -333,8 +364,40 @@ final class Catalog implements StoreCheck {
             failure -> {
               DiskFailures.stopUnlessFull(failure);
               awaitingSave.addAll(0, served);
+              buryExpired();
               environment.timers().after(DiskFailures.RETRY_MS, this::save);
             });
+  }
+
+  private void buryExpired() {
+    for (RecordFile file : retired) {
+      if (!file.buried && file.users == 1 && file.summary.newestMs() < expiredBeforeMs) {
+        file.buried = true;
+        environment
+            .workers()
+            .submit(
+                Workers.Lane.MERGE,
+                () -> Tombstones.bury(environment.disk(), file),
+                _ -> {},
+                failure -> {
+                  DiskFailures.stopUnlessFull(failure);
+                  file.buried = false;
+                });
+      }
+    }
+  }
+
+  private void delete(Deletion deletion) {
+    environment
+        .workers()
+        .submit(
+            Workers.Lane.MERGE,
+            () -> {
+              deletion.deleteFrom(environment.disk());
+              return deletion;
+            },
+            _ -> {},
+            DiskFailures::stopUnlessFull);
   }
 
   private void saveNow() throws IOException {
@@ -363,6 +426,7 @@ final class Catalog implements StoreCheck {
     newestFileMark = Arrays.stream(fileMarks).max().orElse(0);
     newestRecordMs = files.stream().mapToLong(file -> file.summary.newestMs()).max().orElse(0);
     published = new FileFilters(filters, mark + 1);
-    memoryBytes = files.stream().mapToLong(file -> file.summary.memoryBytes()).sum();
+    memoryBytes = files.stream().mapToLong(RecordFile::memoryBytes).sum();
+    wantedMemoryBytes = files.stream().mapToLong(file -> file.summary.memoryBytes()).sum();
   }
 }

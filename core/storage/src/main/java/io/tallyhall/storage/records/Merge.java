@@ -30,8 +30,9 @@ final class Merge {
     records = inputs.stream().mapToLong(file -> file.summary.records()).sum();
   }
 
-  long bytes() {
-    return inputs.stream().mapToLong(file -> file.summary.fileBytes()).sum();
+  /** The output takes no more than its inputs, which stay until it is whole. */
+  long memoryBytes() {
+    return inputs.stream().mapToLong(file -> file.summary.memoryBytes()).sum();
   }
 
   Step step(int maxRecords) throws IOException {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 
 /**
  * Chooses merges and runs them in steps, the smallest first, so that new small files never pile up
@@ -32,17 +31,16 @@ final class Merger {
   private final Environment environment;
   private final StorageSettings settings;
   private final Catalog catalog;
-  private final LongSupplier freeBytes;
+  private final StoreRoom room;
   private final List<Merge> merges = new ArrayList<>();
   private long pastBeforeMs = Long.MIN_VALUE;
   private boolean stepping;
 
-  Merger(
-      Environment environment, StorageSettings settings, Catalog catalog, LongSupplier freeBytes) {
+  Merger(Environment environment, StorageSettings settings, Catalog catalog, StoreRoom room) {
     this.environment = environment;
     this.settings = settings;
     this.catalog = catalog;
-    this.freeBytes = freeBytes;
+    this.room = room;
   }
 
   int running() {
@@ -57,7 +55,9 @@ final class Merger {
   /** Copies each of these files from its open handle to a new one. */
   void rewrite(Set<String> names) {
     for (RecordFile file : catalog.files()) {
-      if (names.contains(file.name()) && !isMerging(file)) {
+      if (names.contains(file.name())
+          && !isMerging(file)
+          && room.fitsOnDisk(file.summary.fileBytes())) {
         begin(List.of(file));
       }
     }
@@ -84,15 +84,21 @@ final class Merger {
     return merges.stream().anyMatch(merge -> merge.inputs.contains(file));
   }
 
-  /** The most small files whose sum is {@code growth} times the largest of them. */
+  /** The most small files whose sum is {@code growth} times the largest, and whose copy fits. */
   private List<RecordFile> choose(List<RecordFile> files, double growth) {
     files.sort(Comparator.comparingLong(file -> file.summary.records()));
     int chosen = 0;
     long sum = 0;
+    long diskBytes = 0;
+    long memoryBytes = 0;
     for (int i = 0; i < Math.min(files.size(), MergedRows.MAX_CURSORS); i++) {
       long records = Math.max(files.get(i).summary.records(), settings.tableRecords() / 16 + 1);
       sum += records;
-      if (sum <= RecordFile.MAX_RECORDS && sum >= growth * records) {
+      diskBytes += files.get(i).summary.fileBytes();
+      memoryBytes += files.get(i).summary.memoryBytes();
+      if (sum <= RecordFile.MAX_RECORDS
+          && sum >= growth * records
+          && room.fitsMerge(diskBytes, memoryBytes)) {
         chosen = i + 1;
       }
     }
@@ -105,10 +111,9 @@ final class Merger {
     }
     Merge merge =
         new Merge(inputs, catalog.reserveIds(1), new FileBatch(environment, settings.blockBytes()));
-    if (merge.bytes() + settings.reserveBytes() <= freeBytes.getAsLong()) {
-      catalog.retain(inputs);
-      merges.add(merge);
-    }
+    catalog.retain(inputs);
+    room.addMerging(merge.memoryBytes());
+    merges.add(merge);
   }
 
   private void step() {
@@ -151,6 +156,7 @@ final class Merger {
 
   private void end(Merge merge) {
     merges.remove(merge);
+    room.addMerging(-merge.memoryBytes());
     catalog.release(merge.inputs);
   }
 }

@@ -2,6 +2,7 @@ package io.tallyhall.storage.records;
 
 import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Environment;
+import io.tallyhall.platform.Memory;
 import io.tallyhall.storage.NumberedNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,6 +36,9 @@ final class RecordFile {
   /** No record here arrived after this {@link Catalog#mark}. Decision thread only. */
   long mark;
 
+  /** Whether it may be under its {@link Tombstones tombstone's} name. */
+  boolean buried;
+
   RecordFile(FileSummary summary, BlockIndex index, BloomFilter filter, Disk.File file) {
     this.summary = summary;
     this.index = index;
@@ -43,7 +47,7 @@ final class RecordFile {
   }
 
   /** Reads the index and the filter; nothing if they are damaged. Blocks are checked when read. */
-  static Optional<RecordFile> load(Environment environment, FileSummary summary)
+  static Optional<RecordFile> load(Environment environment, FileSummary summary, int folds)
       throws IOException {
     Disk.File file = environment.disk().open(NAMES.of(summary.id()));
     long trailerBytes = file.size() - summary.fileBytes();
@@ -56,10 +60,10 @@ final class RecordFile {
             ByteBuffer.wrap(index, at, Math.min(COPY_BYTES, index.length - at)));
       }
       checksum.update(index);
-      BloomFilter filter = new BloomFilter(environment.memory(), summary.filterBytes());
-      byte[] buffer = new byte[(int) Math.min(COPY_BYTES, filter.bytes())];
-      for (long at = 0; at < filter.bytes(); at += buffer.length) {
-        int length = (int) Math.min(buffer.length, filter.bytes() - at);
+      BloomFilter filter = new BloomFilter(environment.memory(), summary.filterBytes(), folds);
+      byte[] buffer = new byte[(int) Math.min(COPY_BYTES, summary.filterBytes())];
+      for (long at = 0; at < summary.filterBytes(); at += buffer.length) {
+        int length = (int) Math.min(buffer.length, summary.filterBytes() - at);
         file.read(summary.blockBytes() + index.length + at, ByteBuffer.wrap(buffer, 0, length));
         checksum.update(buffer, 0, length);
         filter.copyFrom(at, buffer, length);
@@ -76,6 +80,15 @@ final class RecordFile {
     return Optional.empty();
   }
 
+  /** Replaces this file, which nobody uses yet, with one whose filter is smaller in memory. */
+  RecordFile folded(Memory memory, int folds) {
+    return folds == 0 ? this : new RecordFile(summary, index, filter.folded(memory, folds), file);
+  }
+
+  long memoryBytes() {
+    return summary.indexBytes() + filter.bytes();
+  }
+
   String name() {
     return NAMES.of(summary.id());
   }
@@ -89,5 +102,8 @@ final class RecordFile {
   void delete(Disk disk) throws IOException {
     close();
     disk.delete(name());
+    if (buried) {
+      disk.delete(Tombstones.nameOf(summary));
+    }
   }
 }

@@ -2,22 +2,40 @@ package io.tallyhall.storage.records;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.DiskFailures;
+import io.tallyhall.storage.Shortage;
 import java.io.IOException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Takes all the chunks of one {@link RecordExport}, in order. After a failure, begin again. */
 public final class RecordImport {
+  /** The records would make the store full. */
+  public static final class NoRoomException extends Disk.FullException {
+    private final Shortage.Resource resource;
+
+    NoRoomException(Shortage.Resource resource) {
+      super("no room for the records (" + resource.label() + ")");
+      this.resource = resource;
+    }
+
+    public Shortage.Resource resource() {
+      return resource;
+    }
+  }
+
   private final Workers workers;
+  private final StoreRoom room;
   private final Catalog catalog;
   private final Bounds bounds;
   private final boolean whole;
   private boolean abandoned;
   private boolean installed;
   private long forgottenThroughMs;
+  private long reservedBytes;
 
   // Used by one worker at a time.
   private final FileBatch batch;
@@ -26,7 +44,14 @@ public final class RecordImport {
   private long runWindowMs;
   private long chunks;
 
-  RecordImport(Workers workers, Catalog catalog, Bounds bounds, boolean whole, FileBatch batch) {
+  RecordImport(
+      Workers workers,
+      Catalog catalog,
+      StoreRoom room,
+      Bounds bounds,
+      boolean whole,
+      FileBatch batch) {
+    this.room = room;
     this.whole = whole;
     this.workers = workers;
     this.catalog = catalog;
@@ -36,9 +61,11 @@ public final class RecordImport {
 
   /** Several chunks may be under way; {@code done} is for flow control. A bad chunk fails. */
   public void add(byte[] chunk, Runnable done, Consumer<IOException> failed) {
-    long id = catalog.reserveIds(1);
+    if (abandoned) {
+      return;
+    }
     submit(
-        () -> write(ExportChunk.decode(chunk), id),
+        jobFor(chunk),
         written -> {
           forgottenThroughMs = written.forgottenThroughMs();
           done.run();
@@ -52,6 +79,7 @@ public final class RecordImport {
         batch::finish,
         files -> {
           installed = true;
+          releaseMemory();
           if (whole) {
             catalog.forgetLosses(bounds);
           }
@@ -73,6 +101,26 @@ public final class RecordImport {
       workers.submit(Workers.Lane.FLUSH, batch::abandon, _ -> {}, DiskFailures::stopUnlessFull);
     }
     abandoned = true;
+    releaseMemory();
+  }
+
+  /** A chunk that is refused fails in its turn, after those before it. */
+  private Workers.Job<ExportChunk> jobFor(byte[] bytes) {
+    try {
+      ExportChunk chunk = ExportChunk.decode(bytes);
+      reservedBytes += room.reserveFor(chunk);
+      long id = catalog.reserveIds(1);
+      return () -> write(chunk, id);
+    } catch (MalformedException | NoRoomException e) {
+      return () -> {
+        throw e;
+      };
+    }
+  }
+
+  private void releaseMemory() {
+    room.importEnded(reservedBytes);
+    reservedBytes = 0;
   }
 
   private <T> void submit(Workers.Job<T> job, Consumer<T> done, Consumer<IOException> failed) {

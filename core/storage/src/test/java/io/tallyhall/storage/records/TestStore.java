@@ -34,7 +34,8 @@ final class TestStore {
   long retentionMs = RETENTION_MS;
   long skewMs;
 
-  private final StorageSettings settings;
+  /** For the next start. */
+  StorageSettings settings;
 
   TestStore(long seed) throws IOException {
     this(seed, StorageSettings.TINY);

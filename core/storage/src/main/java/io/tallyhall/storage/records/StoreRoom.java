@@ -1,0 +1,106 @@
+package io.tallyhall.storage.records;
+
+import io.tallyhall.storage.Shortage;
+import io.tallyhall.storage.Shortage.Level;
+import io.tallyhall.storage.Shortage.Resource;
+import io.tallyhall.storage.StorageSettings;
+import org.jspecify.annotations.Nullable;
+
+/** Counts a store's disk and index memory, with what its tables, imports and merges will need. */
+final class StoreRoom {
+  private static final Shortage DISK_SHORT = new Shortage(Resource.DISK, Level.SHORT);
+  private static final Shortage DISK_FULL = new Shortage(Resource.DISK, Level.FULL);
+  private static final Shortage INDEX_SHORT = new Shortage(Resource.INDEX_MEMORY, Level.SHORT);
+  private static final Shortage INDEX_FULL = new Shortage(Resource.INDEX_MEMORY, Level.FULL);
+
+  /** A workspace's records may take this many times the room that is left. */
+  private static final int WORKSPACE_SHARE = 16;
+
+  private final StorageSettings settings;
+  private final Catalog catalog;
+  private final RecentRecords recent;
+  private final long indexShortAt;
+  private final long indexFullAt;
+  private long freeDiskBytes;
+  private long importingBytes;
+  private long mergingBytes;
+
+  StoreRoom(StorageSettings settings, Catalog catalog, RecentRecords recent) {
+    this.settings = settings;
+    this.catalog = catalog;
+    this.recent = recent;
+    indexShortAt = settings.memoryBytes() - settings.memoryBytes() / 32;
+    indexFullAt = settings.memoryBytes() - settings.memoryBytes() / 64;
+  }
+
+  void setFreeDiskBytes(long bytes) {
+    freeDiskBytes = bytes;
+  }
+
+  @Nullable Shortage shortage() {
+    long index = indexBytes();
+    if (isDiskFull()) {
+      return DISK_FULL;
+    } else if (index >= indexFullAt || index + mergingBytes > settings.memoryBytes()) {
+      return INDEX_FULL;
+    } else if (freeDiskBytes < settings.reserveBytes()) {
+      return DISK_SHORT;
+    }
+    return index >= indexShortAt ? INDEX_SHORT : null;
+  }
+
+  /** In bytes of files, for the disk or the filters, whichever will fill first. */
+  long mostBytesPerWorkspace(long storedBytes) {
+    long index = catalog.wantedMemoryBytes();
+    double storedPerIndexed = (double) storedBytes / Math.max(1, index);
+    double room =
+        Math.min(
+            (double) freeDiskBytes - settings.reserveBytes(),
+            storedPerIndexed * (indexShortAt - index));
+    double most = WORKSPACE_SHARE * room;
+    return storedBytes > most ? (long) most : Long.MAX_VALUE;
+  }
+
+  /** Leaves an eighth of the free memory for the records that arrive during the merge. */
+  boolean fitsMerge(long diskBytes, long memoryBytes) {
+    long free = settings.memoryBytes() - indexBytes() - mergingBytes;
+    return fitsOnDisk(diskBytes) && memoryBytes <= free - free / 8;
+  }
+
+  boolean fitsOnDisk(long bytes) {
+    return bytes + settings.reserveBytes() <= freeDiskBytes;
+  }
+
+  void addMerging(long memoryBytes) {
+    mergingBytes += memoryBytes;
+  }
+
+  /** Sets memory aside for a chunk and returns how much. */
+  long reserveFor(ExportChunk chunk) throws RecordImport.NoRoomException {
+    long blocks = Math.ceilDiv(chunk.block().length, settings.blockBytes());
+    long bytes = blocks * BlockIndex.ENTRY_BYTES;
+    if (chunk.runRecords() > 0) {
+      bytes += BloomFilter.bytesFor(chunk.runRecords()) + BlockIndex.ENTRY_BYTES;
+    }
+    if (isDiskFull()) {
+      throw new RecordImport.NoRoomException(Resource.DISK);
+    } else if (indexBytes() + mergingBytes + bytes > indexFullAt) {
+      throw new RecordImport.NoRoomException(Resource.INDEX_MEMORY);
+    }
+    importingBytes += bytes;
+    return bytes;
+  }
+
+  void importEnded(long reservedBytes) {
+    importingBytes -= reservedBytes;
+  }
+
+  /** The last quarter of the reserve is for the recent tables, the log and a checkpoint. */
+  private boolean isDiskFull() {
+    return freeDiskBytes < settings.reserveBytes() / 4 || !recent.hasRoom();
+  }
+
+  private long indexBytes() {
+    return catalog.wantedMemoryBytes() + recent.indexBytes() + importingBytes;
+  }
+}
