@@ -77,5 +77,23 @@ On a beat the acknowledgement now mostly [stands for the extra message](turns.md
 
 Nodes of 0.2.0 read none of these messages, so they begin with cluster format 3. A follower that has no agreed time judges by its own clock, which errs towards refusing.
 
-A leader stores an entry only on a quorum's word, but one follower's word puts it on that follower's disk. So with five replicas, two machines
-that were suspended together can leave a stale entry on one of them. It is committed only if no leader was elected while they slept, and that follower leads next.
+## Several machines suspended together
+
+The rule above kept a stale entry off the leader's disk only. One follower's word put it on that follower's own disk, and a follower that had slept
+with the leader found it recent. That follower then had the best log, and committed the entry in the next term. This was known and thought too rare
+to matter. On real processes with five replicas, two machines that slept for 8 s while the rest could not elect decided by the old time in 8 tries of 11.
+A learner, or either end of a move, can do the same in a range of three.
+
+| Option | For | Against |
+|---|---|---|
+| Store it as tentative, and let the next leader drop it | No delay. | That leader hears three of five, and cannot tell whether it and the two silent ones committed the entry. |
+| Followers tell each other what they witnessed | Half a round trip. | Twelve more messages for each entry, of a kind that 0.3.0 does not send. |
+| Always ask first with five replicas | Exists already. | The same round trip, and every call waits at the `TimeGate`. |
+| **Send the entry with the offer only to a follower that makes a quorum with the leader** | Only the leader changes, and three voters work as before. | With five, a commit takes one more round trip, though no more syncs. |
+
+These were compared by reasoning, and the last was built. Every other voter gets an empty offer, and then the entry once the leader has stored it.
+Any quorum has a member outside any minority, so the rule needs no case for learners or joint consensus. `TimeWitnessTest` tries every minority
+that includes the leader, for three to seven voters with a learner or a swap.
+
+Two sleepers also confirm each other's old offset, since one peer suffices for that. They then defend it against the majority for the 5 s that any jump
+takes. That is left so: it delays only a range that elects one of them meanwhile, and demanding more peers would cost a node its time whenever its clock is set during an outage.

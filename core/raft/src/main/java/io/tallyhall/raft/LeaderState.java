@@ -67,7 +67,11 @@ final class LeaderState {
   long offer(int kind, byte[] command) {
     long index = log.lastIndex() + 1;
     log.append(new Entry(term, index, kind, command));
-    followers.forEach(Progress::offer);
+    for (Progress follower : followers) {
+      if (log.membership().isVoter(follower.node())) {
+        follower.offer(isSoleWitness(follower));
+      }
+    }
     return index;
   }
 
@@ -222,7 +226,9 @@ final class LeaderState {
   }
 
   void flush() {
-    followers.forEach(Progress::flush);
+    for (Progress follower : followers) {
+      follower.flush(isSoleWitness(follower));
+    }
   }
 
   long droppableThrough(long index, long keepBytes) {
@@ -243,6 +249,11 @@ final class LeaderState {
   private boolean isWitnessed(long index) {
     return log.membership()
         .isQuorum(voter -> voter == self || requireNonNull(find(voter)).witnessedIndex() >= index);
+  }
+
+  /** Any other follower may have slept with this leader, in a minority that shares its error. */
+  private boolean isSoleWitness(Progress follower) {
+    return log.membership().isQuorum(voter -> voter == self || voter == follower.node());
   }
 
   private boolean takesEntries(long voter) {

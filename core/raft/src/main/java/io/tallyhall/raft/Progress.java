@@ -84,8 +84,8 @@ final class Progress {
   }
 
   /** A new entry needs a witness, even if it cannot be sent here yet. */
-  void offer() {
-    heartbeatDue |= findsOffersOld && !needsSnapshot;
+  void offer(boolean soleWitness) {
+    heartbeatDue |= !takesUnstored(soleWitness) && !needsSnapshot;
   }
 
   boolean countsWithin(int ticks) {
@@ -192,18 +192,23 @@ final class Progress {
     return affordable && !needsSnapshot ? Math.min(index, needed) : index;
   }
 
-  void flush() {
+  /** {@code soleWitness}: this follower's word alone would let the leader store an entry. */
+  void flush(boolean soleWitness) {
     if (needsSnapshot || sent < log.base().index()) {
       needsSnapshot = true;
       sent = log.base().index();
     }
-    long last = findsOffersOld ? log.stored() : log.lastIndex();
+    long last = takesUnstored(soleWitness) ? log.lastIndex() : log.stored();
     while (!needsSnapshot && sent < last && inFlightBytes() < MAX_IN_FLIGHT_BYTES) {
       send(log.entriesAfter(sent, Math.min(MAX_APPEND_BYTES, log.bytesBetween(sent, last))));
     }
     if (heartbeatDue) {
       send(List.of());
     }
+  }
+
+  private boolean takesUnstored(boolean soleWitness) {
+    return soleWitness && !findsOffersOld;
   }
 
   private long inFlightBytes() {

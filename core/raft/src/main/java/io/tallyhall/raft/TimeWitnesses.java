@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * Keeps a leader whose clock has stood still, as on a suspended machine, from deciding by it. The
  * leader cannot notice that itself, so a quorum has to witness its time, in one of two ways.
  *
- * <p><b>Offering</b> costs no round trip. A stamped entry travels with the leader's time, and a
- * follower takes it only if that is recent. The leader stores it only once a quorum has said so,
- * because whatever any disk holds may be committed in a later term.
+ * <p><b>Offering</b> sends the leader's time for each stamped entry. No replica stores the entry
+ * until a quorum has found that time recent, because whatever any disk holds may be committed in a
+ * later term. A follower that makes a quorum with the leader knows that by itself, so it gets the
+ * entry with the offer, at no round trip. Any other gets it once the leader has stored it.
  *
  * <p>Over slow links nothing looks recent. So a term begins by <b>asking first</b>: the host starts
  * a request only after a quorum has shown that the leader's time is no earlier than the request.

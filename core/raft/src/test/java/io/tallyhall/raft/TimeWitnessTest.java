@@ -3,15 +3,58 @@ package io.tallyhall.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TimeWitnessTest {
   @ParameterizedTest
-  @ValueSource(ints = {3, 5})
-  void anEntryTakesNoLongerForBeingWitnessed(int voters) {
-    assertThat(commitMillis(witnessed(voters))).isEqualTo(commitMillis(new TestGroup(voters)));
+  @CsvSource({"3, 0", "5, 1", "7, 1"})
+  void beingWitnessedCostsARoundTripOnlyWhereTwoAreAMinority(int voters, int roundTrips) {
+    TestGroup group = witnessed(voters);
+
+    assertThat(commitMillis(group))
+        .isEqualTo(commitMillis(new TestGroup(voters)) + roundTrips * 2 * group.delayMillis);
+  }
+
+  /** The node after the voters is a learner, or replaces {@code leaving} in joint consensus. */
+  @ParameterizedTest
+  @CsvSource({"3,", "3, 1", "3, 2", "4,", "5,", "5, 1", "5, 2", "6,", "7,", "7, 1", "7, 2"})
+  void noDiskTakesWhatAnyMinorityStampsAfterSleepingTogether(int voters, @Nullable Long leaving) {
+    int tried = 0;
+    for (int others = 0; others < 1 << voters; others++) {
+      int withTheLeader = others << 2 | 1 << 1;
+      LongPredicate slept = node -> (withTheLeader >> node & 1) == 1;
+      TestGroup group = withANewcomer(voters, leaving);
+      if (!group.raft(1).membership().isQuorum(slept.negate())) {
+        continue;
+      }
+      tried++;
+      long before = group.raft(1).lastIndex();
+      group.nodes.forEach(node -> node.clockErrorMillis = slept.test(node.id) ? -8_000 : 0);
+      group.node(1).propose("stale");
+      group.run(500);
+
+      assertThat(group.nodes)
+          .filteredOn(TestNode::hasReplica)
+          .as("sleepers %s", Integer.toBinaryString(withTheLeader))
+          .allMatch(node -> node.raft().stored() == before);
+    }
+    assertThat(tried).isPositive();
+  }
+
+  @Test
+  void aLeaderOfFiveDecidesBesideTwoFollowersWhoseClocksAreWrong() {
+    TestGroup group = witnessed(5);
+    group.node(2).clockErrorMillis = 60_000;
+    group.node(3).clockErrorMillis = 60_000;
+    group.commit(1, "a");
+
+    group.await(() -> group.node(2).applied.equals(List.of("a")));
+    assertThat(group.raft(1).servingTerm()).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -147,6 +190,16 @@ class TimeWitnessTest {
     TestGroup group = new TestGroup(voters);
     group.witnessesTime = true;
     group.await(() -> !group.raft(1).mustConfirmTime());
+    return group;
+  }
+
+  private static TestGroup withANewcomer(int voters, @Nullable Long leaving) {
+    TestGroup group = witnessed(voters);
+    group.change(1, Membership.Change.ADD_LEARNER, voters + 1);
+    if (leaving != null) {
+      group.await(() -> group.raft(1).swap(voters + 1, leaving));
+    }
+    group.run(500);
     return group;
   }
 

@@ -52,7 +52,8 @@ record Scenario(int nodes, int replicas, long latencyNanos, int rounds, List<Fau
               fault.losesData()
                   || fault == Fault.CLOCK_JUMP
                   || fault == Fault.SLEEP
-                  || fault == Fault.SUSPENSION);
+                  || fault == Fault.SUSPENSION
+                  || fault == Fault.MINORITY_SUSPENSION);
     }
     return new Scenario(
         nodes,

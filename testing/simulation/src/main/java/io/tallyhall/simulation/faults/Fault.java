@@ -58,6 +58,8 @@ public enum Fault {
   SLEEP,
   /** A pause that stops both clocks. The time of day is put right only later. */
   SUSPENSION,
+  /** The same on as many machines at once as are a minority of every range. */
+  MINORITY_SUSPENSION,
   /** Everything freezes for up to a few minutes, so periods end and holds expire. */
   FREEZE_EVERYWHERE;
 

@@ -51,6 +51,7 @@ public final class Nemesis {
   private final DiskLoss diskLoss;
   private final Slowness slowness;
   private final Machine wrongClock;
+  private final Suspension suspension;
   private final Set<Runnable> undos = new LinkedHashSet<>();
   private final List<OldDiskAtSplit> ambushes = new ArrayList<>();
   private final List<ForgottenHandover> handovers = new ArrayList<>();
@@ -73,6 +74,7 @@ public final class Nemesis {
     this.diskLoss = new DiskLoss(world, cluster);
     this.slowness = new Slowness(world, cluster);
     this.wrongClock = random.pick(cluster.machines());
+    this.suspension = new Suspension(world, cluster, wrongClock);
     cluster.onFaultPoint(this::strikeAt);
   }
 
@@ -213,7 +215,8 @@ public final class Nemesis {
         };
     undos.add(undo);
     boolean staged = fault == Fault.OLD_DISK_AT_A_SPLIT || fault == Fault.OLD_DISK_AT_A_HANDOVER;
-    long least = staged ? 3 * SECOND : fault == Fault.SUSPENSION ? SECOND / 2 : 5 * MILLI;
+    boolean suspends = fault == Fault.SUSPENSION || fault == Fault.MINORITY_SUSPENSION;
+    long least = staged ? 3 * SECOND : suspends ? SECOND / 2 : 5 * MILLI;
     world.after(random.scaleBetween(least, 6 * SECOND), () -> undo(undo));
   }
 
@@ -275,7 +278,8 @@ public final class Nemesis {
           until(() -> world.setEveryClockAhead(YEAR_MS), () -> world.setEveryClockAhead(0));
       case NEW_RETENTION -> until(() -> changeRetention(target), target::start);
       case SLEEP -> wrongClock.sleep();
-      case SUSPENSION -> new Suspension(world, cluster).of(wrongClock, anyMachine());
+      case SUSPENSION -> suspension.ofOne(anyMachine());
+      case MINORITY_SUSPENSION -> suspension.ofAMinority(anyMachine());
       case FREEZE_EVERYWHERE -> once(this::freeze);
     };
   }

@@ -2,6 +2,7 @@ package io.tallyhall.simulation.world;
 
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
+import static java.util.Comparator.comparing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.api.Amounts;
@@ -24,8 +25,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** One of three machines, with default settings, stops with both clocks while a minute ends. */
+/**
+ * A minority of the machines, with default settings, stops with both clocks while a minute ends.
+ */
 class SuspendedMachineTest {
   private static final String SHOP = "shop";
   private static final long START_MS = Instant.parse("2030-01-01T00:00:30Z").toEpochMilli();
@@ -54,35 +58,63 @@ class SuspendedMachineTest {
   @MethodSource("cases")
   void decidesInThePresentOnWaking(Case who, boolean losesPackets) {
     for (long seed = 1; seed <= SEEDS; seed++) {
-      start(seed);
+      start(seed, 3);
       suspendAndWake(who, losesPackets);
-
-      long sentMs = world.epochMillis();
-      List<Answer> inEmptyPeriod = send(decide(Op.CHARGE, "a", "full", 1, 0));
-      List<Answer> charge = send(decide(Op.CHARGE, "b", "roomy", 1, 0));
-      List<Answer> hold = send(decide(Op.RESERVE, "c", "roomy", 1, TTL_MS));
-
-      for (List<Answer> answers : List.of(inEmptyPeriod, charge, hold)) {
-        assertThat(await(answers))
-            .as("seed %d", seed)
-            .isInstanceOfSatisfying(
-                Answer.Allowed.class,
-                allowed -> assertThat(allowed.decidedAtMs()).isGreaterThan(sentMs - 1_000));
-      }
-      assertThat(ask(decide(Op.COMMIT, "c", "roomy", 1, 0)).status()).isEqualTo(Status.COMMITTED);
-      Answer.Usage ended = (Answer.Usage) ask(new Request.ReadUsage(SHOP, MINUTE_END_MS - 1));
-      assertThat(ended.limits()).extracting(row -> row.used()).containsExactly(10L, 0L);
+      assertDecidesInThePresent(seed);
     }
   }
 
-  private void start(long seed) {
+  /** If the follower that slept took anything, it has the best log, and may lead next. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoTwoOfFiveThatSleptTogether(boolean leaderDies) {
+    for (long seed = 1; seed <= SEEDS; seed++) {
+      start(seed, 5);
+      ask(Request.Decide.lookup(SHOP, "fill"));
+      List<Machine> leaderFirst =
+          cluster.machines().stream().sorted(comparing(m -> !leadsTheShop(m))).toList();
+      List<Machine> sleepers = leaderFirst.subList(0, 2);
+      List<Runnable> wakes = sleepers.stream().map(Machine::suspend).toList();
+      List<Runnable> reconnects =
+          leaderFirst.stream().skip(sleepers.size()).map(cluster::isolate).toList();
+      world.runFor(20 * SECOND);
+      wakes.forEach(Runnable::run);
+      world.runFor(10 * MILLI);
+      if (leaderDies) {
+        world.after(100 * MILLI, leaderFirst.getFirst()::kill);
+      }
+      world.after(1_500 * MILLI, () -> reconnects.forEach(Runnable::run));
+      world.after(5 * SECOND, () -> sleepers.forEach(sleeper -> sleeper.setClockJump(0)));
+      assertDecidesInThePresent(seed);
+    }
+  }
+
+  private void assertDecidesInThePresent(long seed) {
+    long sentMs = world.epochMillis();
+    List<Answer> inEmptyPeriod = send(decide(Op.CHARGE, "a", "full", 1, 0));
+    List<Answer> charge = send(decide(Op.CHARGE, "b", "roomy", 1, 0));
+    List<Answer> hold = send(decide(Op.RESERVE, "c", "roomy", 1, TTL_MS));
+
+    for (List<Answer> answers : List.of(inEmptyPeriod, charge, hold)) {
+      assertThat(await(answers))
+          .as("seed %d", seed)
+          .isInstanceOfSatisfying(
+              Answer.Allowed.class,
+              allowed -> assertThat(allowed.decidedAtMs()).isGreaterThan(sentMs - 1_000));
+    }
+    assertThat(ask(decide(Op.COMMIT, "c", "roomy", 1, 0)).status()).isEqualTo(Status.COMMITTED);
+    Answer.Usage ended = (Answer.Usage) ask(new Request.ReadUsage(SHOP, MINUTE_END_MS - 1));
+    assertThat(ended.limits()).extracting(row -> row.used()).containsExactly(10L, 0L);
+  }
+
+  private void start(long seed, int replicas) {
     world = new World(seed, START_MS, 20_000_000, null);
     Tuning usual = Tuning.DEFAULTS;
     cluster =
         new SimulatedCluster(
             world,
-            3,
-            3,
+            replicas,
+            replicas,
             MILLI,
             (_, listener) ->
                 new Tuning(
