@@ -7,6 +7,7 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.security.Scope;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The operator's calls about nodes and ranges. */
@@ -21,9 +22,18 @@ final class AdminEndpoints {
 
   static void addTo(Routes routes, RunningNode node) {
     AdminEndpoints admin = new AdminEndpoints(routes, node);
-    admin.read("ranges?workspace", call -> new AdminRequest.ListRanges(call.query("workspace")));
-    admin.read("nodes", _ -> new AdminRequest.ListNodes());
-    admin.read("status", _ -> new AdminRequest.ReadStatus());
+    SharedReply allRanges = admin.shared(new AdminRequest.ListRanges(null));
+    admin.read(
+        "ranges?workspace",
+        call -> {
+          if (call.query("workspace") == null) {
+            allRanges.serve(call);
+          } else {
+            admin.relay(call, new AdminRequest.ListRanges(call.query("workspace")));
+          }
+        });
+    admin.read("nodes", admin.shared(new AdminRequest.ListNodes())::serve);
+    admin.read("status", admin.shared(new AdminRequest.ReadStatus())::serve);
     admin.change("split", AdminEndpoints::split);
     admin.change("move", AdminEndpoints::move);
     admin.change("vouch", AdminEndpoints::vouch);
@@ -39,11 +49,15 @@ final class AdminEndpoints {
         : Responses.ok(reply);
   }
 
-  private void read(String path, Function<HttpCall, AdminRequest> parse) {
-    routes.add(
-        "GET /v1/admin/" + path,
-        Routes.Guard.of(Scope.READ),
-        call -> relay(call, parse.apply(call)));
+  private void read(String path, Consumer<HttpCall> handler) {
+    routes.add("GET /v1/admin/" + path, Routes.Guard.of(Scope.READ), handler);
+  }
+
+  private SharedReply shared(AdminRequest request) {
+    return new SharedReply(
+        gathered ->
+            node.admin(
+                request, HttpCall.OFF_THREAD, reply -> gathered.accept(() -> response(reply))));
   }
 
   private void change(String path, Function<JsonFields, AdminRequest> parse) {

@@ -1,6 +1,7 @@
 package io.tallyhall.server.http;
 
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.tallyhall.api.Status;
 import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.server.metrics.Metrics;
@@ -37,17 +38,16 @@ final class ProbeEndpoints {
     }
     routes.add("OPTIONS /", Routes.Guard.PUBLIC, ready);
     routes.add("OPTIONS *", Routes.Guard.PUBLIC, ready);
-    routes.add(
-        "GET /metrics",
-        Routes.Guard.of(Scope.READ),
-        call ->
-            node.readState(
-                HttpCall.OFF_THREAD,
-                state ->
-                    call.replyFromAnyThread(
-                        Responses.content(
-                            Status.OK.httpCode(),
-                            Metrics.CONTENT_TYPE,
-                            Unpooled.wrappedBuffer(metrics.scrape(state))))));
+    SharedReply scrape =
+        new SharedReply(
+            gathered ->
+                node.readState(
+                    HttpCall.OFF_THREAD, state -> gathered.accept(() -> text(metrics, state))));
+    routes.add("GET /metrics", Routes.Guard.of(Scope.READ), scrape::serve);
+  }
+
+  private static FullHttpResponse text(Metrics metrics, RunningNode.State state) {
+    return Responses.content(
+        Status.OK.httpCode(), Metrics.CONTENT_TYPE, Unpooled.wrappedBuffer(metrics.scrape(state)));
   }
 }
