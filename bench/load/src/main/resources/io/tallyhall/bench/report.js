@@ -17,9 +17,11 @@ function add(parent, tag, text = "") {
 function heading() {
   document.title = `${report.workload}: Tallyhall bench`;
   $("h1").textContent = report.workload;
+  const cpuUs = report.cpu_us_per_decision;
+  const cpu = cpuUs === null ? "CPU not known" : `${cpuUs.toFixed(1)} µs of CPU each`;
   $("#setting").textContent =
     `Scale ${report.scale} on ${report.nodes} nodes: ${count(report.decisions_per_s)} decisions a second, ` +
-    `${report.cpu_us_per_decision.toFixed(1)} µs of CPU each. Waits run from intended start to final decision, ` +
+    `${cpu}. Waits run from intended start to final decision, ` +
     `and include the generator's lag (p99 ${millis(report.generator.lag_p99_ms)} ms).`;
   $("#verdict").textContent =
     `Audit of ${count(report.audit.keys)} keys: ${count(report.violations)} violations. ` +

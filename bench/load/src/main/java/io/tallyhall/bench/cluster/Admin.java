@@ -7,6 +7,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeFormatter;
 import java.util.Map;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,7 @@ public final class Admin {
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration CHANGE_TIMEOUT = Duration.ofMinutes(10);
 
-  /** A 4xx answer, which another node would also give. */
+  /** A failure that a resend would meet too, such as a 4xx answer. */
   public static final class RefusedException extends IOException {
     public RefusedException(String message) {
       super(message);
@@ -34,7 +36,21 @@ public final class Admin {
   }
 
   String get(URI node, String path) throws IOException, InterruptedException {
-    return send(HttpRequest.newBuilder(node.resolve(path)).timeout(READ_TIMEOUT));
+    return get(node, path, READ_TIMEOUT);
+  }
+
+  String get(URI node, String path, Duration timeout) throws IOException, InterruptedException {
+    return send(HttpRequest.newBuilder(node.resolve(path)).timeout(timeout));
+  }
+
+  /** The Date of the root's empty redirect, which a node's I/O thread answers by itself. */
+  long epochSecond(URI node) throws IOException, InterruptedException {
+    String date =
+        exchange(HttpRequest.newBuilder(node.resolve("/")).timeout(READ_TIMEOUT))
+            .headers()
+            .firstValue("Date")
+            .orElseThrow(() -> new RefusedException(node + " sends no Date"));
+    return DateTimeFormatter.RFC_1123_DATE_TIME.parse(date, Instant::from).getEpochSecond();
   }
 
   String post(URI node, String path, Map<String, ?> body) throws IOException, InterruptedException {
@@ -45,20 +61,24 @@ public final class Admin {
             .POST(HttpRequest.BodyPublishers.ofString(StrictJson.MAPPER.writeValueAsString(body))));
   }
 
-  private String send(HttpRequest.Builder builder) throws IOException, InterruptedException {
+  private HttpResponse<String> exchange(HttpRequest.Builder builder)
+      throws IOException, InterruptedException {
     HttpRequest request =
         (token.isEmpty() ? builder : builder.header("Authorization", "Bearer " + token)).build();
-    HttpResponse<String> response;
     try {
-      response = http.send(request, HttpResponse.BodyHandlers.ofString());
+      return http.send(request, HttpResponse.BodyHandlers.ofString());
     } catch (IOException e) {
       throw new IOException(request.uri() + " did not answer: " + e, e);
     }
+  }
+
+  private String send(HttpRequest.Builder builder) throws IOException, InterruptedException {
+    HttpResponse<String> response = exchange(builder);
     if (response.statusCode() == 200) {
       return response.body();
     }
     String problem =
-        request.uri() + " answered " + response.statusCode() + " " + response.body().strip();
+        response.uri() + " answered " + response.statusCode() + " " + response.body().strip();
     throw response.statusCode() < 500 ? new RefusedException(problem) : new IOException(problem);
   }
 }

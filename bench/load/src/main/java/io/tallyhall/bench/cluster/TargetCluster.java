@@ -8,6 +8,7 @@ import io.tallyhall.bench.json.StrictJson;
 import io.tallyhall.client.ClientSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -20,16 +21,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes that a run uses, and what can be asked of them as a whole. */
 public final class TargetCluster implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final Duration LISTING_TIMEOUT = Duration.ofSeconds(10);
+
+  /** A later reading would count another stretch of time than the other nodes' do. */
+  private static final Duration CPU_PATIENCE = Duration.ofSeconds(3);
 
   /** A range as the admin API lists it; {@code leader} is empty while there is none. */
   public record Range(
@@ -49,6 +57,7 @@ public final class TargetCluster implements AutoCloseable {
   private Admin admin;
   private @Nullable SpawnedCluster own;
   private @Nullable Path file;
+  private Set<String> downAtFirst = Set.of();
   private volatile boolean keepData;
   private boolean stopped;
 
@@ -89,6 +98,15 @@ public final class TargetCluster implements AutoCloseable {
 
   public List<TargetNode> running() {
     return servers.stream().filter(TargetNode::isRunning).toList();
+  }
+
+  /** Those that run, apart from any that the cluster listed as down when it was opened. */
+  public List<TargetNode> live() {
+    return running().stream().filter(node -> !downAtFirst.contains(node.name)).toList();
+  }
+
+  public Set<String> listedDown() throws IOException, InterruptedException {
+    return down(get("/v1/admin/nodes").required("nodes"));
   }
 
   /** Starts a further node, which joins. */
@@ -165,6 +183,12 @@ public final class TargetCluster implements AutoCloseable {
     }
   }
 
+  /** That machine's clock, in whole seconds. */
+  public long epochSecond(TargetNode server, Duration patience)
+      throws IOException, InterruptedException {
+    return Resending.forUpTo(patience, () -> admin.epochSecond(server.http));
+  }
+
   public NodeMetrics metrics(TargetNode server) throws IOException, InterruptedException {
     return new NodeMetrics(server.name, admin.get(server.http, "/metrics"));
   }
@@ -196,15 +220,16 @@ public final class TargetCluster implements AutoCloseable {
     if (server.process != null) {
       return server.process.cpuNanos() / 1e9;
     }
-    return metrics(server).cpuSeconds();
+    return Resending.forUpTo(CPU_PATIENCE, () -> metrics(server)).cpuSeconds();
   }
 
   private void find(int nodes) throws IOException, InterruptedException {
     String given = options.cluster;
     if (given != null && given.matches("https?://.*")) {
       URI seed = URI.create(given);
-      for (JsonNode node :
-          StrictJson.MAPPER.readTree(admin.get(seed, "/v1/admin/nodes")).required("nodes")) {
+      JsonNode listed = Resending.forUpTo(TIMEOUT, () -> listNodes(seed));
+      downAtFirst = down(listed);
+      for (JsonNode node : listed) {
         URI http = URI.create(seed.getScheme() + "://" + node.required("http").asText());
         servers.add(
             new TargetNode(
@@ -236,23 +261,46 @@ public final class TargetCluster implements AutoCloseable {
     }
   }
 
-  private String onAnyNode(Call call) throws IOException, InterruptedException {
-    long giveUpAt = System.nanoTime() + TIMEOUT.toNanos();
-    while (true) {
-      List<TargetNode> well =
-          servers.stream().filter(it -> it.isRunning() && it.activeFaults.get() == 0).toList();
-      try {
-        if (well.isEmpty()) {
-          throw new IOException("no node is running");
-        }
-        return call.on(well.get(ThreadLocalRandom.current().nextInt(well.size())).http);
-      } catch (IOException e) {
-        if (e instanceof Admin.RefusedException || System.nanoTime() - giveUpAt > 0) {
-          throw e;
-        }
-        Thread.sleep(100);
-      }
+  /** Without the directory's leader a listing may lack nodes, and each part would get another. */
+  private JsonNode listNodes(URI seed) throws IOException, InterruptedException {
+    JsonNode listing;
+    try {
+      listing = StrictJson.MAPPER.readTree(admin.get(seed, "/v1/admin/nodes", LISTING_TIMEOUT));
+    } catch (IOException e) {
+      throw isWrongAddress(e.getCause())
+          ? new Admin.RefusedException(String.valueOf(e.getMessage()))
+          : e;
     }
+    if (!listing.hasNonNull("directory_leader")) {
+      throw new IOException(seed + " knows of no leader of the directory");
+    }
+    return listing.required("nodes");
+  }
+
+  /** A busy node may end a handshake that took too long, which is worth another try. */
+  private static boolean isWrongAddress(@Nullable Throwable cause) {
+    return cause instanceof ConnectException
+        || (cause instanceof SSLException && !String.valueOf(cause).contains("terminated"));
+  }
+
+  private static Set<String> down(JsonNode nodes) {
+    return nodes
+        .valueStream()
+        .filter(node -> node.path("state").asText().equals("down"))
+        .map(node -> node.required("name").asText())
+        .collect(Collectors.toSet());
+  }
+
+  private String onAnyNode(Call call) throws IOException, InterruptedException {
+    return Resending.forUpTo(
+        TIMEOUT,
+        () -> {
+          List<TargetNode> well = live().stream().filter(it -> it.activeFaults.get() == 0).toList();
+          if (well.isEmpty()) {
+            throw new IOException("no node is running");
+          }
+          return call.on(well.get(ThreadLocalRandom.current().nextInt(well.size())).http);
+        });
   }
 
   private synchronized void stop() {

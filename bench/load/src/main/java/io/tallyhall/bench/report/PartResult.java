@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * All that one generator process has to say: histograms and counts, its own findings, and its
  * evidence on the few limits that it shared with other parts. It holds no keys.
  *
+ * @param clockOf the node whose time it kept; empty if it ran alone
  * @param clients sets of connections that its callers had
  * @param usage measured by the first part only
  */
@@ -30,6 +31,7 @@ public record PartResult(
     int format,
     Setting setting,
     int part,
+    String clockOf,
     int nodes,
     int clients,
     NodeUsage usage,
@@ -39,7 +41,7 @@ public record PartResult(
     List<String> skipped,
     Findings findings,
     List<WorkspaceEvidence> shared) {
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
 
   private static final ObjectMapper JSON =
       StrictJson.MAPPER.copy().registerModule(PackedNumbers.module());

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The report of a run; docs/bench.md explains each field. */
 public record Report(
@@ -17,9 +18,10 @@ public record Report(
     boolean complete,
     long violations,
     long decisionsPerS,
-    double cpuUsPerDecision,
-    double cpuUsPerCall,
-    double nodeCoresBusy,
+    @Nullable Double cpuUsPerDecision,
+    @Nullable Double cpuUsPerCall,
+    @Nullable Double nodeCoresBusy,
+    List<String> cpuLacks,
     int nodes,
     NodeUsage.Summary eachNode,
     double durationS,
@@ -97,13 +99,14 @@ public record Report(
         (name, group) -> details(group).forEach(line -> out.println(name + ": " + line)));
     out.printf(
         Locale.ROOT,
-        "%,d decisions/s on %d nodes, %.1f us of CPU each, or %.1f us a call of any kind; generator lag p99 %.2f ms%n",
+        "%,d decisions/s on %d nodes, %s; generator lag p99 %.2f ms%n",
         decisionsPerS,
         nodes,
-        cpuUsPerDecision,
-        cpuUsPerCall,
+        describeCpu(),
         generator.lagP99Ms());
-    out.println(eachNode.describe());
+    if (cpuUsPerDecision != null) {
+      out.println(eachNode.describe());
+    }
     String fullest = ThreadShares.describeFullest(threads, (int) Math.ceil(warmupS));
     if (!fullest.isEmpty()) {
       out.println(fullest);
@@ -116,6 +119,18 @@ public record Report(
     audit.examples().forEach(violation -> out.println("VIOLATION " + violation));
     skipped.forEach(why -> out.println("SKIPPED " + why));
     out.println(verdict());
+  }
+
+  private String describeCpu() {
+    if (cpuUsPerDecision == null) {
+      return "CPU not known"
+          + (cpuLacks.isEmpty() ? "" : " for want of " + cpuLacks.size() + " of them");
+    }
+    return String.format(
+        Locale.ROOT,
+        "%.1f us of CPU each, or %.1f us a call of any kind",
+        cpuUsPerDecision,
+        cpuUsPerCall);
   }
 
   private static List<String> details(GroupReport group) {

@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Adds up the parts of a run one at a time, then judges the workspaces that they shared. */
@@ -34,6 +36,7 @@ public final class ReportMerger {
   private final Map<String, List<PartResult.Spread>> spreads = new HashMap<>();
   private final List<PartResult.PerformedEvent> events = new ArrayList<>();
   private final List<String> skipped = new ArrayList<>();
+  private final Set<String> clocks = new TreeSet<>();
   private final Findings findings = new Findings();
 
   private NodeUsage usage = NodeUsage.NONE;
@@ -64,6 +67,7 @@ public final class ReportMerger {
     }
     part.groups()
         .forEach((name, stats) -> groups.computeIfAbsent(name, _ -> new GroupStats()).add(stats));
+    clocks.add(part.clockOf());
     spreads.putAll(part.spreads());
     part.events().stream()
         .filter(
@@ -92,12 +96,16 @@ public final class ReportMerger {
             .boxed()
             .filter(it -> !starts.containsKey(it))
             .toList();
-    if (missing.isEmpty()) {
+    if (clocks.size() > 1) {
+      skipped.add(
+          "the parts kept the times of " + clocks + ", so shared workspaces were not audited");
+    } else if (missing.isEmpty()) {
       shared
           .getOrDefault(setting.startedAtMs(), Map.of())
           .values()
           .forEach(evidence -> evidence.judge(setting.audit(), seconds, findings));
-    } else {
+    }
+    if (!missing.isEmpty()) {
       skipped.add("parts " + missing + " are missing, so shared workspaces were not audited");
     }
     List<Integer> apart =
@@ -130,7 +138,6 @@ public final class ReportMerger {
             skipped.add(name + " got answers that decide nothing: " + stats.unexpected);
           }
         });
-    double nodeCpuS = usage.totalCpuS();
     long decisions = groups.values().stream().mapToLong(it -> it.timedDecisions).sum();
     double timedS = setting.durationS() - setting.warmupS();
     double callsPerS =
@@ -151,9 +158,10 @@ public final class ReportMerger {
         skipped.isEmpty(),
         findings.violations(),
         Math.round(decisions / timedS),
-        decisions == 0 ? 0 : GroupReport.rounded(nodeCpuS * 1e6 / decisions),
-        callsPerS == 0 ? 0 : GroupReport.rounded(nodeCpuS * 1e6 / timedS / callsPerS),
-        GroupReport.rounded(nodeCpuS / timedS),
+        usage.cpuSPer(decisions / 1e6),
+        usage.cpuSPer(callsPerS * timedS / 1e6),
+        usage.cpuSPer(timedS),
+        usage.cpuLacks(),
         nodes,
         usage.summary(timedS),
         setting.durationS(),

@@ -1,22 +1,30 @@
 package io.tallyhall.bench.run;
 
-import io.tallyhall.bench.cluster.TargetCluster;
-import io.tallyhall.bench.cluster.TargetNode;
 import java.io.IOException;
-import java.util.Comparator;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The time by which the parts of a run agree: the clock of the node whose name sorts first.
+ * Another machine's clock, as measured from this one.
  *
  * @param aheadMs how far it was ahead of {@link System#nanoTime}, in milliseconds
- * @param errorMs half the quickest round trip to it
+ * @param errorMs the most that this can be wrong by
  */
 record ClusterClock(double aheadMs, double errorMs) {
-  private static final int READINGS = 16;
+  private static final int SECOND_MS = 1_000;
+  private static final int MOST_TICKS = 8;
+  private static final int READINGS_PER_TICK = 64;
 
+  /** A clock that shows whole seconds, as the Date header does, and this machine's own. */
   interface Source {
-    double wallMs() throws IOException, InterruptedException;
+    long epochSecond() throws IOException, InterruptedException;
+
+    default double localMs() {
+      return monotonicMs();
+    }
+
+    default void sleepUntil(double localMs) throws InterruptedException {
+      TimeUnit.MICROSECONDS.sleep((long) ((localMs - localMs()) * 1e3));
+    }
   }
 
   /** For a run of one part, which has nobody to agree with. */
@@ -24,23 +32,48 @@ record ClusterClock(double aheadMs, double errorMs) {
     return new ClusterClock((double) System.currentTimeMillis() - monotonicMs(), 0);
   }
 
-  static ClusterClock of(TargetCluster cluster) throws IOException, InterruptedException {
-    TargetNode first =
-        cluster.servers.stream().min(Comparator.comparing(node -> node.name)).orElseThrow();
-    return measure(() -> cluster.metrics(first).wallMs());
-  }
-
-  static ClusterClock measure(Source source) throws IOException, InterruptedException {
-    ClusterClock best = new ClusterClock(0, Double.POSITIVE_INFINITY);
-    for (int i = 0; i < READINGS; i++) {
-      double askedMs = monotonicMs();
-      double wallMs = source.wallMs();
-      double halfTripMs = (monotonicMs() - askedMs) / 2;
-      if (halfTripMs < best.errorMs) {
-        best = new ClusterClock(wallMs - askedMs - halfTripMs, halfTripMs);
+  /**
+   * Finds the moment at which the source's second changes. Each tick that it watches narrows that
+   * 64 times, down to about a round trip.
+   */
+  static ClusterClock measure(Source source, double goalMs)
+      throws IOException, InterruptedException {
+    ClusterClock known = read(source);
+    for (int tick = 0; tick < MOST_TICKS && known.errorMs > goalMs; tick++) {
+      double nextSecondMs = Math.ceil((source.localMs() + known.least()) / SECOND_MS) * SECOND_MS;
+      double stepMs = 2 * known.errorMs / READINGS_PER_TICK;
+      double askAtMs = nextSecondMs - known.most();
+      for (int i = 0; i < READINGS_PER_TICK && askAtMs < nextSecondMs - known.least(); i++) {
+        source.sleepUntil(askAtMs);
+        known = known.narrowedBy(read(source));
+        askAtMs = Math.max(askAtMs + stepMs, source.localMs());
       }
     }
-    return best;
+    return known;
+  }
+
+  private static ClusterClock read(Source source) throws IOException, InterruptedException {
+    double askedMs = source.localMs();
+    double secondMs = (double) source.epochSecond() * SECOND_MS;
+    return between(secondMs - source.localMs(), secondMs + SECOND_MS - askedMs);
+  }
+
+  private static ClusterClock between(double leastMs, double mostMs) {
+    return new ClusterClock((leastMs + mostMs) / 2, (mostMs - leastMs) / 2);
+  }
+
+  /** Readings that contradict each other show that the clock was set, so only the later counts. */
+  private ClusterClock narrowedBy(ClusterClock later) {
+    ClusterClock both = between(Math.max(least(), later.least()), Math.min(most(), later.most()));
+    return both.errorMs < 0 ? later : both;
+  }
+
+  private double least() {
+    return aheadMs - errorMs;
+  }
+
+  private double most() {
+    return aheadMs + errorMs;
   }
 
   long nowMs() {

@@ -18,12 +18,14 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** One process's part in one run of a workload. */
 public final class Run {
@@ -60,6 +62,7 @@ public final class Run {
   private final Part part;
   private final AuditSettings auditSettings;
   private ClusterClock clock = ClusterClock.own();
+  private @Nullable SharedTime sharedTime;
 
   public Run(Workload workload, RunOptions options, TargetCluster cluster, PrintStream out) {
     this.workload = workload;
@@ -111,7 +114,15 @@ public final class Run {
       try (Generator generator = generator(plan)) {
         SetUp setUp = new SetUp(plan, cluster, generator, out);
         setUp.run();
-        clock = part.of() == 1 ? ClusterClock.own() : ClusterClock.of(cluster);
+        sharedTime = part.of() == 1 ? null : new SharedTime(cluster, options.clockErrorMs);
+        clock = sharedTime == null ? ClusterClock.own() : sharedTime.clock;
+        if (sharedTime != null) {
+          out.printf(
+              Locale.ROOT,
+              "keeping %s's time, known within %.1f ms%n",
+              sharedTime.keeper.name,
+              clock.errorMs());
+        }
         long lateMs = clock.nowMs() - zeroMs;
         // The others' clocks may be ahead of ours.
         setUp.noteHistory(
@@ -219,9 +230,7 @@ public final class Run {
     attempt(eventLog, reconciliation::settleKeys);
     Thread.sleep(part.of() == 1 ? 0 : (long) Math.ceil(3 * options.clockErrorMs));
     attempt(eventLog, reconciliation::readUsage);
-    if (part.of() > 1) {
-      attempt(eventLog, this::checkClock);
-    }
+    attempt(eventLog, this::checkClock);
     generator.close();
     out.println("auditing");
     AuditSettings sharedSettings = auditSettings.withTick(sharedTickNanos(plan));
@@ -242,6 +251,7 @@ public final class Run {
         PartResult.FORMAT,
         setting,
         part.number(),
+        sharedTime == null ? "" : sharedTime.keeper.name,
         cluster.servers.size(),
         generator.clients(),
         usage.state() == Future.State.SUCCESS ? usage.resultNow() : NodeUsage.NONE,
@@ -262,7 +272,7 @@ public final class Run {
 
   /** A larger error could show breaches that are not there. */
   private void checkClock() throws IOException, InterruptedException {
-    double errorMs = clock.errorMsUntil(ClusterClock.of(cluster));
+    double errorMs = sharedTime == null ? 0 : sharedTime.errorMs();
     if (errorMs > options.clockErrorMs) {
       throw new IOException(
           "part %s knew the cluster's time only within %.0f ms; raise --clock-error-ms"
@@ -275,18 +285,10 @@ public final class Run {
     Future<Map<String, Map<String, ThreadShares>>> watched =
         threads.submit(new ThreadWatch(cluster, generator, workload.seconds())::watch);
     generator.sleepUntil(workload.warmupS());
-    Map<String, Double> before = cluster.cpuSeconds();
+    CpuReading before = CpuReading.of(cluster);
     generator.sleepUntil(workload.durationS());
-    List<Double> cpuS =
-        cluster.cpuSeconds().entrySet().stream()
-            .map(
-                node -> {
-                  double used = node.getValue() - before.getOrDefault(node.getKey(), 0.0);
-                  // A remote node that restarted counts from nothing again.
-                  return used < 0 ? node.getValue() : used;
-                })
-            .toList();
-    return new NodeUsage(cpuS, cluster.memoryBytes(), watched.get());
+    CpuReading.Used cpu = CpuReading.of(cluster).since(before);
+    return new NodeUsage(cpu.seconds(), cpu.lacking(), cluster.memoryBytes(), watched.get());
   }
 
   private static void attempt(EventLog eventLog, EventLog.Action action) {

@@ -31,6 +31,8 @@ class ReportMergerTest {
       new PartResult.Setting("test", List.of(), 1, 2, 0, 0, 0, 2, false, SETTINGS);
 
   @org.junit.jupiter.api.io.TempDir Path folder;
+  private String clockOf = "node1";
+  private NodeUsage usage = NodeUsage.NONE;
 
   @Test
   void anOverchargeSpreadOverPartsShowsInTheMerge() throws IOException {
@@ -83,6 +85,29 @@ class ReportMergerTest {
   }
 
   @Test
+  void partsThatKeptDifferentTimesAreNotJudgedTogether() throws IOException {
+    ReportMerger merger = new ReportMerger(part(1, 60));
+    clockOf = "node2";
+    merger.add(part(2, 40));
+    assertThat(merger.report().skipped()).singleElement().asString().contains("[node1, node2]");
+  }
+
+  @Test
+  void cpuThatLacksANodeIsNotGivenAndLeavesTheRunComplete() throws IOException {
+    usage = new NodeUsage(List.of(1.0, 3.0), List.of(), List.of(), Map.of());
+    assertThat(new ReportMerger(part(1, 60)).report().nodeCoresBusy()).isEqualTo(2);
+
+    usage = new NodeUsage(List.of(1.0, 3.0), List.of("node3"), List.of(), Map.of());
+    ReportMerger merger = new ReportMerger(part(1, 60));
+    merger.add(part(2, 40));
+    Report report = merger.report();
+    assertThat(report.complete()).isTrue();
+    assertThat(report.cpuLacks()).containsExactly("node3");
+    assertThat(report.cpuUsPerDecision()).isNull();
+    assertThat(report.nodeCoresBusy()).isNull();
+  }
+
+  @Test
   void aPartGivenTwiceIsRefused() throws IOException {
     PartResult part = part(1, 60);
     assertThatThrownBy(() -> new ReportMerger(part).add(part)).hasMessage("part 1 is given twice");
@@ -110,9 +135,10 @@ class ReportMergerTest {
             PartResult.FORMAT,
             setting,
             number,
+            clockOf,
             3,
             1,
-            NodeUsage.NONE,
+            usage,
             Map.of("g", stats),
             Map.of(),
             List.of(),
