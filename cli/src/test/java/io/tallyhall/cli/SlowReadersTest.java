@@ -59,7 +59,7 @@ class SlowReadersTest {
     return socket;
   }
 
-  private static double metric(Http http, String name) {
+  static double metric(Http http, String name) {
     return http.get("/metrics")
         .body()
         .lines()

@@ -13,7 +13,6 @@ import io.tallyhall.server.net.FrameFilter;
 import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.security.Tokens;
-import io.tallyhall.wire.ByteSink;
 import java.util.List;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -49,7 +48,7 @@ final class FaultyPaths implements TrafficPaths {
   @Override
   public Network toPeers(Network network, EventLoop decisionThread) {
     slowdown.watch(decisionThread);
-    return partition.toPeers(slowdown.toPeers(network, decisionThread));
+    return partition.toPeers(network);
   }
 
   @Override
@@ -74,24 +73,17 @@ final class FaultyPaths implements TrafficPaths {
   }
 
   @Override
-  public FrameFilter binaryFilter(Channel channel) {
-    FrameFilter cuts = partition.binaryFilter(tokens.forwardingToken());
-    return new FrameFilter() {
-      @Override
-      public ByteSink inbound(ByteSink connection) {
-        return cuts.inbound(connection);
-      }
+  public void opened(Channel channel) {
+    slowdown.delayWrites(channel);
+  }
 
-      @Override
-      public ByteSink outbound(ByteSink socket) {
-        return cuts.outbound(slowdown.toCaller(socket, channel.eventLoop()));
-      }
-    };
+  @Override
+  public FrameFilter binaryFilter() {
+    return partition.binaryFilter(tokens.forwardingToken());
   }
 
   @Override
   public void httpOpened(Channel channel) {
-    slowdown.delayWrites(channel);
     partition.filterHttp(channel, TestingEndpoints.PREFIX);
   }
 }

@@ -20,6 +20,7 @@ import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.net.Address;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.ConnectionLimit;
+import io.tallyhall.server.net.OpenFiles;
 import io.tallyhall.server.net.PeerNetwork;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.DecisionBridge;
@@ -32,12 +33,14 @@ import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.runtime.WarmUp;
 import io.tallyhall.server.runtime.WorkerThreads;
+import io.tallyhall.server.security.CertificateWatch;
 import io.tallyhall.server.security.Credentials;
 import io.tallyhall.server.security.Tokens;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +76,7 @@ public final class Server {
 
   private final ServerSettings settings;
   private final @Nullable Credentials credentials;
+  private final @Nullable CertificateWatch certificate;
   private final SystemClock clock = new SystemClock();
   private final TrafficPaths paths;
   private final Tokens tokens;
@@ -97,6 +101,13 @@ public final class Server {
         settings.credentials() == null
             ? null
             : Credentials.read(settings.credentials(), SslContext.defaultServerProvider());
+    certificate =
+        credentials == null
+            ? null
+            : new CertificateWatch(
+                credentials.validity(),
+                InstantSource.system(),
+                (level, message) -> log.atLevel(level).log(message));
     checkExposure(settings);
     tokens = new Tokens(credentials);
     paths = settings.node().testing() ? new FaultyPaths(clock, tokens) : TrafficPaths.DIRECT;
@@ -107,8 +118,8 @@ public final class Server {
     if (credentials != null) {
       metrics.gauge(
           "certificate_expiry_timestamp_seconds",
-          "When the node certificate ends",
-          credentials.expiry()::getEpochSecond);
+          "When the node certificate, or its authority's, ends",
+          credentials.validity().end()::getEpochSecond);
     }
     DecisionThread thread =
         new DecisionThread(
@@ -143,6 +154,7 @@ public final class Server {
             Sockets.onThreads("bulk", 1).loops().getFirst(),
             settings.node().peer(),
             tls(Credentials::toNodes),
+            paths::opened,
             paths.fromPeers(frame -> node.receive(frame)),
             paths.fromPeers(address -> node.connectionLost(address)));
     metrics.gauge("peer_unsent_bytes", "Frames that wait for peers", network::unsentBytes);
@@ -194,14 +206,15 @@ public final class Server {
               paths.forwarder(new Forwarding(loop, forwarding, bridge), bridge), FORWARDING_ROOM));
     }
     CallerMemory memory = callerMemory();
+    OpenFiles files = openFiles();
     listen(
         peerSockets,
         "peer",
         self.peer(),
-        null,
+        files,
         (channel, admitted) -> {
           if (admitted) {
-            peers.serve(channel, tls(Credentials::forPeers));
+            peers.serve(channel, tls(Credentials::forPeers), memory);
           } else {
             Sockets.abort(channel);
           }
@@ -210,13 +223,13 @@ public final class Server {
         clientSockets,
         "binary",
         self.binary(),
-        null,
+        files,
         (channel, admitted) -> {
           var connection =
               new BinaryConnection(
                   channel,
                   tls(Credentials::forBinary),
-                  paths.binaryFilter(channel),
+                  paths.binaryFilter(),
                   memory.open(channel),
                   requireNonNull(bridges.get(channel.eventLoop())),
                   tokens,
@@ -227,16 +240,24 @@ public final class Server {
         clientSockets,
         "http",
         self.http(),
-        tls(Credentials::forHttp),
+        files,
         (channel, admitted) -> {
           http.serve(
               channel,
-              memory.open(channel),
+              memory.open(channel, tls(Credentials::forHttp)),
               requireNonNull(forwarders.get(channel.eventLoop())),
               admitted);
           paths.httpOpened(channel);
         });
     node.watchRoutes(routes -> binary.values().forEach(each -> each.announce(routes)));
+    if (certificate != null) {
+      node.watchCertificate(certificate::holds);
+      var _ =
+          clientSockets
+              .loops()
+              .getFirst()
+              .scheduleWithFixedDelay(certificate::check, 0, 1, TimeUnit.SECONDS);
+    }
     node.start(tokens::update);
     if (settings.warmUp().isPositive()) {
       scrapeOwnMetrics();
@@ -254,17 +275,34 @@ public final class Server {
       Sockets sockets,
       String port,
       String advertised,
-      @Nullable SslContext pipelineTls,
+      OpenFiles files,
       BiConsumer<Channel, Boolean> serve)
       throws IOException {
     ConnectionLimit connections =
         new ConnectionLimit(
-            sockets.equals(peerSockets) ? MAX_PEER_CONNECTIONS : settings.maxConnections());
+            sockets.equals(peerSockets) ? MAX_PEER_CONNECTIONS : settings.maxConnections(), files);
     metrics.gauge(port + "_connections", "Open connections to this port", connections::open);
     sockets.listen(
         bindAddress(settings, advertised),
-        pipelineTls,
-        channel -> connections.accept(channel, serve));
+        connections,
+        channel -> {
+          paths.opened(channel);
+          serve.accept(channel, ConnectionLimit.isAdmitted(channel));
+        });
+  }
+
+  private OpenFiles openFiles() throws IOException {
+    OpenFiles files = OpenFiles.ofThisProcess(clock::nanos);
+    metrics.gauge(
+        "connections_room", "What the limit on open files leaves for all ports", files::room);
+    if (files.room() < 2L * settings.maxConnections()) {
+      log.warn(
+          "The limit on open files leaves room for {} connections on all ports together, and"
+              + " max-connections is {} on each; raise `ulimit -n` to serve more",
+          files.room(),
+          settings.maxConnections());
+    }
+    return files;
   }
 
   private void scrapeOwnMetrics() throws IOException {

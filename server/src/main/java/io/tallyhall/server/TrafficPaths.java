@@ -36,7 +36,10 @@ interface TrafficPaths {
     return forwarder;
   }
 
-  default FrameFilter binaryFilter(Channel channel) {
+  /** Sees each accepted connection, and each one to a peer, before it has any handler. */
+  default void opened(Channel channel) {}
+
+  default FrameFilter binaryFilter() {
     return FrameFilter.NONE;
   }
 

@@ -16,12 +16,8 @@ final class DelayLine {
     this.thread = thread;
   }
 
-  boolean passes(long delayNanos) {
-    return delayNanos == 0 && held.isEmpty();
-  }
-
   void after(long delayNanos, Runnable action) {
-    if (passes(delayNanos)) {
+    if (delayNanos == 0 && held.isEmpty()) {
       action.run();
       return;
     }

@@ -5,15 +5,10 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoop;
-import io.tallyhall.platform.Network;
+import io.tallyhall.client.socket.DirectSocket;
 import io.tallyhall.platform.Workers;
-import io.tallyhall.wire.ByteSink;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -56,33 +51,11 @@ public final class Slowdown {
     loops.add(loop);
   }
 
-  /** {@code thread} must be the one that sends. */
-  public Network toPeers(Network network, EventLoop thread) {
-    Map<Network.Lane, Map<String, DelayLine>> lines = new EnumMap<>(Network.Lane.class);
-    return (address, lane, frame) ->
-        lines
-            .computeIfAbsent(lane, _ -> new HashMap<>())
-            .computeIfAbsent(address, _ -> new DelayLine(thread))
-            .after(drawDelayNanos(), () -> network.send(address, lane, frame));
-  }
-
-  /** {@code thread} must be the one that sends. */
-  public ByteSink toCaller(ByteSink socket, EventLoop thread) {
-    DelayLine line = new DelayLine(thread);
-    return (bytes, offset, length) -> {
-      long delayNanos = drawDelayNanos();
-      if (line.passes(delayNanos)) {
-        socket.write(bytes, offset, length);
-      } else {
-        byte[] copy = Arrays.copyOfRange(bytes, offset, offset + length);
-        line.after(delayNanos, () -> socket.write(copy, 0, length));
-      }
-    };
-  }
-
+  /** Delays bytes below TLS, so handshakes are slow too. Call before other handlers are added. */
   @SuppressWarnings("FutureReturnValueIgnored") // The promise is the writer's.
   public void delayWrites(Channel channel) {
     DelayLine line = new DelayLine(channel.eventLoop());
+    channel.attr(DirectSocket.DETOUR).set(() -> settings.delayMs() + settings.lossPercent() > 0);
     channel
         .pipeline()
         .addFirst(

@@ -5,12 +5,14 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.handler.ssl.SslContext;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds what a node holds for all its callers: requests that have not run, and answers that have
@@ -44,9 +46,17 @@ public final class CallerMemory {
   }
 
   /** Call before a codec is added, since the share counts the bytes written through it. */
-  @SuppressWarnings("FutureReturnValueIgnored")
   public Share open(Channel channel) {
+    return open(channel, null);
+  }
+
+  /** The same, and puts TLS into the pipeline, so that what it holds counts too. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public Share open(Channel channel, @Nullable SslContext tls) {
     Share share = new Share(channel);
+    if (tls != null) {
+      CountedTls.addTo(channel, tls, share::setUndecrypted);
+    }
     channel.pipeline().addLast(share);
     shares.add(share);
     channel.closeFuture().addListener(_ -> share.forget());
@@ -97,6 +107,7 @@ public final class CallerMemory {
     private final AtomicLong bytes = new AtomicLong();
     private volatile long progressNanos;
     private long undecodedBytes;
+    private long undecryptedBytes;
 
     private Share(Channel channel) {
       this.channel = channel;
@@ -121,6 +132,21 @@ public final class CallerMemory {
       if (more != 0) {
         take(more);
       }
+    }
+
+    /** What the connection's TLS holds now. */
+    public void setUndecrypted(long count) {
+      long more = count - undecryptedBytes;
+      undecryptedBytes = count;
+      if (more != 0) {
+        take(more);
+      }
+    }
+
+    /** The connection has shown that it is no caller's, and counts no longer. */
+    void leave() {
+      forget();
+      channel.pipeline().remove(this);
     }
 
     @Override

@@ -1,40 +1,60 @@
 package io.tallyhall.server.net;
 
 import io.netty.channel.Channel;
-import java.util.function.BiConsumer;
+import io.netty.util.AttributeKey;
 
-/** Bounds the connections to one port. A few more stay open for long enough to be told why. */
+/**
+ * Bounds the connections to one port, by a setting and by the files that the process may open. A
+ * few more stay open for long enough to be told why.
+ */
 public final class ConnectionLimit {
-  private static final int MAX_BEING_REFUSED = 256;
+  static final int MAX_BEING_REFUSED = 256;
+
+  private static final AttributeKey<Boolean> REFUSED = AttributeKey.valueOf("refused");
 
   private final BoundedCounter admitted;
   private final BoundedCounter beingRefused = new BoundedCounter(MAX_BEING_REFUSED);
+  private final OpenFiles.Port files;
 
-  public ConnectionLimit(int max) {
-    admitted = new BoundedCounter(max);
+  public ConnectionLimit(int max, OpenFiles files) {
+    this.admitted = new BoundedCounter(max);
+    this.files = files.newPort();
   }
 
-  /** Tells {@code serve} whether the connection is admitted, unless it is closed at once. */
-  public void accept(Channel channel, BiConsumer<Channel, Boolean> serve) {
-    if (enter(admitted, channel)) {
-      serve.accept(channel, true);
-    } else if (enter(beingRefused, channel)) {
-      serve.accept(channel, false);
-    } else {
-      Sockets.abort(channel);
-    }
+  /** False for a connection that is open only to be refused. */
+  public static boolean isAdmitted(Channel channel) {
+    return !channel.hasAttr(REFUSED);
   }
 
   public long open() {
     return admitted.taken();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private static boolean enter(BoundedCounter quota, Channel channel) {
-    boolean entered = quota.tryTake(1);
-    if (entered) {
-      channel.closeFuture().addListener(_ -> quota.giveBack(1));
+  /** False if the connection must be closed at once. */
+  boolean enter(Channel channel) {
+    if (enter(admitted, channel, true)) {
+      return true;
     }
-    return entered;
+    channel.attr(REFUSED).set(true);
+    return enter(beingRefused, channel, false);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private boolean enter(BoundedCounter quota, Channel channel, boolean leaveSomeFiles) {
+    if (!quota.tryTake(1)) {
+      return false;
+    }
+    if (!files.tryTake(leaveSomeFiles)) {
+      quota.giveBack(1);
+      return false;
+    }
+    channel
+        .closeFuture()
+        .addListener(
+            _ -> {
+              quota.giveBack(1);
+              files.giveBack();
+            });
+    return true;
   }
 }

@@ -45,6 +45,7 @@ final class PeerLink {
   private final String address;
   private final String invitation;
   private final @Nullable SslContext tls;
+  private final Consumer<Channel> prepare;
   private final Consumer<byte[]> frames;
   private final Runnable lost;
   private final Queue<byte[]> outbox = new ArrayDeque<>();
@@ -60,6 +61,7 @@ final class PeerLink {
       String address,
       String invitation,
       @Nullable SslContext tls,
+      Consumer<Channel> prepare,
       Consumer<byte[]> frames,
       Runnable lost) {
     this.invitation = invitation;
@@ -67,6 +69,7 @@ final class PeerLink {
     this.loop = loop;
     this.address = address;
     this.tls = tls;
+    this.prepare = prepare;
     this.lost = lost;
   }
 
@@ -119,7 +122,10 @@ final class PeerLink {
         loop,
         Address.parse(address),
         null,
-        channel -> connection = new Connection(channel),
+        channel -> {
+          prepare.accept(channel);
+          connection = new Connection(channel);
+        },
         cause -> {
           if (dialled && dialledNanos == began) {
             end(cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException));

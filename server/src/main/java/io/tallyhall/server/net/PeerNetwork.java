@@ -24,19 +24,22 @@ public final class PeerNetwork implements Network {
   private final EventLoop bulkLoop;
   private final String ownAddress;
   private final @Nullable SslContext tls;
+  private final Consumer<Channel> prepare;
   private final Consumer<byte[]> frames;
   private final Consumer<String> connectionLost;
   private final List<PeerLink> everyLink = new CopyOnWriteArrayList<>();
 
   /**
    * The listeners run on {@code loop}, and so must every call of {@link #send}. Bulk frames are
-   * encrypted and written on {@code bulkLoop}.
+   * encrypted and written on {@code bulkLoop}. {@code prepare} sees each connection before it is
+   * dialled.
    */
   public PeerNetwork(
       EventLoop loop,
       EventLoop bulkLoop,
       String ownAddress,
       @Nullable SslContext tls,
+      Consumer<Channel> prepare,
       Consumer<byte[]> frames,
       Consumer<String> connectionLost) {
     this.loop = loop;
@@ -44,6 +47,7 @@ public final class PeerNetwork implements Network {
     this.ownAddress = ownAddress;
     this.frames = frames;
     this.tls = tls;
+    this.prepare = prepare;
     this.connectionLost = connectionLost;
   }
 
@@ -59,9 +63,13 @@ public final class PeerNetwork implements Network {
     link.send(frame);
   }
 
-  /** Serves a connection that a peer has made, and that this network's loop runs. */
-  public void serve(Channel accepted, @Nullable SslContext acceptingTls) {
-    var _ = new PeerReceiver(accepted, acceptingTls, frames, this::linkToInvite);
+  /**
+   * Serves a connection that this network's loop runs. Until it has shown a node's certificate it
+   * counts as a caller's.
+   */
+  public void serve(Channel accepted, @Nullable SslContext acceptingTls, CallerMemory memory) {
+    var _ =
+        new PeerReceiver(accepted, acceptingTls, memory.open(accepted), frames, this::linkToInvite);
   }
 
   /** From any thread: the frames that wait for all peers. */
@@ -79,9 +87,15 @@ public final class PeerNetwork implements Network {
     return switch (lane) {
       case URGENT ->
           new PeerLink(
-              loop, address, ownAddress, tls, frames, () -> connectionLost.accept(address));
+              loop,
+              address,
+              ownAddress,
+              tls,
+              prepare,
+              frames,
+              () -> connectionLost.accept(address));
       // It invites nobody, so no frame comes back, and only the urgent link's end means a loss.
-      case BULK -> new PeerLink(bulkLoop, address, "", tls, _ -> {}, () -> {});
+      case BULK -> new PeerLink(bulkLoop, address, "", tls, prepare, _ -> {}, () -> {});
     };
   }
 }

@@ -19,7 +19,9 @@ final class PeerReceiver extends PeerConnection {
   private static final int MAX_SILENT_CHECKS = 120;
 
   private final Function<String, @Nullable PeerLink> linkToInvite;
+  private final CallerMemory.Share asStranger;
   private @Nullable PeerLink invited;
+  private boolean isTrusted;
   private boolean hasGreeted;
   private boolean receiptDue;
   private int silentChecks;
@@ -28,11 +30,28 @@ final class PeerReceiver extends PeerConnection {
   PeerReceiver(
       Channel channel,
       @Nullable SslContext tls,
+      CallerMemory.Share asStranger,
       Consumer<byte[]> frames,
       Function<String, @Nullable PeerLink> linkToInvite) {
     super(channel, tls, frames);
+    this.asStranger = asStranger;
     this.linkToInvite = linkToInvite;
     Sockets.whileOpen(channel, PeerLink.CHECK_SECONDS, this::check);
+  }
+
+  @Override
+  public void undecrypted(int bytes) {
+    if (!isTrusted) {
+      asStranger.setUndecrypted(bytes);
+    }
+  }
+
+  @Override
+  public void opened() {
+    isTrusted = true;
+    if (channel.isOpen()) {
+      asStranger.leave();
+    }
   }
 
   @Override

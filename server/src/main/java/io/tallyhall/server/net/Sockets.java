@@ -11,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -23,14 +24,12 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhall.client.BackgroundResolver;
 import io.tallyhall.client.socket.DirectSocket;
-import io.tallyhall.client.socket.HandshakeThreads;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 
 /** A set of I/O threads. */
@@ -72,14 +71,16 @@ public final class Sockets {
   }
 
   /** {@code accept} runs on the new connection's own thread. */
-  public void listen(InetSocketAddress address, @Nullable SslContext tls, Consumer<Channel> accept)
+  public void listen(
+      InetSocketAddress address, @Nullable ConnectionLimit limit, Consumer<Channel> accept)
       throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(acceptors, loops)
             .channel(LISTENER_TYPE)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(initializer(tls, accept))
+            .handler(gate(limit))
+            .childHandler(initializer(null, accept))
             .bind(address)
             .awaitUninterruptibly();
     if (!bound.isSuccess()) {
@@ -171,13 +172,26 @@ public final class Sockets {
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
   }
 
+  /** On the accepting thread, or connections would pile up while their own thread is busy. */
+  private static ChannelHandler gate(@Nullable ConnectionLimit limit) {
+    return new ChannelInboundHandlerAdapter() {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object accepted) {
+        if (limit == null || limit.enter((Channel) accepted)) {
+          context.fireChannelRead(accepted);
+        } else {
+          ((Channel) accepted).unsafe().closeForcibly();
+        }
+      }
+    };
+  }
+
   private static ChannelHandler initializer(@Nullable SslContext tls, Consumer<Channel> prepare) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
         if (tls != null) {
-          SSLEngine engine = tls.newEngine(channel.alloc());
-          channel.pipeline().addLast(new SslHandler(engine, HandshakeThreads.of(engine)));
+          CountedTls.addTo(channel, tls, _ -> {});
         }
         prepare.accept(channel);
       }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A node on its decision thread, as other threads may use it. */
@@ -54,6 +55,7 @@ public final class RunningNode {
 
   private final Node node;
   private final DecisionThread thread;
+  private volatile BooleanSupplier certificateHolds = () -> true;
   private volatile boolean stopping;
   private volatile boolean restoring;
 
@@ -109,7 +111,7 @@ public final class RunningNode {
         () -> {
           State state =
               new State(
-                  !stopping && node.isReady(),
+                  !stopping && hasValidCertificate() && node.isReady(),
                   node.stats(),
                   thread.waitingRequests(),
                   thread.busyNanos());
@@ -129,6 +131,15 @@ public final class RunningNode {
     CompletableFuture<Void> done = new CompletableFuture<>();
     thread.execute(() -> node.stopCleanly(() -> done.complete(null)));
     return done;
+  }
+
+  /** The node is ready only while this holds. */
+  public void watchCertificate(BooleanSupplier holds) {
+    certificateHolds = holds;
+  }
+
+  public boolean hasValidCertificate() {
+    return certificateHolds.getAsBoolean();
   }
 
   public boolean isStopping() {

@@ -64,9 +64,10 @@ public final class CertificateAuthority {
   private static final Pattern HOST_NAME = Pattern.compile("(\\*\\.)?[A-Za-z0-9][A-Za-z0-9.-]*");
 
   private final Path folder;
-  private final Instant start = Instant.now().minus(BACKDATING);
+  private final Instant start;
 
-  private CertificateAuthority(Path folder) {
+  private CertificateAuthority(Path folder, Instant now) {
+    this.start = now.minus(BACKDATING);
     this.folder = folder;
   }
 
@@ -79,7 +80,12 @@ public final class CertificateAuthority {
    */
   public static List<String> issue(Path folder, List<String> added, List<String> dropped)
       throws IOException {
-    CertificateAuthority authority = new CertificateAuthority(folder);
+    return issue(folder, added, dropped, Instant.now());
+  }
+
+  static List<String> issue(Path folder, List<String> added, List<String> dropped, Instant now)
+      throws IOException {
+    CertificateAuthority authority = new CertificateAuthority(folder, now);
     Set<GeneralName> hosts = new LinkedHashSet<>(authority.earlierHosts());
     for (String host : dropped) {
       if (!hosts.remove(hostName(host))) {

@@ -8,7 +8,6 @@ import io.tallyhall.client.TextFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 
 /**
@@ -18,7 +17,6 @@ import java.util.List;
  * @param forBinary serves the binary protocol
  * @param forPeers serves the peer port, to holders of a node certificate only
  * @param toNodes dials other nodes
- * @param expiry when the node certificate ends
  */
 public record Credentials(
     SslContext forHttp,
@@ -27,7 +25,7 @@ public record Credentials(
     SslContext toNodes,
     String adminTokenHash,
     String forwardingToken,
-    Instant expiry) {
+    Validity validity) {
   static final String AUTHORITY = "ca.pem";
   static final String CERTIFICATE = "node.pem";
   static final String KEY = "node-key.pem";
@@ -82,7 +80,7 @@ public record Credentials(
             .build(),
         TextFile.readToken(folder.resolve(ADMIN_TOKEN_HASH)),
         TextFile.readToken(folder.resolve(FORWARDING_TOKEN)),
-        Pem.certificate(folder.resolve(CERTIFICATE)).getNotAfter().toInstant());
+        Validity.of(folder.resolve(CERTIFICATE), folder.resolve(AUTHORITY)));
   }
 
   @Override

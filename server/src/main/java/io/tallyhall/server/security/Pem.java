@@ -8,8 +8,13 @@ import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.Signature;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
+import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.cert.X509CertificateHolder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.util.encoders.DecoderException;
@@ -20,6 +25,19 @@ final class Pem {
 
   static X509CertificateHolder certificate(Path file) {
     return read(file, X509CertificateHolder.class, "certificate");
+  }
+
+  /** A chain, or a set of authorities. */
+  static List<X509Certificate> certificates(Path file) {
+    List<X509Certificate> all = new ArrayList<>();
+    try {
+      for (X509CertificateHolder each : readAll(file, X509CertificateHolder.class, "certificate")) {
+        all.add(new JcaX509CertificateConverter().getCertificate(each));
+      }
+    } catch (CertificateException e) {
+      throw new IllegalArgumentException(file + " holds a damaged certificate", e);
+    }
+    return all;
   }
 
   /** Checks that the key is the certificate's own. */
@@ -49,13 +67,23 @@ final class Pem {
   }
 
   private static <T> T read(Path file, Class<T> type, String what) {
+    return readAll(file, type, what).getFirst();
+  }
+
+  /** One at least. */
+  private static <T> List<T> readAll(Path file, Class<T> type, String what) {
     String problem = file + " holds no whole " + what + " in PEM";
     try (PEMParser parser = new PEMParser(new StringReader(TextFile.read(file, 1)))) {
-      Object content = parser.readObject();
-      if (!type.isInstance(content)) {
+      List<T> all = new ArrayList<>();
+      for (Object content; (content = parser.readObject()) != null; ) {
+        if (type.isInstance(content)) {
+          all.add(type.cast(content));
+        }
+      }
+      if (all.isEmpty()) {
         throw new IllegalArgumentException(problem);
       }
-      return type.cast(content);
+      return all;
     } catch (IOException | DecoderException e) {
       throw new IllegalArgumentException(problem, e);
     }

@@ -58,19 +58,6 @@ class CallerMemoryTest {
     assertThat(stuck.isOpen()).isFalse();
   }
 
-  @Test
-  void connectionsBeyondThoseBeingRefusedAreClosedUnserved() {
-    ConnectionLimit limit = new ConnectionLimit(2);
-    int[] served = new int[2];
-    EmbeddedChannel last = new EmbeddedChannel();
-    for (int i = 0; i < 300; i++) {
-      last = new EmbeddedChannel();
-      limit.accept(last, (_, admitted) -> served[admitted ? 0 : 1]++);
-    }
-    assertThat(served).containsExactly(2, 256);
-    assertThat(last.isOpen()).isFalse();
-  }
-
   private EmbeddedChannel holding(long bytes) {
     EmbeddedChannel channel = new EmbeddedChannel();
     memory.open(channel).take(bytes);

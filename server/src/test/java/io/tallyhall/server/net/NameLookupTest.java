@@ -34,7 +34,7 @@ class NameLookupTest {
   void whileAPeersNameIsLookedUp() throws Exception {
     SlowNames.Lookup lookup = SlowNames.hold("peer.test");
     try (ServerSocket peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      Network network = new PeerNetwork(loop, loop, "self:1", null, _ -> {}, _ -> {});
+      Network network = new PeerNetwork(loop, loop, "self:1", null, _ -> {}, _ -> {}, _ -> {});
       String address = "peer.test:" + peer.getLocalPort();
       loop.execute(() -> network.send(address, Network.Lane.URGENT, new byte[1]));
       assertLoopRunsDuring(lookup, true);

@@ -28,6 +28,7 @@ class PeerNetworkTest {
   private final EventLoop loop = senders.loops().getFirst();
   private final BlockingQueue<byte[]> overOwnConnection = new LinkedBlockingQueue<>();
   private final EventLoop farLoop = receivers.loops().getFirst();
+  private final CallerMemory memory = new CallerMemory(1 << 20, System::nanoTime);
   private Network network;
   private PeerNetwork far;
   private String nearAddress;
@@ -43,9 +44,9 @@ class PeerNetworkTest {
     }
     Network near =
         new PeerNetwork(
-            loop, senders.loops().getLast(), nearAddress, null, replies::add, lost::add);
+            loop, senders.loops().getLast(), nearAddress, null, _ -> {}, replies::add, lost::add);
     network = (to, lane, frame) -> loop.execute(() -> near.send(to, lane, frame));
-    far = new PeerNetwork(farLoop, farLoop, address, null, frames::add, lost::add);
+    far = new PeerNetwork(farLoop, farLoop, address, null, _ -> {}, frames::add, lost::add);
   }
 
   @AfterEach
@@ -68,7 +69,8 @@ class PeerNetworkTest {
   void bulkFramesLeaveWhileTheSendersThreadIsHeldUp() throws Exception {
     listen();
     var near =
-        new PeerNetwork(loop, senders.loops().getLast(), nearAddress, null, _ -> {}, _ -> {});
+        new PeerNetwork(
+            loop, senders.loops().getLast(), nearAddress, null, _ -> {}, _ -> {}, _ -> {});
     Callable<byte[]> sendAndBlock =
         () -> {
           near.send(address, Network.Lane.BULK, new byte[200_000]);
@@ -94,9 +96,12 @@ class PeerNetworkTest {
   @Test
   void twoPeersComeToShareAConnectionAndStillNoticeALoss() throws Exception {
     listen();
-    var accepting = new PeerNetwork(loop, loop, nearAddress, null, overOwnConnection::add, _ -> {});
+    var accepting =
+        new PeerNetwork(loop, loop, nearAddress, null, _ -> {}, overOwnConnection::add, _ -> {});
     senders.listen(
-        Address.parse(nearAddress).resolve(), null, channel -> accepting.serve(channel, null));
+        Address.parse(nearAddress).resolve(),
+        null,
+        channel -> accepting.serve(channel, null, memory));
 
     for (int i = 0; i < 3_000 && replies.isEmpty(); i++) {
       network.send(address, Network.Lane.URGENT, new byte[1]);
@@ -142,6 +147,7 @@ class PeerNetworkTest {
   }
 
   private void listen() throws IOException {
-    receivers.listen(Address.parse(address).resolve(), null, channel -> far.serve(channel, null));
+    receivers.listen(
+        Address.parse(address).resolve(), null, channel -> far.serve(channel, null, memory));
   }
 }

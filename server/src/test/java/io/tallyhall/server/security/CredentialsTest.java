@@ -55,8 +55,10 @@ class CredentialsTest {
     }
     assertThat(ClientSettings.trusting(folder.resolve("ca.pem")).isClient()).isTrue();
     assertThat(Credentials.read(folder.resolve("node")))
-        .extracting(Credentials::adminTokenHash, Credentials::forwardingToken, Credentials::expiry)
-        .containsExactly(before.adminTokenHash(), before.forwardingToken(), before.expiry());
+        .extracting(
+            Credentials::adminTokenHash, Credentials::forwardingToken, it -> it.validity().end())
+        .containsExactly(
+            before.adminTokenHash(), before.forwardingToken(), before.validity().end());
     renew();
     assertThat(Credentials.read(folder.resolve("node")).adminTokenHash())
         .isEqualTo(before.adminTokenHash());
