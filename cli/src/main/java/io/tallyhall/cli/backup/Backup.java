@@ -185,6 +185,7 @@ public final class Backup {
       }
       cluster.forEach(copiers, streams, StretchCopier::copy);
     }
+    cluster.forEach(List.copyOf(copied.values()), streams, StretchCopier::copyHomesAgain);
     return copied.values();
   }
 

@@ -34,7 +34,7 @@ record BackupManifest(
     List<Part> parts,
     List<RecordsFile> records,
     Map<String, String> tokens) {
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
 
   /** Where a part came from. */
   enum Source {
@@ -59,6 +59,7 @@ record BackupManifest(
    * @param reached an entry of its range's log that it has; null unless it is {@code WHOLE}, and in
    *     format 1
    * @param cutLog its replica may have kept keys of entries that its log, and so its image, lost
+   * @param later null unless a workspace begins in it and goes on beyond it, and before format 3
    */
   record Part(
       Bounds bounds,
@@ -67,10 +68,30 @@ record BackupManifest(
       long nextSinceMs,
       @Nullable Image image,
       @Nullable LogEntry reached,
-      boolean cutLog) {
+      boolean cutLog,
+      @Nullable LaterImage later) {
+    Part with(LaterImage again) {
+      return new Part(bounds, source, timeMs, nextSinceMs, image, reached, cutLog, again);
+    }
+
+    /** Whether it has the home of a workspace that later parts hold too. */
+    boolean endsInASplitHome() {
+      Position last = bounds.last();
+      return !last.equals(last.lastOfWorkspace()) && bounds.contains(last.firstOfWorkspace());
+    }
+
+    long newestMs() {
+      return later == null ? timeMs : later.timeMs;
+    }
+
+    Stream<Image> images() {
+      return Stream.concat(
+          Stream.ofNullable(image), Stream.ofNullable(later).map(LaterImage::image));
+    }
+
     /** The same state, for some of its positions in a salvage. */
     Part asEarlierBackupOf(Bounds some) {
-      return new Part(some, Source.EARLIER_BACKUP, timeMs, nextSinceMs, image, null, false);
+      return new Part(some, Source.EARLIER_BACKUP, timeMs, nextSinceMs, image, null, false, later);
     }
 
     /** Times cannot tell, since a deposed leader goes on stamping entries that never commit. */
@@ -85,6 +106,9 @@ record BackupManifest(
               : replica.lastTerm() < reached.term());
     }
   }
+
+  /** Home again, after all its holders, so with every raise and grant that they have spent. */
+  record LaterImage(Image image, long timeMs) {}
 
   record LogEntry(long term, long index) {}
 
@@ -143,8 +167,7 @@ record BackupManifest(
   }
 
   List<String> files() {
-    Stream<String> images =
-        parts.stream().flatMap(part -> Stream.ofNullable(part.image())).map(Image::file);
+    Stream<String> images = parts.stream().flatMap(Part::images).map(Image::file);
     return Stream.concat(images.distinct(), records.stream().map(RecordsFile::file)).toList();
   }
 
@@ -153,6 +176,6 @@ record BackupManifest(
   }
 
   long newestMs() {
-    return parts.stream().mapToLong(Part::timeMs).max().orElseThrow();
+    return parts.stream().mapToLong(Part::newestMs).max().orElseThrow();
   }
 }

@@ -77,6 +77,11 @@ final class BackupReader {
           image == null
               ? merger.addLost(part.bounds())
               : merger.add(image.bounds(), folder.read(image.file()), part.bounds()));
+      BackupManifest.LaterImage later = part.later();
+      if (later != null) {
+        merger.addLaterLimits(
+            later.image().bounds(), folder.read(later.image().file()), part.bounds());
+      }
       int done = i + 1;
       progress.update(
           () -> "%s the limits and holds of %d of %d ranges".formatted(verb, done, parts.size()));

@@ -56,6 +56,17 @@ final class ExportReader {
     return forgottenThroughMs;
   }
 
+  /** In place of a pass. The image's pages come before any other. */
+  List<byte[]> readImage() throws IOException {
+    BackupReply.Page page;
+    do {
+      page = read(new BackupRequest.Read(export, nextPage++));
+      image.addAll(page.image());
+      pace.afterPage(sizeOf(page.image()), 0);
+    } while (!page.image().isEmpty() && !page.last());
+    return image;
+  }
+
   /** Every record, some perhaps twice, and no tallies. */
   List<Slice> readAll() throws IOException {
     return pass(page -> new BackupRequest.Read(export, page), false).written();

@@ -2,6 +2,7 @@ package io.tallyhall.cli.backup;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cli.backup.BackupManifest.Image;
+import io.tallyhall.cli.backup.BackupManifest.LaterImage;
 import io.tallyhall.node.backup.BackupReply;
 import io.tallyhall.node.backup.BackupRequest;
 import java.io.IOException;
@@ -27,6 +28,10 @@ final class ReplicaCopier {
       boolean sourceLacksKeys,
       boolean sourceIsDamaged) {}
 
+  private interface Reading<T> {
+    T read(ExportReader export, BackupReply.Opened opened) throws IOException;
+  }
+
   private final ClusterAccess cluster;
   private final BackupFolder folder;
   private final EarlierBackup earlier;
@@ -40,8 +45,25 @@ final class ReplicaCopier {
   }
 
   Copy copy(String node, BackupRequest.Open open) throws IOException {
+    return whileOpen(node, open, (export, opened) -> read(export, open, opened));
+  }
+
+  LaterImage copyImage(String node, BackupRequest.Open open) throws IOException {
+    return whileOpen(
+        node,
+        open,
+        (export, opened) ->
+            new LaterImage(
+                new Image(folder.write("image", export.readImage()), opened.bounds()),
+                opened.timeMs()));
+  }
+
+  private <T> T whileOpen(String node, BackupRequest.Open open, Reading<T> reading)
+      throws IOException {
     try {
-      return read(node, open, cluster.call(node, open, BackupReply.Opened.class));
+      BackupReply.Opened opened = cluster.call(node, open, BackupReply.Opened.class);
+      return reading.read(
+          new ExportReader(cluster, folder, pace, node, open.export(), opened.timeMs()), opened);
     } finally {
       try {
         cluster.call(node, new BackupRequest.Close(open.export()), BackupReply.Done.class);
@@ -55,9 +77,8 @@ final class ReplicaCopier {
     return bounds.contains(limit.last()) ? new Bounds(bounds.first(), limit.last()) : bounds;
   }
 
-  private Copy read(String node, BackupRequest.Open open, BackupReply.Opened opened)
+  private Copy read(ExportReader export, BackupRequest.Open open, BackupReply.Opened opened)
       throws IOException {
-    var export = new ExportReader(cluster, folder, pace, node, open.export(), opened.timeMs());
     Bounds bounds = upTo(open.bounds(), opened.bounds());
     VerifiedRecords verified =
         opened.scans()

@@ -4,6 +4,7 @@ import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cli.billing.LimitRow;
 import io.tallyhall.ledger.LostKeys;
 import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.ImageMerger;
 import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.node.backup.BackupReply;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,19 +29,32 @@ import org.jspecify.annotations.Nullable;
 public final class Restore {
   /**
    * @param work finished work, to be billed unless the backup has billed it
-   * @param limits to be put first, unless the backup has a limit of that name
+   * @param limits as they were in the end; those that differ are put at a time that fits the work
    * @param zones for the periods that the backup has not opened
    * @param before takes the last backup with no decision from then on; null for the newest
+   * @param changes PUTs, DELETEs and grants, to be made at their times unless the backup has them
    */
   public record Options(
       List<WorkLine> work,
       List<LimitRow> limits,
       boolean skipDamagedKeys,
       Zones zones,
-      @Nullable Instant before) {
+      @Nullable Instant before,
+      List<ChangeLine> changes) {
     public Options(
         List<WorkLine> work, List<LimitRow> limits, boolean skipDamagedKeys, Zones zones) {
-      this(work, limits, skipDamagedKeys, zones, null);
+      this(work, limits, skipDamagedKeys, zones, null, List.of());
+    }
+
+    public Options withChanges(List<ChangeLine> log) {
+      return new Options(work, limits, skipDamagedKeys, zones, before, log);
+    }
+
+    /** The place and time of each line of the two logs. */
+    Stream<Map.Entry<String, Long>> dates() {
+      return Stream.concat(
+          work.stream().map(line -> Map.entry(line.place(), line.timeMs())),
+          changes.stream().map(line -> Map.entry(line.place(), line.timeMs())));
     }
 
     public static final Options ONLY_THE_BACKUP =
@@ -49,6 +64,9 @@ public final class Restore {
   /**
    * @param retentionHours how long the backup's cluster kept keys; 0 if the backup does not say
    * @param endedHolds how many holds were ended, because later usage left them no room
+   * @param lostHolds how many open holds of a salvage became lost keys
+   * @param changes how many PUTs, DELETEs and grants were made again
+   * @param overage the periods in which the work passes a limit
    * @param skippedFiles the damaged files of keys
    * @param generations all the backups in the folder, oldest first
    */
@@ -56,7 +74,10 @@ public final class Restore {
       BackupSummary backup,
       long retentionHours,
       int endedHolds,
+      int lostHolds,
       WorkSummary work,
+      int changes,
+      List<BilledOverage> overage,
       List<String> skippedFiles,
       List<UnsureUsage> unsureUsage,
       List<Generation> generations) {}
@@ -154,14 +175,15 @@ public final class Restore {
 
   private void checkWorkIsPast(long nowMs) {
     RestorePlan.requireNone(
-        options.work().stream()
-            .filter(line -> line.timeMs() > nowMs + BackupService.MAX_CLOCK_LAG_MS)
+        options
+            .dates()
+            .filter(line -> line.getValue() > nowMs + BackupService.MAX_CLOCK_LAG_MS)
             .map(
                 line ->
                     "%s: its time, %s, is after the cluster's, %s"
                         .formatted(
-                            line.place(),
-                            Instant.ofEpochMilli(line.timeMs()),
+                            line.getKey(),
+                            Instant.ofEpochMilli(line.getValue()),
                             Instant.ofEpochMilli(nowMs)))
             .toList());
   }
@@ -194,7 +216,10 @@ public final class Restore {
         BackupSummary.of(backup.manifest()),
         retentionHours(),
         plan.report().endedHolds(),
+        plan.report().lostHolds(),
         WorkSummary.of(plan.report()),
+        plan.report().changes(),
+        plan.report().overages().stream().map(BilledOverage::of).toList(),
         backup.damagedKeyFiles().stream().map(RecordsFile::file).toList(),
         plan.report().unsure().stream().map(UnsureUsage::of).toList(),
         backup.generations().stream().map(Generations.Generation::describe).toList());

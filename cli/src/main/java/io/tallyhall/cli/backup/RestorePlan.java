@@ -4,21 +4,22 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.cli.backup.BackupManifest.RecordsFile;
 import io.tallyhall.cli.billing.BadRows;
 import io.tallyhall.client.Reservation;
+import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.ImageMerger;
 import io.tallyhall.ledger.backup.MergeInput;
 import io.tallyhall.ledger.backup.MergeReport;
-import io.tallyhall.ledger.backup.NewLimit;
-import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.ledger.backup.WorkLog;
 import io.tallyhall.range.periods.NodeCalendar;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
- * What a restore will load, worked out with no cluster. The same backup and work always give the
+ * What a restore will load, worked out with no cluster. The same backup and logs always give the
  * same items, and loading an item again changes nothing, so no line can be billed twice.
  *
  * @param id differs for other work, which the ranges then refuse to mix with this
@@ -34,17 +35,15 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
       }
     }
     BackupManifest manifest = backup.manifest();
+    List<ChangeLine> changes = new ArrayList<>(options.changes());
+    options.limits().forEach(row -> changes.add(ChangeLine.undated(row.place(), row.toPut())));
     MergeInput input =
         new MergeInput(
             work,
-            options.limits().stream()
-                .map(row -> new NewLimit(row.workspace(), row.name(), row.spec(), row.limit()))
-                .toList(),
+            changes,
             backup.lostKeys(),
             manifest.forgottenThroughMs(),
-            options.work().stream()
-                .mapToLong(WorkLine::timeMs)
-                .reduce(manifest.newestMs(), Math::max),
+            options.dates().mapToLong(Map.Entry::getValue).reduce(manifest.newestMs(), Math::max),
             new NodeCalendar(options.zones())::periodWithin);
     ImageMerger trial = new ImageMerger(input);
     backup.merge(trial, "checked", _ -> {});
@@ -60,7 +59,7 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
 
   private static long idOf(BackupReader backup, MergeInput input) {
     long backupId = backup.manifest().id();
-    if (input.work().isEmpty() && input.limits().isEmpty()) {
+    if (input.work().isEmpty() && input.changes().isEmpty()) {
       return backupId;
     }
     MessageDigest digest;
@@ -71,9 +70,7 @@ record RestorePlan(long id, MergeInput input, MergeReport report) {
     }
     input.work().encode(digest::update);
     ByteWriter rest = new ByteWriter().fixed64(backupId).varint(input.timeMs());
-    for (NewLimit limit : input.limits()) {
-      limit.spec().write(rest.string(limit.workspace()).string(limit.name()).varint(limit.size()));
-    }
+    input.changes().forEach(change -> change.write(rest));
     backup.damagedKeyFiles().forEach(file -> rest.string(file.file()));
     return ByteBuffer.wrap(digest.digest(rest.toArray())).getLong() | 1;
   }

@@ -2,6 +2,7 @@ package io.tallyhall.cli.backup;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.cli.backup.BackupManifest.LaterImage;
 import io.tallyhall.cli.backup.BackupManifest.LogEntry;
 import io.tallyhall.cli.backup.BackupManifest.Part;
 import io.tallyhall.cli.backup.BackupManifest.Source;
@@ -89,6 +90,40 @@ final class StretchCopier {
     }
   }
 
+  /** Once every stretch is copied. */
+  void copyHomesAgain() throws IOException {
+    doubted = null;
+    for (int i = 0; i < parts.size(); i++) {
+      Part part = parts.get(i);
+      if (part.source() == Source.WHOLE && part.endsInASplitHome()) {
+        Position home = part.bounds().last().firstOfWorkspace();
+        try {
+          parts.set(
+              i, part.with(run.salvage() ? imageAt(home, 0) : map.retrying(n -> imageAt(home, n))));
+        } catch (ClusterAccess.Unavailable e) {
+          // A salvage keeps what it has.
+          if (!run.salvage()) {
+            throw cannotCopy(home, e);
+          }
+        }
+      }
+    }
+  }
+
+  private LaterImage imageAt(Position home, int attempt) throws IOException {
+    Replica leader = map.leader(home);
+    BackupReply.Barrier barrier = barrierAt(leader.node(), home);
+    var open =
+        new BackupRequest.Open(
+            random.nextLong(), barrier.range(), new Bounds(home, home), barrier.index(), 0, false);
+    String node = takeSource(home, leader, 0, attempt);
+    try {
+      return run.copier().copyImage(node, open);
+    } finally {
+      run.slots().giveBack(node);
+    }
+  }
+
   List<Part> parts() {
     return parts;
   }
@@ -113,14 +148,18 @@ final class StretchCopier {
                 : copyWhole(first, turn, attempt);
           });
     } catch (ClusterAccess.Unavailable e) {
-      throw new IOException(
-          "cannot copy the range at %s: %s. The folder holds what it held before. See `tallyhall status`%s"
-              .formatted(
-                  first,
-                  e.getMessage(),
-                  run.salvage() ? "" : "; if a majority is lost for good, add --salvage"),
-          e);
+      throw cannotCopy(first, e);
     }
+  }
+
+  private IOException cannotCopy(Position first, ClusterAccess.Unavailable e) {
+    return new IOException(
+        "cannot copy the range at %s: %s. The folder holds what it held before. See `tallyhall status`%s"
+            .formatted(
+                first,
+                e.getMessage(),
+                run.salvage() ? "" : "; if a majority is lost for good, add --salvage"),
+        e);
   }
 
   /** A leader may never log again, as when too few nodes are left to agree on the time. */
@@ -142,21 +181,8 @@ final class StretchCopier {
   private Part copyWhole(Position first, int turn, int attempt) throws IOException {
     Replica leader = map.leader(first);
     BackupReply.Barrier barrier = barrierAt(leader.node(), first);
-    List<Replica> sources = new ArrayList<>(map.replicasAt(first));
-    boolean alone = sources.size() == 1;
-    sources.removeIf(replica -> !alone && replica.node().equals(doubted));
-    if (sources.size() > 1 && attempt < TRIES_ON_FOLLOWERS) {
-      sources.remove(leader);
-    }
-    Collections.rotate(sources, -(turn + attempt));
-    // A later try goes round the replicas, since the one that has least to do may be failing.
-    String node =
-        run.slots()
-            .take(
-                sources.stream()
-                    .map(Replica::node)
-                    .limit(attempt == 0 ? sources.size() : 1)
-                    .toList());
+    boolean alone = map.replicasAt(first).size() == 1;
+    String node = takeSource(first, leader, turn, attempt);
     Bounds rest = new Bounds(first, Position.MAX);
     var open =
         new BackupRequest.Open(random.nextLong(), barrier.range(), rest, barrier.index(), 0, false);
@@ -190,6 +216,22 @@ final class StretchCopier {
         Source.WHOLE,
         knowsTerm ? new LogEntry(leader.info().lastTerm(), barrier.index()) : null,
         false);
+  }
+
+  /** Its slot must be given back. */
+  private String takeSource(Position first, Replica leader, int turn, int attempt)
+      throws IOException {
+    List<Replica> sources = new ArrayList<>(map.replicasAt(first));
+    boolean alone = sources.size() == 1;
+    sources.removeIf(replica -> !alone && replica.node().equals(doubted));
+    if (sources.size() > 1 && attempt < TRIES_ON_FOLLOWERS) {
+      sources.remove(leader);
+    }
+    Collections.rotate(sources, -(turn + attempt));
+    // A later try goes round the replicas, since the one that has least to do may be failing.
+    return run.slots()
+        .take(
+            sources.stream().map(Replica::node).limit(attempt == 0 ? sources.size() : 1).toList());
   }
 
   private BackupReply.Barrier barrierAt(String leader, Position first) throws IOException {
@@ -247,7 +289,7 @@ final class StretchCopier {
       throw failure;
     }
     return old == null
-        ? new Part(wanted, Source.LOST, 0, 0, null, null, false)
+        ? new Part(wanted, Source.LOST, 0, 0, null, null, false, null)
         : old.asEarlierBackupOf(wanted);
   }
 
@@ -256,6 +298,13 @@ final class StretchCopier {
     records.addAll(copy.records());
     forgottenThroughMs = Math.max(forgottenThroughMs, copy.forgottenThroughMs());
     return new Part(
-        copy.bounds(), source, copy.timeMs(), copy.nextSinceMs(), copy.image(), reached, cutLog);
+        copy.bounds(),
+        source,
+        copy.timeMs(),
+        copy.nextSinceMs(),
+        copy.image(),
+        reached,
+        cutLog,
+        null);
   }
 }

@@ -3,6 +3,7 @@ package io.tallyhall.cli.billing;
 import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.LimitSpec;
 import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
 import java.time.DateTimeException;
 import java.time.Instant;
@@ -93,6 +94,11 @@ public record LimitRow(
       fields.put("replace", true);
     }
     return fields;
+  }
+
+  public Request.PutLimit toPut() {
+    var put = new Request.PutLimit(workspace, name, spec, limit, null, 0);
+    return replace ? put.replacing() : put;
   }
 
   /** This row, allowed to replace a limit. */

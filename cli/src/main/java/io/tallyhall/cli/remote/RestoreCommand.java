@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tallyhall.cli.backup.ClusterAccess;
 import io.tallyhall.cli.backup.Restore;
+import io.tallyhall.cli.billing.ChangeFile;
 import io.tallyhall.cli.billing.LimitFile;
 import io.tallyhall.cli.billing.WorkFile;
 import io.tallyhall.cli.billing.WrittenAmount;
@@ -36,15 +37,23 @@ public final class RestoreCommand extends RemoteCommand {
   private List<Path> workFiles = List.of();
 
   @Option(
+      names = "--changes",
+      paramLabel = "FILE",
+      description =
+          "Your log of limit changes and grants (op, workspace, name, time, and the call's fields), as JSON lines or CSV. Each is made once, in order with the work. May be repeated.")
+  private List<Path> changeFiles = List.of();
+
+  @Option(
       names = "--limits",
       paramLabel = "FILE",
-      description = "Limits that the work needs and the backup lacks, as for `limits import`.")
+      description =
+          "The limits as they were in the end, as for `limits import`, for changes whose times you lack.")
   private @Nullable Path limitsFile;
 
   @Option(
       names = "--time-zone",
       paramLabel = "ZONE",
-      description = "The zone of the work's times that have no offset.")
+      description = "The zone of the logs' times that have no offset.")
   private @Nullable ZoneId zone;
 
   @Option(names = "--thousands", paramLabel = "MARK", description = WrittenAmount.THOUSANDS_HELP)
@@ -91,7 +100,10 @@ public final class RestoreCommand extends RemoteCommand {
         limitsFile == null ? List.of() : LimitFile.read(limitsFile, thousands),
         skipDamagedKeys,
         new JdkZones(),
-        before);
+        before,
+        changeFiles.stream()
+            .flatMap(file -> new ChangeFile(thousands, zone).read(file).stream())
+            .toList());
   }
 
   @Override
@@ -119,6 +131,14 @@ public final class RestoreCommand extends RemoteCommand {
     if (!workFiles.isEmpty()) {
       showWork(answer.path("work"), out);
     }
+    showCount(
+        answer.path("changes"), "limit changes and grants " + (check ? "to make" : "made"), out);
+    if (!answer.path("overage").isEmpty()) {
+      out.println(
+          "The work passes these limits. If the old cluster allowed it, a change is missing from --changes:");
+      TextTable.print(out, answer.path("overage"), "workspace", "name", "period_start", "overage");
+    }
+    showCount(answer.path("lost_holds"), "open holds that are lost, and get too_old", out);
     showCount(answer.path("ended_holds"), "holds that no longer fit their limits, and expire", out);
     if (!skipped.isEmpty()) {
       out.println("left out as damaged: " + TextTable.text(skipped));

@@ -188,7 +188,8 @@ class BackupCompletenessTest {
     MemoryDisk keeping = folder.copy();
     Backup.take(
         source, keeping, new Backup.Options(0, false, DAYS.toMillis(1)), source.random, _ -> {});
-    var older = new Restore.Options(List.of(), List.of(), false, Zones.UTC_ONLY, between);
+    var older =
+        new Restore.Options(List.of(), List.of(), false, Zones.UTC_ONLY, between, List.of());
     assertThat(Restore.check(source, keeping, older, _ -> {}).retentionHours())
         .as("format 1 stays as an earlier generation")
         .isZero();

@@ -141,6 +141,6 @@ class GenerationsTest {
   }
 
   private static Restore.Options before(Instant time) {
-    return new Restore.Options(List.of(), List.of(), false, Zones.UTC_ONLY, time);
+    return new Restore.Options(List.of(), List.of(), false, Zones.UTC_ONLY, time, List.of());
   }
 }

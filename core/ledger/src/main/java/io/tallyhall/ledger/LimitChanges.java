@@ -12,7 +12,6 @@ import io.tallyhall.ledger.budget.Pool;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Applies PUTs, DELETEs and grants at a workspace's home. A refused one changes nothing. */
@@ -105,7 +104,7 @@ final class LimitChanges {
     } else if (live == null && limitSet.live().size() == LimitSet.MAX_LIVE_LIMITS) {
       return invalid("name: a workspace may have " + LimitSet.MAX_LIVE_LIMITS + " limits");
     }
-    Limit limit = successor(put);
+    Limit limit = limitSet.afterPut(put.name(), put.spec(), put.size(), nowMs);
     if (limit.id() == LimitSet.MAX_LIMITS_EVER) {
       return invalid(
           "name: a workspace may have "
@@ -139,19 +138,6 @@ final class LimitChanges {
     return limit.view();
   }
 
-  /** The same limit put again resumes its ledger, and a name's version never repeats. */
-  private Limit successor(Request.PutLimit put) {
-    LimitSet limitSet = account.limitSet();
-    Limit same = limitSet.find(put.name(), put.spec());
-    long version = namesakes(put.name()).stream().mapToLong(Limit::version).max().orElse(0) + 1;
-    if (same != null) {
-      return same.changed(put.size(), true, version);
-    }
-    int meter = limitSet.indexOf(put.spec().meter());
-    return Limit.first(
-        limitSet.limits().size(), put.name(), meter, put.spec(), nowMs, put.size(), version);
-  }
-
   private Answer delete(Request.DeleteLimit delete) {
     Limit live = account.limitSet().live(delete.name());
     if (live == null) {
@@ -168,7 +154,7 @@ final class LimitChanges {
   }
 
   private @Nullable Answer grant(Request.Grant grant) {
-    for (Limit namesake : namesakes(grant.name())) {
+    for (Limit namesake : account.limitSet().namesakes(grant.name())) {
       for (Allotment allotment : account.periods(namesake.id()).unpacked()) {
         Long granted = allotment.pool().grants().get(grant.key());
         if (granted != null) {
@@ -197,10 +183,6 @@ final class LimitChanges {
 
   private static boolean isNewGrant(Answer answer) {
     return answer instanceof Answer.Granted granted && !granted.replayed();
-  }
-
-  private List<Limit> namesakes(String name) {
-    return account.limitSet().limits().stream().filter(limit -> limit.name().equals(name)).toList();
   }
 
   private void define(Limit limit) {

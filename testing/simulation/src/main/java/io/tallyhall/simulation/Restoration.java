@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tallyhall.cli.backup.Restore;
-import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.platform.fake.MemoryDisk;
 import io.tallyhall.simulation.backup.BackupJob;
 import io.tallyhall.simulation.backup.CallersLog;
@@ -24,6 +23,7 @@ import io.tallyhall.simulation.world.Alarm;
 import io.tallyhall.simulation.world.Machine;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
 import io.tallyhall.simulation.world.ZoneTable;
 import java.time.Duration;
@@ -41,13 +41,14 @@ import org.jspecify.annotations.Nullable;
 final class Restoration {
   private static final Pattern RETENTION_ADVICE = Pattern.compile("retention-hours (\\d+)");
   private static final double BACKED_UP_CHANCE = 0.3;
-  private static final double WORK_CHANCE = 0.5;
+  private static final double WORK_CHANCE = 0.6;
+  private static final double ONLY_CHANGES_CHANCE = 0.3;
   private static final int EARLY_RESENDS = 20;
 
   /**
    * @param first the result of the restore that {@code folder} stems from, if it does
    */
-  private record Input(MemoryDisk folder, List<WorkLine> work, Restore.@Nullable Result first) {}
+  private record Input(MemoryDisk folder, CallersLog log, Restore.@Nullable Result first) {}
 
   private final World world;
   private final SeededRandom random;
@@ -74,7 +75,9 @@ final class Restoration {
     this.origin = origin;
     this.input = input;
     random = world.newRandom();
-    options = new Restore.Options(input.work(), List.of(), false, ZoneTable.draw(random, true));
+    options =
+        new Restore.Options(input.log().lines(), List.of(), false, ZoneTable.draw(random, true))
+            .withChanges(input.log().changes());
     scenario = old.ofAnotherSize(random);
     world.trace(() -> "RESTORING into " + scenario);
     var watch = new ReplicaWatch(world, new LoggedPeriods());
@@ -103,10 +106,14 @@ final class Restoration {
     SeededRandom random = old.newRandom();
     var log = new CallersLog(backup.copiedAt() + random.between(0, 10 * SECOND));
     var origin = new Origin(history.workspaces(), history.periods(), backup, log);
-    if (random.chance(WORK_CHANCE)) {
-      origin.workspaces().forEach(workspace -> log.add(workspace, backup));
+    boolean withWork = random.chance(WORK_CHANCE);
+    if (withWork) {
+      origin.workspaces().forEach(log::addWork);
     }
-    run(old, log.lostAt() / MILLI, scenario, origin, new Input(backup.folder(), log.lines(), null));
+    if (withWork || random.chance(ONLY_CHANGES_CHANCE)) {
+      origin.workspaces().forEach(log::addChanges);
+    }
+    run(old, log.lostAt() / MILLI, scenario, origin, new Input(backup.folder(), log, null));
   }
 
   private static void run(World old, long afterMs, Scenario scenario, Origin origin, Input input) {
@@ -134,6 +141,10 @@ final class Restoration {
     }
     Restore.Result told = requireNonNullElse(input.first(), requireNonNull(result));
     complete("asking for restored keys", each -> each.checkKeysAndLimits(told));
+    checkLostHolds(told);
+    if (told.changes() > 0) {
+      world.reached("restore made changes again");
+    }
     complete("reading restored usage", each -> each.checkUsage(told));
     if (job == null) {
       complete("spending the rest after the restore", RestoredWorkspace::spendTheRest);
@@ -141,7 +152,15 @@ final class Restoration {
       progress.demandCommand(job::run, job::failure, true);
       world.reached("backup of the restored cluster");
       MemoryDisk folder = job.save().orElseThrow().folder();
-      run(world, world.epochMillis(), scenario, origin, new Input(folder, List.of(), told));
+      run(world, world.epochMillis(), scenario, origin, new Input(folder, new CallersLog(0), told));
+    }
+  }
+
+  private void checkLostHolds(Restore.Result told) {
+    long lost = workspaces.stream().mapToLong(RestoredWorkspace::holdsLostToASplit).sum();
+    if (lost > told.lostHolds()) {
+      throw new Violation(
+          "restore", "%d open holds are lost, and it counted %d".formatted(lost, told.lostHolds()));
     }
   }
 
@@ -200,7 +219,7 @@ final class Restoration {
   private boolean restore(SimulatedAccess access) {
     Optional<Restore.Result> finished =
         access.run(
-            input.work().isEmpty() ? "restore" : "restore --work",
+            options.work().isEmpty() ? "restore" : "restore --work",
             nodes -> Restore.run(nodes, input.folder(), options, this::trace));
     failure = access.failure();
     result = finished.orElse(result);

@@ -42,9 +42,9 @@ public final class ImageMerger {
 
   private final MergeInput input;
   private final MergeReport report = new MergeReport();
-  private final Map<String, List<NewLimit>> newLimits = new HashMap<>();
+  private final Map<String, List<ChangeLine>> changes = new HashMap<>();
 
-  /** The workspaces that have work or new limits, by home. The backup may lack them. */
+  /** The workspaces that have work or changes, by home. The backup may lack them. */
   private final NavigableMap<Position, Set<String>> named = new TreeMap<>();
 
   private final Map<String, WorkspaceMerger> open = new LinkedHashMap<>();
@@ -59,10 +59,10 @@ public final class ImageMerger {
     this.input = input;
     lostKeys = new ArrayList<>(input.lostKeys());
     forgottenThroughMs = input.forgottenThroughMs();
-    for (NewLimit limit : input.limits()) {
-      newLimits.computeIfAbsent(limit.workspace(), _ -> new ArrayList<>()).add(limit);
+    for (ChangeLine change : input.changes()) {
+      changes.computeIfAbsent(change.request().workspace(), _ -> new ArrayList<>()).add(change);
     }
-    for (Set<String> names : List.of(newLimits.keySet(), input.work().workspaces())) {
+    for (Set<String> names : List.of(changes.keySet(), input.work().workspaces())) {
       names.forEach(
           name -> named.computeIfAbsent(Position.home(name), _ -> new TreeSet<>()).add(name));
     }
@@ -89,6 +89,21 @@ public final class ImageMerger {
     copyVerdicts(image, used);
     addAccountsAndHolds(image, used, handedOver);
     return finishUpTo(used);
+  }
+
+  /**
+   * After {@link #add} for {@code used}: a later image of the range that is home to the workspace
+   * in which those positions end. Only that workspace's limits and grants are taken.
+   */
+  public void addLaterLimits(Bounds bounds, List<byte[]> pieces, Bounds used) {
+    Ledger image = LedgerImage.restore(bounds, (_, _, _) -> {}, NO_CALENDAR, pieces.iterator());
+    if (!used.last().equals(used.last().lastOfWorkspace())) {
+      for (Account account : image.accounts().sharingHash(used.last())) {
+        if (account.isHome() && account.hasHadLimits() && used.contains(account.holder())) {
+          workspace(account.name()).addLaterLimits(account, image.timeMs());
+        }
+      }
+    }
   }
 
   /** Before the image of those positions is added: it may lack the usage of keys since then. */
@@ -191,7 +206,7 @@ public final class ImageMerger {
         verdicts.remove(name);
         items.addAll(
             workspace.finish(
-                newLimits.getOrDefault(name, List.of()),
+                changes.getOrDefault(name, List.of()),
                 new KeyGaps(forgottenThroughMs, lostKeys, imageTimes),
                 behind.stream()
                     .filter(part -> part.misleadsAbout(bounds))

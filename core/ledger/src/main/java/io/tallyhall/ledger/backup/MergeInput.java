@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lostKeys those of the files that could not be read
  * @param forgottenThroughMs keys that ended by then may have expired; 0 if none has
- * @param timeMs no image and no line of work is later
+ * @param timeMs no image, change or line of work is later
  */
 public record MergeInput(
     WorkLog work,
-    List<NewLimit> limits,
+    List<ChangeLine> changes,
     List<LostKeys> lostKeys,
     long forgottenThroughMs,
     long timeMs,

@@ -1,5 +1,6 @@
 package io.tallyhall.ledger.backup;
 
+import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -24,9 +25,15 @@ public final class MergeReport {
   /** One period, or a span of them, whose true usage may be above what is restored. */
   public record Unsure(String workspace, String limit, Period period) {}
 
-  final List<String> problems = new ArrayList<>();
+  /** A period that the billed work takes past its limit, and by how much in all. */
+  public record Overage(String workspace, String limit, Period period, long amount) {}
+
+  private final List<String> problems = new ArrayList<>();
   final List<Unsure> unsure = new ArrayList<>();
+  final List<Overage> overages = new ArrayList<>();
   int endedHolds;
+  int lostHolds;
+  int changes;
 
   private final Map<Fate, Integer> fates = new EnumMap<>(Fate.class);
 
@@ -44,8 +51,34 @@ public final class MergeReport {
     return endedHolds;
   }
 
+  /** How many open holds became lost keys, because a newer range may have counted their end. */
+  public int lostHolds() {
+    return lostHolds;
+  }
+
+  /** How many PUTs, DELETEs and grants were made again. */
+  public int changes() {
+    return changes;
+  }
+
+  public List<Overage> overages() {
+    return List.copyOf(overages);
+  }
+
   public int lines(Fate fate) {
     return fates.getOrDefault(fate, 0);
+  }
+
+  void refuse(String place, String problem) {
+    problems.add(place + ": " + problem);
+  }
+
+  void attempt(String place, Runnable step) {
+    try {
+      step.run();
+    } catch (InvalidRequestException e) {
+      refuse(place, String.valueOf(e.getMessage()));
+    }
   }
 
   void count(Fate fate) {

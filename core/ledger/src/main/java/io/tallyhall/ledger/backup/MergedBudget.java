@@ -13,6 +13,9 @@ final class MergedBudget {
   /** Whether the true usage may be more than the images have. */
   boolean unsure;
 
+  /** Whether a line of work was added. */
+  private boolean billed;
+
   private long used;
   private long overage;
   private long held;
@@ -48,10 +51,35 @@ final class MergedBudget {
     holds++;
   }
 
+  void release(long amount) {
+    held -= amount;
+    holds--;
+  }
+
+  /** All that is known to have been done, whether or not it fitted. */
+  long work() {
+    return Math.max(sum(used, overage), logged);
+  }
+
+  /** The overage that stays once the holds are released; 0 unless the log has added to it. */
+  long excessOver(long cap) {
+    long work = unsure ? work() : sum(used, overage);
+    return billed || unsure ? Math.max(0, work - Math.max(cap, used)) : 0;
+  }
+
+  long used() {
+    return used;
+  }
+
+  long held() {
+    return held;
+  }
+
   /** Returns how much fits. All is overage until the ledger repays that, as the restore ends. */
   long bill(long amount, long cap) {
     long fits = Math.clamp(cap - used - held - overage, 0, amount);
     overage = sum(overage, amount);
+    billed = true;
     return fits;
   }
 

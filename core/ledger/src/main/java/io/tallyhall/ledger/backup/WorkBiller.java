@@ -1,7 +1,9 @@
 package io.tallyhall.ledger.backup;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.InvalidRequestException;
-import io.tallyhall.api.Position;
+import io.tallyhall.api.Op;
 import io.tallyhall.ledger.Fit;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
@@ -10,16 +12,18 @@ import io.tallyhall.ledger.backup.MergeReport.Fate;
 import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.ledger.limits.Limit;
 import io.tallyhall.ledger.limits.LimitSet;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Bills one workspace's lines of work, each unless the backup has done so or may have. */
 record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
   /** A line's time may be this far from its decision: by a wrong clock, or when its work ended. */
-  private static final long MISDATED_MS = 3_600_000;
+  static final long MISDATED_MS = 3_600_000;
 
   /** {@code hold} is the key's open hold, if it has one. */
   Fate fateOf(WorkLine line, @Nullable Hold hold) {
-    KeyRecord billed = billedAs(line, hold);
+    KeyRecord billed = work.billedAs(line, hold != null);
     if (billed != null) {
       return costOf(billed).equals(budgets.limitSet().costOf(line.amounts()))
           ? Fate.IN_BACKUP
@@ -50,56 +54,57 @@ record WorkBiller(MergedBudgets budgets, WorkLog work, KeyGaps gaps) {
     LimitSet limitSet = budgets.limitSet();
     Cost asked = limitSet.costOf(line.amounts());
     int[] limits =
-        asked == null
-            ? new int[0]
-            : hold != null && asked.hasMetersOf(hold.cost())
-                ? hold.limits()
-                : limitSet.limitsOn(asked);
-    if (asked == null || limits.length == 0) {
-      throw new InvalidRequestException(
-          "the backup has no limit on the meter %s of the workspace %s; give it in --limits, or take it out of the work"
-              .formatted(limitSet.uncappedMeter(line.amounts()), line.workspace()));
-    }
+        asked != null && hold != null && asked.hasMetersOf(hold.cost())
+            ? hold.limits()
+            : limitsMetBy(line);
+    requireNonNull(asked, "a meter that has had a limit has an index");
     Fit fit = Fit.of(asked);
     for (int limit : limits) {
       MergedBudget budget = budgets.at(limit, line.timeMs());
       if (inDoubt) {
         budget.unsure = true;
       } else {
-        long fits = budget.bill(limitSet.amountOn(limit, asked), budgets.cap(budget));
+        long amount = limitSet.amountOn(limit, asked);
+        long held = hold == null ? 0 : limitSet.amountOn(limit, hold.cost());
+        PeriodLimit allowed = budgets.limitOf(budget);
+        if (amount > 0 && (hold != null || line.op() != Op.RECORD)) {
+          // It was admitted, so the work before it fitted, and so did what it asked for.
+          long admitted = line.op() == Op.CHARGE ? amount : Math.min(amount, held);
+          allowed.noteRoomFor(budget.work() + admitted);
+        }
+        long fits = budget.bill(amount, allowed.cap());
         fit = fit.within(limitSet.limit(limit), fits);
       }
     }
     return hold == null ? recordOf(line, asked, fit) : commitOf(line, hold, asked, fit);
   }
 
+  private int[] limitsMetBy(WorkLine line) {
+    List<Limit> met = new ArrayList<>();
+    for (String meter : line.amounts().toMap().keySet()) {
+      if (!met.addAll(
+          budgets.history().metAt(line.timeMs(), limit -> limit.spec().meter().equals(meter)))) {
+        throw new InvalidRequestException(
+            "the backup has no limit on the meter %s of the workspace %s; give it in --changes or --limits, or take it out of the work"
+                .formatted(meter, line.workspace()));
+      }
+    }
+    return met.stream().mapToInt(Limit::id).toArray();
+  }
+
   /** Adds the line to its periods' logged work, as the backup has it if it does. */
   void noteLogged(WorkLine line, @Nullable Hold hold) {
-    KeyRecord billed = billedAs(line, hold);
+    KeyRecord billed = work.billedAs(line, hold != null);
     long timeMs = billed == null ? line.timeMs() : billed.decidedAtMs();
-    for (Limit limit : budgets.limitSet().limits()) {
+    for (Limit limit : budgets.history().liveAt(timeMs, _ -> true)) {
       long amount =
           billed == null
               ? line.amounts().get(limit.spec().meter())
               : costOf(billed).on(limit.meter());
-      if (amount > 0 && limit.wasLiveAt(timeMs)) {
+      if (amount > 0) {
         budgets.at(limit.id(), timeMs).noteLogged(amount);
       }
     }
-  }
-
-  /** A record beside an open hold is from an earlier use of the key. */
-  private @Nullable KeyRecord billedAs(WorkLine line, @Nullable Hold hold) {
-    KeyRecord own = hold == null ? billedAt(line.position()) : null;
-    return own == null ? billedAt(work.recordPosition(line)) : own;
-  }
-
-  private @Nullable KeyRecord billedAt(Position position) {
-    RestoreItem.OfRecord found = work.recordAt(position);
-    KeyRecord record = found == null ? null : found.record();
-    return record instanceof KeyRecord.Charged || record instanceof KeyRecord.Reported
-        ? record
-        : null;
   }
 
   private static Cost costOf(KeyRecord billed) {

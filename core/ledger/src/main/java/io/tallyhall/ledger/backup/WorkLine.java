@@ -25,6 +25,10 @@ public record WorkLine(
     }
   }
 
+  WorkLine as(String otherKey, Amounts otherAmounts) {
+    return new WorkLine(place, workspace, otherKey, otherAmounts, timeMs, op);
+  }
+
   Position position() {
     return Position.of(workspace, key);
   }

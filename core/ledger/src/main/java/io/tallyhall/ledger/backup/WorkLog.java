@@ -1,9 +1,13 @@
 package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.RestoreItem;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,7 +17,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The callers' finished work, one line for each key, and the backup's records of those keys. */
@@ -23,6 +29,7 @@ public final class WorkLog {
 
   private final UnaryOperator<String> recordKey;
   private final Map<String, List<WorkLine>> byWorkspace = new TreeMap<>();
+  private final Map<Position, WorkLine> byKey = new HashMap<>();
   private final List<String> problems = new ArrayList<>();
   private final Set<Position> wanted = new HashSet<>();
   private final Map<Position, RestoreItem.OfRecord> records = new HashMap<>();
@@ -32,16 +39,12 @@ public final class WorkLog {
    */
   public WorkLog(List<WorkLine> lines, UnaryOperator<String> recordKey) {
     this.recordKey = recordKey;
-    Map<Position, WorkLine> byKey = new HashMap<>();
     lines.forEach(line -> byKey.merge(line.position(), line, this::join));
-    for (WorkLine line : lines) {
-      Position second = recordPosition(line);
+    for (WorkLine line : byKey.values()) {
+      String second = recordKey.apply(line.key());
       wanted.add(line.position());
-      wanted.add(second);
-      WorkLine sameWork = byKey.remove(second);
-      if (sameWork != null) {
-        byKey.merge(line.position(), sameWork, this::join);
-      }
+      wanted.add(Position.of(line.workspace(), second));
+      wanted.add(Position.of(line.workspace(), recordKey.apply(second)));
     }
     for (WorkLine line : byKey.values()) {
       byWorkspace.computeIfAbsent(line.workspace(), _ -> new ArrayList<>()).add(line);
@@ -80,9 +83,93 @@ public final class WorkLog {
     return byWorkspace.keySet();
   }
 
-  /** In order of time. */
-  List<WorkLine> linesOf(String workspace) {
-    return byWorkspace.getOrDefault(workspace, List.of());
+  /**
+   * One line for each call that billed, in order of time.
+   *
+   * @param isOpen whether the backup has an open hold there, beside which a record is an old one
+   */
+  List<WorkLine> callsOf(String workspace, LimitSet limits, Predicate<Position> isOpen) {
+    List<WorkLine> calls = new ArrayList<>();
+    for (WorkLine line : byWorkspace.getOrDefault(workspace, List.of())) {
+      RestoreItem.OfRecord own = isOpen.test(line.position()) ? null : recordAt(line.position());
+      Amounts committed =
+          own != null && own.record() instanceof KeyRecord.Committed
+              ? amountsAt(line.position(), limits)
+              : null;
+      if (committed != null) {
+        calls.add(addRest(line, line.key(), committed, calls));
+      } else if (own == null || billedAt(line.position()) != null) {
+        calls.add(line);
+      } else {
+        // The key itself billed nothing, so a line under its record key is this same work.
+        WorkLine recorded = byKey.get(recordPosition(line));
+        Amounts billed = amountsAt(recordPosition(line), limits);
+        if (recorded != null) {
+          addRest(line, recorded.key(), billed == null ? recorded.amounts() : billed, calls);
+        } else if (billed != null) {
+          calls.add(addRest(line, recordKey.apply(line.key()), billed, calls));
+        } else {
+          calls.add(line);
+        }
+      }
+    }
+    calls.sort(IN_TIME);
+    return calls;
+  }
+
+  /**
+   * A scope whose work goes on after its settlement records the rest under the next record key. If
+   * the line is of the whole work, this adds that call. Returns the line without it.
+   */
+  private WorkLine addRest(WorkLine whole, String settledKey, Amounts settled, List<WorkLine> to) {
+    String restKey = recordKey.apply(settledKey);
+    Map<String, Long> first = whole.amounts().toMap();
+    Map<String, Long> rest = whole.amounts().toMap();
+    first.replaceAll((meter, amount) -> Math.min(amount, settled.get(meter)));
+    rest.replaceAll((meter, amount) -> amount - settled.get(meter));
+    rest.values().removeIf(amount -> amount <= 0);
+    if (whole.op() != Op.RECORD || rest.isEmpty()) {
+      return whole;
+    } else if (!hasOwnLine(Position.of(whole.workspace(), restKey))) {
+      to.add(whole.as(restKey, Amounts.of(rest)));
+    }
+    return whole.as(whole.key(), Amounts.of(first));
+  }
+
+  private @Nullable Amounts amountsAt(Position position, LimitSet limits) {
+    if (!(billedAt(position) instanceof KeyRecord.Reported reported)) {
+      return null;
+    }
+    Cost cost = reported.asked();
+    boolean named =
+        IntStream.range(0, cost.size()).allMatch(i -> cost.meter(i) < limits.meterCount());
+    return named ? limits.amountsOf(cost) : null;
+  }
+
+  private boolean hasOwnLine(Position position) {
+    return byKey.containsKey(position);
+  }
+
+  /**
+   * The backup's record of the line's work, if it has billed it.
+   *
+   * @param isOpen whether its key is an open hold, beside which a record is from an earlier use
+   */
+  @Nullable KeyRecord billedAs(WorkLine line, boolean isOpen) {
+    boolean ended = !isOpen && recordAt(line.position()) != null;
+    KeyRecord own = ended ? billedAt(line.position()) : null;
+    // A line that names its call, or has another beside it, says that the key itself billed.
+    boolean mayBeRecorded = ended || (line.op() == Op.RECORD && !hasOwnLine(recordPosition(line)));
+    return own == null && mayBeRecorded ? billedAt(recordPosition(line)) : own;
+  }
+
+  /** The backup's record there, if it billed work. */
+  private @Nullable KeyRecord billedAt(Position position) {
+    RestoreItem.OfRecord found = recordAt(position);
+    KeyRecord record = found == null ? null : found.record();
+    return record instanceof KeyRecord.Charged || record instanceof KeyRecord.Reported
+        ? record
+        : null;
   }
 
   Position recordPosition(WorkLine line) {

@@ -1,7 +1,6 @@
 package io.tallyhall.ledger.backup;
 
 import io.tallyhall.api.HoldState;
-import io.tallyhall.api.InvalidRequestException;
 import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Hold;
 import io.tallyhall.ledger.KeyRecord;
@@ -16,6 +15,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one account of all that a workspace's holders had, and of its callers' logged work. */
@@ -37,6 +38,7 @@ final class WorkspaceMerger {
   private final MergedBudgets budgets;
   private final Map<Position, ImagedHold> holds = new LinkedHashMap<>();
   private final List<RestoreItem> keyItems = new ArrayList<>();
+  private final Queue<Hold> kept = new PriorityQueue<>(Comparator.comparingLong(Hold::expiresAtMs));
   private long countedThroughMs = Long.MIN_VALUE;
 
   WorkspaceMerger(String name, MergeInput input, MergeReport report) {
@@ -70,6 +72,10 @@ final class WorkspaceMerger {
     holds.put(hold.position(), new ImagedHold(hold, imageTimeMs, endMayBeCounted));
   }
 
+  void addLaterLimits(Account home, long imageTimeMs) {
+    budgets.addHome(home, imageTimeMs);
+  }
+
   /** A record that no file of the backup has. */
   void add(RestoreItem.OfRecord record) {
     input.work().note(record);
@@ -81,34 +87,56 @@ final class WorkspaceMerger {
    *
    * @param unsureSinceMs usage since then may be missing though its keys are there, or the reverse
    */
-  List<RestoreItem> finish(List<NewLimit> limits, KeyGaps gaps, long unsureSinceMs) {
-    List<WorkLine> lines = input.work().linesOf(name);
-    long firstMs = lines.isEmpty() ? input.timeMs() : lines.getFirst().timeMs();
-    limits.forEach(limit -> attempt(name, () -> budgets.putIfAbsent(limit, firstMs)));
+  List<RestoreItem> finish(List<ChangeLine> changes, KeyGaps gaps, long unsureSinceMs) {
+    List<WorkLine> lines = input.work().callsOf(name, budgets.limitSet(), holds::containsKey);
     // Before the calendar is asked, so that its periods are fitted to these too.
     holds.values().forEach(each -> budgetsOf(each.hold));
     WorkBiller biller = new WorkBiller(budgets, input.work(), gaps);
     List<Judged> work = lines.stream().map(line -> judge(line, biller)).toList();
+    List<WorkLine> toBill = work.stream().filter(Judged::getsRecord).map(Judged::line).toList();
+    long firstMs = lines.isEmpty() ? input.timeMs() : lines.getFirst().timeMs();
+    ChangeReplay replay = new ChangeReplay(budgets, report);
+    replay.define(changes, new ChangeDates(input, budgets, toBill, firstMs));
     keepHolds();
+    boolean unsure =
+        unsureSinceMs < Long.MAX_VALUE || work.stream().anyMatch(it -> it.fate == Fate.IN_DOUBT);
     for (Judged each : work) {
+      replay.applyThrough(each.line.timeMs(), this::expireHolds, keyItems::add);
       report.count(each.fate);
-      if (each.getsRecord()) {
-        attempt(
-            each.line.place(),
-            () -> keyItems.add(biller.bill(each.line, each.hold, each.fate == Fate.IN_DOUBT)));
-      }
+      report.attempt(each.line.place(), () -> bill(each, biller, unsure));
     }
-    if (unsureSinceMs < Long.MAX_VALUE || work.stream().anyMatch(it -> it.fate == Fate.IN_DOUBT)) {
-      work.forEach(
-          each -> attempt(each.line.place(), () -> biller.noteLogged(each.line, each.hold)));
+    replay.applyThrough(Long.MAX_VALUE, this::expireHolds, keyItems::add);
+    kept.forEach(hold -> keyItems.add(new RestoreItem.OfHold(name, hold)));
+    if (unsure) {
       nameUnsurePeriods(unsureSinceMs);
     }
+    nameOverages();
     List<RestoreItem> items = new ArrayList<>();
     if (budgets.limitSet().version() > 0) {
       budgets.addItemsTo(items);
       items.addAll(keyItems);
     }
     return items;
+  }
+
+  private void bill(Judged work, WorkBiller biller, boolean unsure) {
+    if (work.getsRecord()) {
+      keyItems.add(biller.bill(work.line, work.hold, work.fate == Fate.IN_DOUBT));
+    }
+    if (unsure) {
+      biller.noteLogged(work.line, work.hold);
+    }
+  }
+
+  /** The operator can tell whether the old cluster had these, or a change is missing. */
+  private void nameOverages() {
+    for (MergedBudget budget : budgets.readable()) {
+      long over = budget.excessOver(budgets.limitOf(budget).cap());
+      if (over > 0) {
+        String limit = budgets.limitSet().limit(budget.limit).name();
+        report.overages.add(new MergeReport.Overage(name, limit, budget.period, over));
+      }
+    }
   }
 
   private Judged judge(WorkLine line, WorkBiller biller) {
@@ -156,14 +184,26 @@ final class WorkspaceMerger {
     List<ImagedHold> oldestFirst = new ArrayList<>(holds.values());
     // These become lost keys. Open or expired, they would let a resent commit be billed again.
     oldestFirst.removeIf(ImagedHold::endMayBeCounted);
+    report.lostHolds += holds.size() - oldestFirst.size();
     oldestFirst.sort(Comparator.comparingLong(each -> each.hold.decidedAtMs()));
     for (ImagedHold each : oldestFirst) {
       if (countIfItFits(each.hold)) {
-        keyItems.add(new RestoreItem.OfHold(name, each.hold));
+        kept.add(each.hold);
       } else {
         keyItems.add(expired(each.hold, each.imageTimeMs));
         report.endedHolds++;
       }
+    }
+  }
+
+  /** They would expire as the restore ends, and must not keep a later cut from taking effect. */
+  private void expireHolds(long timeMs) {
+    while (!kept.isEmpty() && kept.element().expiresAtMs() < timeMs) {
+      Hold hold = kept.remove();
+      for (MergedBudget budget : budgetsOf(hold)) {
+        budget.release(budgets.limitSet().amountOn(budget.limit, hold.cost()));
+      }
+      keyItems.add(expired(hold, timeMs));
     }
   }
 
@@ -197,13 +237,5 @@ final class WorkspaceMerger {
         hold.position(),
         timeMs,
         new KeyRecord.Unused(hold.decidedAtMs(), expiresAtMs, hold.cost(), HoldState.EXPIRED));
-  }
-
-  private void attempt(String place, Runnable step) {
-    try {
-      step.run();
-    } catch (InvalidRequestException e) {
-      report.problems.add(place + ": " + e.getMessage());
-    }
   }
 }

@@ -51,6 +51,27 @@ class ImageMergerTest {
   }
 
   @Test
+  void aHoldThatANewerParentMayHaveEndedIsCountedAsLost() {
+    Ledger home = new Ledger(Bounds.ALL, (_, _, _) -> {});
+    home.advanceTo(NOW_MS);
+    var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
+    home.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
+    Cost cost = home.accounts().find(HOME, "w").limitSet().costOf(Amounts.of("t", 60));
+    home.apply(new Command.Admit(HOLDER.next(), 0, cost, 60_000, new byte[] {1}, "", Proof.NONE));
+    List<byte[]> beforeTheSplit = piecesOf(home);
+    Bounds child = new Bounds(HOLDER, Position.MAX);
+    home.split(List.of(child));
+    home.advanceTo(NOW_MS + 1);
+    ImageMerger merger = mergerOf(List.of(), NOW_MS + 1, (_, _, _) -> null);
+
+    merger.add(home.bounds(), piecesOf(home), home.bounds());
+
+    assertThat(merger.add(Bounds.ALL, beforeTheSplit, child))
+        .noneMatch(RestoreItem.OfHold.class::isInstance);
+    assertThat(merger.report().lostHolds()).isOne();
+  }
+
+  @Test
   void aNewPeriodIsFittedToThoseThatHomeLacks() {
     long dayMs = 86_400_000;
     Ledger home = new Ledger(Bounds.ALL, (_, _, _) -> {});
@@ -111,14 +132,23 @@ class ImageMergerTest {
 
   private static List<RestoreItem> merge(
       List<WorkLine> lines, long nowMs, MergeInput.Calendar calendar, Ledger... ranges) {
-    WorkLog work = new WorkLog(lines, key -> key);
-    var merger = new ImageMerger(new MergeInput(work, List.of(), List.of(), 0, nowMs, calendar));
+    ImageMerger merger = mergerOf(lines, nowMs, calendar);
     List<RestoreItem> items = new ArrayList<>();
     for (Ledger range : ranges) {
-      List<byte[]> pieces = new ArrayList<>();
-      range.freeze().encode(pieces::add);
-      items.addAll(merger.add(range.bounds(), pieces, range.bounds()));
+      items.addAll(merger.add(range.bounds(), piecesOf(range), range.bounds()));
     }
     return items;
+  }
+
+  private static ImageMerger mergerOf(
+      List<WorkLine> lines, long nowMs, MergeInput.Calendar calendar) {
+    WorkLog work = new WorkLog(lines, key -> "record of " + key);
+    return new ImageMerger(new MergeInput(work, List.of(), List.of(), 0, nowMs, calendar));
+  }
+
+  private static List<byte[]> piecesOf(Ledger range) {
+    List<byte[]> pieces = new ArrayList<>();
+    range.freeze().encode(pieces::add);
+    return pieces;
   }
 }

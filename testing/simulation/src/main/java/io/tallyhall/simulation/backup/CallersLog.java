@@ -1,36 +1,69 @@
 package io.tallyhall.simulation.backup;
 
-import io.tallyhall.api.Amounts;
+import static io.tallyhall.simulation.world.World.MILLI;
+
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.keys.KeyOutcome;
+import io.tallyhall.ledger.backup.ChangeLine;
 import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.simulation.history.WorkspaceHistory;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The work that the old cluster had acknowledged when it was lost, for {@code restore --work}. */
+/** What the old cluster had acknowledged when it was lost, logged as docs/backup.md says. */
 public final class CallersLog {
   private final long lostAt;
   private final Map<KeyOutcome, WorkLine> lines = new LinkedHashMap<>();
+  private final List<ChangeLine> changes = new ArrayList<>();
+  private boolean hasChanges;
 
   /** An empty log. */
   public CallersLog(long lostAt) {
     this.lostAt = lostAt;
   }
 
-  /** Leaves out work on a meter that may have no limit in the backup, which a restore refuses. */
-  public void add(WorkspaceHistory workspace, SavedBackup backup) {
+  /** Each PUT, DELETE and grant, with the time of its answer. */
+  public void addChanges(WorkspaceHistory workspace) {
+    hasChanges = true;
+    for (WorkspaceHistory.Change change : workspace.changes()) {
+      Exchange done = change.acknowledged();
+      if (done != null && done.end() < lostAt) {
+        changes.add(
+            new ChangeLine(
+                change.request().toString(),
+                change.request(),
+                done.end() / MILLI,
+                done.answer() instanceof Answer.Limit limit ? limit.version() : 0,
+                done.answer() instanceof Answer.Granted granted ? granted.periodStartMs() : null));
+      }
+    }
+  }
+
+  /** Leaves out work that may have met a change whose answer never came, and which no log has. */
+  public void addWork(WorkspaceHistory workspace) {
+    long unloggedFrom =
+        workspace.changes().stream()
+            .filter(change -> change.doneAt() >= lostAt)
+            .filter(
+                change ->
+                    change.acknowledged() != null
+                        || change.request() instanceof Request.LimitChange)
+            .mapToLong(WorkspaceHistory.Change::sentAt)
+            .reduce(lostAt, Math::min);
     for (KeyOutcome key : workspace.keys()) {
       Request.Decide admission = key.admission;
       Long timeMs = key.decidedAtMs;
       if (admission != null
           && timeMs != null
           && wasFinished(key)
-          && isCapped(key.reported(), workspace, backup)) {
+          && key.decisionSeenAt < unloggedFrom) {
         Op op = key.isHold() ? Op.COMMIT : admission.op();
         String name = admission.key();
         lines.put(key, new WorkLine(name, workspace.name(), name, key.reported(), timeMs, op));
@@ -40,6 +73,15 @@ public final class CallersLog {
 
   public List<WorkLine> lines() {
     return List.copyOf(lines.values());
+  }
+
+  public List<ChangeLine> changes() {
+    return List.copyOf(changes);
+  }
+
+  /** Whether the restored limits must be those of {@link #lostAt}, and not the backup's. */
+  boolean hasChanges() {
+    return hasChanges;
   }
 
   /** The restored cluster begins after this, and has heard of nothing that was sent later. */
@@ -55,13 +97,5 @@ public final class CallersLog {
     return key.isHold()
         ? key.committed != null && key.endingSeenAt < lostAt
         : key.decision == Status.ALLOWED && key.decisionSeenAt < lostAt;
-  }
-
-  private static boolean isCapped(Amounts work, WorkspaceHistory workspace, SavedBackup backup) {
-    return workspace.limits().keySet().stream()
-        .filter(limit -> backup.mustHave(workspace, limit))
-        .map(limit -> limit.spec().meter())
-        .toList()
-        .containsAll(work.toMap().keySet());
   }
 }

@@ -36,9 +36,6 @@ final class RestoredKey {
   private final boolean salvaged;
   private final long completeUntil;
 
-  /** The restored limits are those of some instant from then on. */
-  private final long plannedFrom;
-
   private final boolean remembered;
 
   /** A hold that was open in an earlier image, and whose end usage may have with no record. */
@@ -54,7 +51,6 @@ final class RestoredKey {
     Bounds position = new Bounds(admission.position(), admission.position());
     salvaged = backup.isSalvaged(position);
     completeUntil = backup.completeUntil(position);
-    plannedFrom = backup.completeUntil(Bounds.ofWorkspace(admission.position()));
     remembered = admission.firstSentAtMs() > nowMs - REMEMBERED_MS;
     endMayBeLost =
         old.isHold()
@@ -142,16 +138,40 @@ final class RestoredKey {
   /** It was admitted between this and {@link #admittedBy}. */
   long askedAt() {
     long askedAt = salvaged ? firstSentAt() : old.askedAt;
-    return mayBeBilledByItsLine() ? Math.min(askedAt, plannedFrom) : askedAt;
+    return line != null && mayBeBilledByItsLine()
+        ? Math.min(askedAt, line.timeMs() * MILLI)
+        : askedAt;
   }
 
   long admittedBy() {
-    return mayBeBilledByItsLine()
-        ? backup.copiedAt()
+    return line != null && mayBeBilledByItsLine()
+        ? Math.max(old.decisionSeenAt, (line.timeMs() + 1) * MILLI)
         : Math.min(old.decisionSeenAt, backup.copiedAt());
   }
 
-  /** And so under the restored limits, whichever it had met. */
+  /**
+   * The part of its work that the old cluster may have found no room for.
+   *
+   * @param roomIsKnown false if a cut may have stopped at holds, of which the log says nothing
+   */
+  Amounts possibleOverage(boolean roomIsKnown) {
+    Map<String, Long> over = mostWork().toMap();
+    if (admission.op() == Op.CHARGE || (admission.op() == Op.RESERVE && roomIsKnown)) {
+      over.replaceAll((meter, work) -> Math.max(0, work - admission.amounts().get(meter)));
+    }
+    return Amounts.of(over);
+  }
+
+  /** Whether it was open in an image from before a split, and the restore has dropped it. */
+  boolean isAHoldLostToASplit() {
+    return found == null
+        && remembered
+        && endMayBeLost
+        && wasDecidedBy(completeUntil)
+        && !backup.isFromADamagedSurvivor(new Bounds(admission.position(), admission.position()));
+  }
+
+  /** And so under the limits that the logs give for its time. */
   private boolean mayBeBilledByItsLine() {
     return line != null && !wasDoneBy(completeUntil);
   }

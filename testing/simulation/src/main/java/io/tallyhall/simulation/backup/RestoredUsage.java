@@ -9,6 +9,7 @@ import io.tallyhall.audit.limits.SentChanges;
 import io.tallyhall.cli.backup.UnsureUsage;
 import io.tallyhall.simulation.history.LoggedPeriods;
 import io.tallyhall.simulation.history.WorkspaceHistory;
+import io.tallyhall.simulation.history.WorkspaceHistory.Change;
 import io.tallyhall.simulation.history.WorkspaceHistory.Limit;
 import io.tallyhall.simulation.load.Inquiry;
 import io.tallyhall.simulation.world.Violation;
@@ -48,7 +49,7 @@ final class RestoredUsage {
   }
 
   /** Reads the present, and every period that has a key. The keys must have been checked. */
-  void check(Inquiry inquiry, List<UnsureUsage> unsure) {
+  void check(Inquiry inquiry, List<UnsureUsage> unsure, List<Request.Grant> unknownGrants) {
     TreeSet<Long> instants = new TreeSet<>(List.of(world.epochMillis() - 1_000));
     for (Limit limit : old.limits().keySet()) {
       Map<AuditedPeriod, Long> byPeriod = new HashMap<>();
@@ -68,7 +69,14 @@ final class RestoredUsage {
                 answer instanceof Answer.Usage usage ? usage.limits() : List.of();
             old.limits()
                 .keySet()
-                .forEach(limit -> check(limit, atMs, rowOf(limit, atMs, rows), unsure));
+                .forEach(
+                    limit -> {
+                      LimitUsage row = rowOf(limit, atMs, rows);
+                      check(limit, atMs, row, unsure);
+                      if (row != null && !backup.isSalvaged(old.bounds())) {
+                        checkRoom(limit, row, unknownGrants);
+                      }
+                    });
           });
     }
   }
@@ -139,6 +147,38 @@ final class RestoredUsage {
       long leastUsed = row.closed() && row.overage() > 0 ? row.limit() : 0;
       require(row.used() >= leastUsed, where, "beside overage, used is", leastUsed, allowed, row);
     }
+  }
+
+  /** No grant may be there to count a second time, and no allowed work may be overage. */
+  private void checkRoom(Limit limit, LimitUsage row, List<Request.Grant> unknownGrants) {
+    String where = "%s of %s".formatted(limit, old.name());
+    long granted = old.largestEver(limit);
+    for (Request.Grant grant : unknownGrants) {
+      granted -= grant.name().equals(limit.name()) ? grant.amount() : 0;
+    }
+    require(row.limit() <= granted, where, "by the known grants, the limit is", 0, granted, row);
+    List<Change> changes =
+        old.changes().stream().filter(each -> each.limitName().equals(limit.name())).toList();
+    boolean neverCut =
+        changes.stream().filter(it -> it.request() instanceof Request.PutLimit).count() < 2;
+    // A hold that the backup has open may have been released for that work.
+    long most =
+        row.held()
+            + sum(
+                limit,
+                periodOf(row),
+                false,
+                key -> racedAny(key, changes) ? key.mostWork() : key.possibleOverage(neverCut));
+    require(row.overage() <= most, where, "its keys' overage is", 0, most, row);
+  }
+
+  private static boolean racedAny(RestoredKey key, List<Change> changes) {
+    return changes.stream()
+        .anyMatch(
+            it ->
+                it.acknowledged() != null
+                    && it.sentAt() <= key.admittedBy()
+                    && key.askedAt() <= it.doneAt());
   }
 
   private boolean names(UnsureUsage unsure, Limit limit, long atMs) {

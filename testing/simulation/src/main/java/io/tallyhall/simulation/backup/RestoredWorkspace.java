@@ -16,10 +16,8 @@ import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.Violation;
 import io.tallyhall.simulation.world.World;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 
 /** Judges one workspace of a restored cluster by the old cluster's history. */
@@ -34,8 +32,12 @@ public final class RestoredWorkspace {
   private final Inquiry inquiry;
   private final WorkspaceHistory old;
   private final SavedBackup backup;
+  private final CallersLog log;
   private final List<RestoredKey> keys = new ArrayList<>();
   private final RestoredUsage usage;
+
+  /** Those that the restored cluster would take for new. */
+  private final List<Request.Grant> unknownGrants = new ArrayList<>();
 
   /** {@code world} is the restored cluster's. */
   public RestoredWorkspace(World world, Inquiry inquiry, WorkspaceHistory old, Origin origin) {
@@ -43,6 +45,7 @@ public final class RestoredWorkspace {
     this.inquiry = inquiry;
     this.old = old;
     backup = origin.backup();
+    log = origin.log();
     for (KeyOutcome key : old.keys()) {
       if (key.admission != null && key.attempts.getFirst().start() < origin.log().lostAt()) {
         keys.add(new RestoredKey(key, key.admission, origin, world.epochMillis()));
@@ -67,7 +70,11 @@ public final class RestoredWorkspace {
 
   /** Once the keys have answered. */
   public void checkUsage(Restore.Result restore) {
-    usage.check(inquiry, restore.unsureUsage());
+    usage.check(inquiry, restore.unsureUsage(), unknownGrants);
+  }
+
+  public long holdsLostToASplit() {
+    return keys.stream().filter(RestoredKey::isAHoldLostToASplit).count();
   }
 
   /** What remains must be spendable, and no more. */
@@ -99,40 +106,54 @@ public final class RestoredWorkspace {
 
   private void checkLimits(Answer answer) {
     List<Answer.Limit> listed = answer instanceof Answer.Limits all ? all.limits() : List.of();
-    long from = backup.completeUntil(old.bounds());
+    long from = log.hasChanges() ? log.lostAt() : backup.completeUntil(old.bounds());
+    long to = log.hasChanges() ? log.lostAt() : backup.copiedAt();
     for (Answer.Limit limit : listed) {
       SentChanges changes = old.changesOf(new WorkspaceHistory.Limit(limit.name(), limit.spec()));
       require(
-          changes.mayHaveSize(limit.size(), from, backup.copiedAt()),
-          limit + " was not in force during the backup");
+          changes.mayHaveSize(limit.size(), from, to),
+          limit + " was not in force when the backup or the log ended");
     }
     old.limits()
         .keySet()
         .forEach(
             limit ->
                 require(
-                    !backup.mustHave(old, limit)
+                    !old.changesOf(limit).mustExist(from, to)
                         || listed.stream().anyMatch(it -> it.name().equals(limit.name())),
                     limit + " is missing from " + answer));
   }
 
   private void checkGrants() {
-    Set<Request> asked = new HashSet<>();
-    for (Exchange attempt : old.grants()) {
-      if (attempt.request() instanceof Request.Grant grant
-          && attempt.answer() instanceof Answer.Granted granted
-          && attempt.end() < backup.completeUntil(old.bounds())
-          && asked.add(grant)
-          && attempt.start() / MILLI > world.epochMillis() - RestoredKey.REMEMBERED_MS) {
-        var wanted =
-            new Answer.Grant(grant.name(), grant.key(), grant.amount(), granted.periodStartMs());
+    for (WorkspaceHistory.Change change : old.changes()) {
+      if (change.request() instanceof Request.Grant grant
+          && change.sentAt() / MILLI > world.epochMillis() - RestoredKey.REMEMBERED_MS) {
         inquiry.ask(
             new Request.FindGrants(old.name(), grant.key()),
             answer ->
-                require(
-                    answer instanceof Answer.Grants found && found.grants().contains(wanted),
-                    wanted + " is missing from " + answer));
+                checkGrant(
+                    change, grant, answer instanceof Answer.Grants all ? all.grants() : List.of()));
       }
+    }
+  }
+
+  private void checkGrant(
+      WorkspaceHistory.Change change, Request.Grant grant, List<Answer.Grant> found) {
+    Exchange done = change.acknowledged();
+    if (found.isEmpty()) {
+      unknownGrants.add(grant);
+    }
+    if (done != null
+        && done.answer() instanceof Answer.Granted granted
+        && done.end() < backup.completeUntil(old.bounds())) {
+      var wanted =
+          new Answer.Grant(grant.name(), grant.key(), grant.amount(), granted.periodStartMs());
+      require(found.contains(wanted), wanted + " is missing from " + found);
+    } else if (log.hasChanges() && change.doneAt() < log.lostAt()) {
+      // Its period may be one that the restore has worked out, by other zone rules.
+      require(
+          found.size() == 1 && found.getFirst().amount() == grant.amount(),
+          grant + " was logged, and the cluster has " + found);
     }
   }
 

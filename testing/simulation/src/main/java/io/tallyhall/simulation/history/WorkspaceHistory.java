@@ -1,6 +1,8 @@
 package io.tallyhall.simulation.history;
 
 import static io.tallyhall.audit.history.AuditSettings.NEVER;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Bounds;
@@ -14,19 +16,39 @@ import io.tallyhall.audit.history.Exchange;
 import io.tallyhall.audit.keys.KeyOutcome;
 import io.tallyhall.audit.limits.SentChanges;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a history says of one workspace. Unlike the audit, it lets keys and changes be in doubt. */
 public final class WorkspaceHistory {
   /** A limit that is put again under its name with another spec is another one. */
   public record Limit(String name, LimitSpec spec) {}
 
+  /**
+   * A PUT, DELETE or grant that was made, or may have been.
+   *
+   * @param acknowledged the first attempt to say so
+   */
+  public record Change(Request.OnWorkspace request, long sentAt, @Nullable Exchange acknowledged) {
+    public long doneAt() {
+      return acknowledged == null ? NEVER : acknowledged.end();
+    }
+
+    public String limitName() {
+      return request instanceof Request.Grant grant
+          ? grant.name()
+          : ((Request.LimitChange) request).name();
+    }
+  }
+
   private final String name;
   private final List<KeyOutcome> keys = new ArrayList<>();
   private final Map<Limit, SentChanges> limits = new LinkedHashMap<>();
   private final List<Exchange> grants = new ArrayList<>();
+  private final List<Change> changes = new ArrayList<>();
 
   /** {@code attempts} are in the order in which they began. */
   WorkspaceHistory(String name, List<Exchange> attempts, AuditSettings settings) {
@@ -45,6 +67,10 @@ public final class WorkspaceHistory {
     }
     byKey.values().forEach(ofKey -> keys.add(new KeyOutcome(ofKey, settings)));
     byChange.values().forEach(this::addChange);
+    grants.stream()
+        .collect(groupingBy(Exchange::request, LinkedHashMap::new, toList()))
+        .values()
+        .forEach(ofGrant -> changes.add(changeOf(ofGrant, Status.GRANTED)));
   }
 
   public String name() {
@@ -68,6 +94,10 @@ public final class WorkspaceHistory {
     return limits.getOrDefault(limit, new SentChanges());
   }
 
+  public List<Change> changes() {
+    return changes;
+  }
+
   /** Every attempt of every grant. */
   public List<Exchange> grants() {
     return grants;
@@ -85,25 +115,32 @@ public final class WorkspaceHistory {
             .sum();
   }
 
-  private void addChange(List<Exchange> attempts) {
-    long sentAt = attempts.getFirst().start();
-    long doneAt =
+  private static Change changeOf(List<Exchange> attempts, Status done) {
+    return new Change(
+        (Request.OnWorkspace) attempts.getFirst().request(),
+        attempts.getFirst().start(),
         attempts.stream()
-            .filter(attempt -> attempt.status() == Status.OK)
-            .mapToLong(Exchange::end)
-            .min()
-            .orElse(NEVER);
+            .filter(attempt -> attempt.status() == done)
+            .min(Comparator.comparingLong(Exchange::end))
+            .orElse(null));
+  }
+
+  private void addChange(List<Exchange> attempts) {
+    Change made = changeOf(attempts, Status.OK);
+    long sentAt = made.sentAt();
+    long doneAt = made.doneAt();
     boolean inDoubt =
         attempts.stream().allMatch(a -> a.answer() == null || a.answer() instanceof Answer.Retry);
     if (doneAt == NEVER && !inDoubt) {
       return;
     }
+    changes.add(made);
     var change = (Request.LimitChange) attempts.getFirst().request();
     LimitSpec spec = change instanceof Request.PutLimit put ? put.spec() : null;
     limits.forEach(
-        (limit, changes) -> {
+        (limit, sent) -> {
           if (limit.name().equals(change.name()) && !limit.spec().equals(spec)) {
-            changes.delete(sentAt, doneAt);
+            sent.delete(sentAt, doneAt);
           }
         });
     if (change instanceof Request.PutLimit put) {

@@ -9,6 +9,7 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Rules;
+import io.tallyhall.client.Reservation;
 import io.tallyhall.simulation.history.History;
 import io.tallyhall.simulation.world.SeededRandom;
 import io.tallyhall.simulation.world.SimulatedCluster;
@@ -212,16 +213,15 @@ public final class RandomWorkload {
     // An open hold of 0 would keep its period from being final, with nothing to show for it.
     boolean outlivesRound = random.chance(0.05) && !amounts.toMap().containsValue(0L);
     long ttlMs = outlivesRound ? Rules.MAX_TTL_MS / 2 : random.scaleBetween(5, 10_000);
-    Key key =
-        new Key(
-            callers,
-            random,
-            reserves
-                ? admission(workspace, Op.RESERVE, amounts, ttlMs)
-                    .ownedBy(random.chance(0.3) ? "first" : "")
-                : admission(
-                    workspace, random.chance(recordShare) ? Op.RECORD : Op.CHARGE, amounts, 0),
-            commitOf(amounts));
+    Request.Decide admission =
+        reserves
+            ? admission(workspace, Op.RESERVE, amounts, ttlMs)
+                .ownedBy(random.chance(0.3) ? "first" : "")
+            : admission(workspace, random.chance(recordShare) ? Op.RECORD : Op.CHARGE, amounts, 0);
+    Key key = new Key(callers, random, admission, commitOf(amounts));
+    if (reserves && random.chance(recordShare / 5)) {
+      later(random.scaleBetween(MILLI, 3 * SECOND), () -> recordTheRest(workspace, admission));
+    }
     keys.add(key);
     key.admit();
     while (random.chance(reserves ? 0.65 : 0.3)) {
@@ -232,6 +232,16 @@ public final class RandomWorkload {
               : random.scaleBetween(20 * MICRO, 3 * SECOND),
           key::followUp);
     }
+  }
+
+  /** As a client's scope does, for work that goes on after its hold. */
+  private void recordTheRest(Workspace workspace, Request.Decide reserve) {
+    Request.Decide record =
+        Request.Decide.record(
+                workspace.name, Reservation.recordKey(reserve.key()), workspace.someAmounts())
+            .firstSentAt(world.epochMillis());
+    keys.add(new Key(callers, random, record, Amounts.NONE));
+    keys.getLast().admit();
   }
 
   private Request.Decide admission(Workspace workspace, Op op, Amounts amounts, long ttlMs) {

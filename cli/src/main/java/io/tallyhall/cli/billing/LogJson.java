@@ -12,19 +12,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Reads work in JSON: one object after another, or a list of them. */
-final class WorkJson {
+/** Reads a log in JSON: one object after another, or a list of them. */
+final class LogJson {
   private static final WorkColumns COLUMNS = new WorkColumns();
 
-  private WorkJson() {}
+  private LogJson() {}
 
-  static void forEach(String text, Consumer<FileEntry> visitor) {
+  static void forEach(CsvColumns columns, String text, Consumer<FileEntry> visitor) {
     try (JsonParser parser = LimitJson.JSON.createParser(text)) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
         if (token != JsonToken.START_ARRAY && token != JsonToken.END_ARRAY) {
           String place = "line " + parser.currentTokenLocation().getLineNr();
           JsonNode item = LimitJson.JSON.readTree(parser);
-          visitor.accept(new FileEntry(place, () -> fields(item)));
+          visitor.accept(new FileEntry(place, () -> fields(columns, item)));
         }
       }
     } catch (JsonProcessingException e) {
@@ -50,7 +50,7 @@ final class WorkJson {
     Map<String, String> fields = new HashMap<>();
     for (Map.Entry<String, JsonNode> each : amounts.properties()) {
       String name = WorkColumns.PER_METER + each.getKey();
-      String amount = text(name, each.getValue());
+      String amount = text(COLUMNS, name, each.getValue());
       if (amount.isEmpty()) {
         throw new InvalidRequestException(LimitRow.quoted(name) + " has no value");
       }
@@ -59,17 +59,20 @@ final class WorkJson {
     return fields;
   }
 
-  private static Map<String, String> fields(JsonNode item) {
+  private static Map<String, String> fields(CsvColumns columns, JsonNode item) {
     Map<String, String> fields = new HashMap<>();
     List<String> names =
-        item.propertyStream().map(Map.Entry::getKey).map(COLUMNS::canonical).toList();
+        item.propertyStream().map(Map.Entry::getKey).map(columns::canonical).toList();
     for (Map.Entry<String, JsonNode> field : item.properties()) {
-      String name = COLUMNS.canonical(field.getKey());
-      if (name.equals("amounts")) {
+      String name = columns.canonical(field.getKey());
+      String objection = columns.isRead(name, names) ? columns.objectionTo(name) : null;
+      if (objection != null) {
+        throw LimitRow.bad("field", name, objection);
+      } else if (name.equals("amounts")) {
         fields.put(name, "");
         fields.putAll(amounts(field.getValue()));
-      } else if (COLUMNS.isRead(name, names)
-          && fields.put(name, text(name, field.getValue())) != null) {
+      } else if (columns.isRead(name, names)
+          && fields.put(name, text(columns, name, field.getValue())) != null) {
         throw new InvalidRequestException("two fields give the " + name);
       }
     }
@@ -77,10 +80,13 @@ final class WorkJson {
   }
 
   /** A name that was written as 5e6 has lost its spelling, and an amount has no fraction. */
-  private static String text(String name, JsonNode value) {
-    if (value.isTextual() || value.isNull() || value.isIntegralNumber()) {
+  private static String text(CsvColumns columns, String name, JsonNode value) {
+    if (value.isTextual()
+        || value.isNull()
+        || value.isIntegralNumber()
+        || (value.isBoolean() && name.equals("replace"))) {
       return value.asText("");
-    } else if (value.isNumber() && value.canConvertToLong() && !COLUMNS.isFreeText(name)) {
+    } else if (value.isNumber() && value.canConvertToLong() && !columns.isFreeText(name)) {
       if (value.canConvertToExactIntegral()) {
         return Long.toString(value.asLong());
       } else if (name.equals("time") || name.equals("decided_at")) {

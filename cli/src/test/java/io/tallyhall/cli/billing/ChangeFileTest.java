@@ -1,0 +1,60 @@
+package io.tallyhall.cli.billing;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
+
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
+import io.tallyhall.ledger.backup.ChangeLine;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ChangeFileTest {
+  private final ChangeFile reader = new ChangeFile("", null);
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        {"op": "put", "workspace": "w", "name": "t", "time": 1800000001, "limit": 50, "period": "year", "anchor": null, "replace": true, "version": 4, "status": "ok"}
+        {"op": "grant", "workspace": "w", "name": "t", "time": 1800000002, "key": "g", "amount": 7, "period_start": "2027-01-01T00:00:00Z"}
+        {"op": "DELETE", "workspace": "w", "name": "t", "time": "2027-01-15T08:00:03Z"}
+        """,
+        """
+        op,workspace,name,time,limit,period,replace,version,key,amount,period_start
+        put,w,t,1800000001,50,year,true,4,,,
+        grant,w,t,1800000002,,,,,g,7,2027-01-01T00:00:00Z
+        delete,w,t,1800000003,,,,,,,
+        """
+      })
+  void everyKindOfChangeIsRead(String text) {
+    var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.YEAR), 50, null, 0);
+    assertThat(reader.parse("log", text))
+        .extracting(
+            ChangeLine::request, ChangeLine::timeMs, ChangeLine::version, ChangeLine::periodStartMs)
+        .containsExactly(
+            tuple(put.replacing(), 1_800_000_001_000L, 4L, null),
+            tuple(new Request.Grant("w", "t", "g", 7), 1_800_000_002_000L, 0L, 1_798_761_600_000L),
+            tuple(new Request.DeleteLimit("w", "t", null, 0), 1_800_000_003_000L, 0L, null));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "op": "delete"                                       | time is missing
+          "op": "raise", "time": 1800000001                    | must be put, delete or grant
+          "op": "grant", "time": 1800000001, "amount": 1       | key is missing
+          "op": "put", "time": 1800000001, "limit": 1          | period is missing
+          "op": "delete", "time": 1800000001, "zone": "UTC"    | "zone" is not one of
+          "op": "delete", "time": "1970-01-01T00:00:00Z"       | after 1970
+          """)
+  void aBadLineIsNamed(String fields, String cause) {
+    String text = "{\"workspace\": \"w\", \"name\": \"t\", " + fields + "}";
+    assertThatThrownBy(() -> reader.parse("log", text)).hasMessageContainingAll("line 1", cause);
+  }
+}

@@ -1,0 +1,72 @@
+package io.tallyhall.ledger.backup;
+
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Request;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.ledger.limits.Period;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+
+/**
+ * Dates a PUT that has no time, so that work which may have been allowed is no overage, and budget
+ * which may have been spent is not free.
+ *
+ * @param toBill the workspace's work that the backup lacks, in order of time
+ * @param firstMs the time of its first line of all
+ */
+record ChangeDates(MergeInput input, MergedBudgets budgets, List<WorkLine> toBill, long firstMs) {
+  /**
+   * @param before the limits once every dated change is made
+   * @param notBeforeMs the time of the name's last such change, or else of the backup
+   */
+  long of(Request.PutLimit put, LimitSet before, long notBeforeMs) {
+    if (before.namesakes(put.name()).isEmpty()) {
+      return firstMs;
+    }
+    Limit live = before.live(put.name());
+    List<WorkLine> since = toBill.stream().filter(line -> line.timeMs() >= notBeforeMs).toList();
+    if (live != null && !live.spec().equals(put.spec())) {
+      return Math.max(notBeforeMs, ofReplacement(live, put, since));
+    } else if (live != null && live.size() > put.size()) {
+      return input.timeMs() + 1;
+    }
+    return since.isEmpty() ? input.timeMs() : since.getFirst().timeMs();
+  }
+
+  /** The new limit gets as much of the work as it can have allowed, and all that the old cannot. */
+  private long ofReplacement(Limit old, Request.PutLimit put, List<WorkLine> since) {
+    int fitOld = countThatFit(since, old.spec(), line -> budgets.roomAt(old, line.timeMs()));
+    int fitNew = countThatFit(since.reversed(), put.spec(), _ -> put.size());
+    int underOld = Math.min(fitOld, since.size() - fitNew);
+    String oldMeter = old.spec().meter();
+    for (int i = underOld; i < since.size() && !oldMeter.equals(put.spec().meter()); i++) {
+      Map<String, Long> amounts = since.get(i).amounts().toMap();
+      if (amounts.containsKey(oldMeter) && !amounts.containsKey(put.spec().meter())) {
+        underOld = i + 1;
+      }
+    }
+    if (underOld > 0) {
+      return since.get(underOld - 1).timeMs() + 1;
+    }
+    return since.isEmpty() ? input.timeMs() : since.getFirst().timeMs();
+  }
+
+  private int countThatFit(List<WorkLine> lines, LimitSpec spec, ToLongFunction<WorkLine> room) {
+    Map<Period, Long> left = new HashMap<>();
+    Limit limit = Limit.first(0, spec.meter(), 0, spec, 0, 0, 1);
+    int count = 0;
+    for (WorkLine line : lines) {
+      Period period = budgets.calendarPeriod(limit, Period.ALL_TIME, line.timeMs());
+      long rest = left.computeIfAbsent(period, _ -> room.applyAsLong(line));
+      if (rest < line.amounts().get(spec.meter())) {
+        break;
+      }
+      left.put(period, rest - line.amounts().get(spec.meter()));
+      count++;
+    }
+    return count;
+  }
+}

@@ -1,0 +1,102 @@
+package io.tallyhall.ledger.backup;
+
+import io.tallyhall.api.InvalidRequestException;
+import io.tallyhall.api.Request;
+import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.LimitSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Which limits a workspace had at each instant: the backup's, and then those of each change. */
+final class LimitHistory {
+  private final LimitSet imaged;
+  private final NavigableMap<Long, LimitSet> changed = new TreeMap<>();
+
+  LimitHistory(LimitSet imaged) {
+    this.imaged = imaged;
+  }
+
+  LimitSet latest() {
+    return changed.isEmpty() ? imaged : changed.lastEntry().getValue();
+  }
+
+  /**
+   * Makes a PUT or DELETE, none of which may be earlier than the last. Throws {@link
+   * InvalidRequestException} if the old cluster would have refused it.
+   */
+  void change(Request request, long timeMs) {
+    Limit live = latest().live(((Request.LimitChange) request).name());
+    if (request instanceof Request.PutLimit put) {
+      put(put, timeMs);
+    } else if (live != null) {
+      define(live.changed(live.size(), false), timeMs);
+    }
+  }
+
+  /** A grant too gives its limit a new version. */
+  void noteGrant(int id, long timeMs) {
+    Limit limit = latest().limit(id);
+    define(limit.changed(limit.size(), limit.live()), timeMs);
+  }
+
+  /** Of the limits that {@code among} accepts, those that were live at the instant. */
+  List<Limit> liveAt(long timeMs, Predicate<Limit> among) {
+    return setAt(timeMs).limits().stream()
+        .filter(limit -> among.test(limit) && limit.wasLiveAt(timeMs))
+        .toList();
+  }
+
+  /**
+   * As {@link #liveAt}, for a call that must have met a limit. If there was none, the times of the
+   * call and a change are crossed. A change is logged after it is made, so the next is tried first.
+   */
+  List<Limit> metAt(long timeMs, Predicate<Limit> among) {
+    List<Limit> live = liveAt(timeMs, among);
+    if (!live.isEmpty()) {
+      return live;
+    }
+    long fromMs = timeMs - WorkBiller.MISDATED_MS;
+    List<LimitSet> near = new ArrayList<>(List.of(setAt(timeMs)));
+    near.addAll(changed.subMap(timeMs, false, timeMs + WorkBiller.MISDATED_MS, true).values());
+    near.addAll(changed.subMap(fromMs, false, timeMs, true).sequencedValues().reversed());
+    return Stream.concat(near.stream(), Stream.of(setAt(fromMs)))
+        .map(set -> set.limits().stream().filter(among.and(Limit::live)).toList())
+        .filter(limits -> !limits.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private LimitSet setAt(long timeMs) {
+    Map.Entry<Long, LimitSet> last = changed.floorEntry(timeMs);
+    return last == null ? imaged : last.getValue();
+  }
+
+  private void put(Request.PutLimit put, long timeMs) {
+    Limit live = latest().live(put.name());
+    Limit limit = latest().afterPut(put.name(), put.spec(), put.size(), timeMs);
+    if (limit.id() == LimitSet.MAX_LIMITS_EVER
+        || (live == null && latest().live().size() == LimitSet.MAX_LIVE_LIMITS)) {
+      throw new InvalidRequestException("the workspace can have no more limits");
+    } else if (live != null && live.id() != limit.id()) {
+      if (!put.replace()) {
+        throw new InvalidRequestException(
+            "the limit had another meter, period, time_zone or anchor; give those, or set replace to true");
+      }
+      define(live.changed(live.size(), false), timeMs);
+    } else if (live != null && live.size() == put.size()) {
+      return;
+    }
+    define(limit, timeMs);
+  }
+
+  private void define(Limit limit, long timeMs) {
+    Limit before = latest().find(limit.name(), limit.spec());
+    boolean switched = before != null && before.live() != limit.live();
+    changed.put(timeMs, latest().with(switched ? limit.switchedAt(timeMs) : limit));
+  }
+}
