@@ -25,6 +25,45 @@ A line's time decides its period even if the backup has its hold. One rule is th
 the periods that the old cluster charged. Work under a denied, released or expired key goes under `record:` and its hash, as the clients would put it,
 because a record never changes.
 
+## Changes since the backup
+
+The runbook billed the work under the backup's limits, and then had the operator repeat the changes. A customer who moved from 1,000 a month to 50,000 a year and spent it
+was billed 49,000 as overage, and had the year's 50,000 to spend again. Repeating is right only for a raise or grant whose period has not ended.
+
+| Option | Verdict |
+|---|---|
+| Put the final limits before the work | A cut makes the work before it overage, and a replacement takes the old plan's work. |
+| Refuse work that does not fit | A record may truly be overage, and a disaster is a bad time to be refused. The command lists those periods instead. |
+| Give the answers of changes a `decided_at` | It would order a change and the work that races it, but changes the protocol, stored answers and three clients. Not built. |
+| **A log of changes, merged with the work by time** | Chosen, and the only one built. |
+
+All limits are defined first, and budgets are changed afterwards between the lines, because a cut stops at the work before it. `RestoreChangesTest` compares
+60 random histories with the old cluster, row by row. The first plan told old changes from new by time and outcome alone. If a backup has a change whose answer was lost, that
+plan repeats the one before it, so the answer's `version` decides where it is logged.
+
+A cut also stops at open holds, which no log has, and later work may use their room. An allowed charge proves that room; a commit proves it only for the work before it, since its own
+excess may be true overage. The last commit after such a cut can therefore still read as overage.
+
+`--limits` has no times. Of all the times that fit the work, it takes one that bills no overage and leaves the least of the new plan free.
+
+## A grant that a backup has spent and lacks
+
+Home is copied before its holders, so a holder could have spent a grant that home's image lacked. The limit was raised to the usage, and the repeated grant came on top: 1,001,000 for 501,000.
+
+| Option | Verdict |
+|---|---|
+| Restore the excess as overage, which the repeated grant repays | It bills allowed work as overage if the period ends first. |
+| Remember the excess, and let the next grant absorb it | It cannot tell the repeated grant from a new one, and needs a new ledger format. |
+| Copy home last | The merge of claims and periods needs a home that is no newer than its holders. |
+| **Copy home's image again, last** | Chosen. Only limits and grants are taken from it. It costs one more image for each split workspace. |
+
+An older backup or a salvage can still have usage beyond its limit. There the grant comes from `--changes`, and is added to the limit's size and not to that usage.
+
+## A key and its record key
+
+They were joined as one piece of work, which is true only if the key's hold ended unbilled. A scope that commits and goes on bills under both: 700 + 700 was restored as 700, and 700 + 3,000 was refused.
+They are now two calls unless the backup shows that the key billed nothing. If the backup has no end of the key and the log has both lines, nothing can tell, and the log is believed.
+
 ## Where a key's absence proves nothing
 
 Usage can count a key that the backup lacks: it expired, its file is damaged, or its range was lost after a split. Billing it could bill twice, and skipping it could
