@@ -8,6 +8,7 @@ import io.tallyhall.platform.Network;
 import java.net.ConnectException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
@@ -21,9 +22,15 @@ import org.slf4j.LoggerFactory;
  * silent for minutes.
  *
  * <p>While the link is used, it invites the peer once a second to send over its connection too. A
- * link that is invited keeps its own connection, whose end alone shows that the peer is gone.
+ * link that is invited keeps its own connection, whose end alone shows that the peer is gone. It
+ * accepts only from the process at that end, since a cloned machine may claim the same address.
  */
 final class PeerLink {
+  /** Begins a note that names the sender's process. Release 0.3.0 sends none and ignores them. */
+  static final String PROCESS_MARK = "#";
+
+  static final String THIS_PROCESS = PROCESS_MARK + UUID.randomUUID();
+
   private static final Logger log = LoggerFactory.getLogger(PeerLink.class);
   private static final long MAX_UNSENT_BYTES = 2L * Network.MAX_FRAME_BYTES;
   private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -89,8 +96,8 @@ final class PeerLink {
     return unsentBytes.taken();
   }
 
-  void invitedTo(PeerConnection peers) {
-    if (connection != null) {
+  void invitedTo(PeerConnection peers, String byProcess) {
+    if (connection != null && byProcess.equals(connection.process)) {
       connection.shared = peers;
       connection.checksWithoutInvitation = 0;
     }
@@ -150,6 +157,7 @@ final class PeerLink {
 
   private final class Connection extends PeerConnection {
     private @Nullable PeerConnection shared;
+    private @Nullable String process;
     private boolean opened;
     private boolean awaitsReceipt;
     private int checksWithoutInvitation;
@@ -197,7 +205,9 @@ final class PeerLink {
     }
 
     @Override
-    void noted(String receipt) {}
+    void noted(String receipt) {
+      process = receipt;
+    }
 
     @Override
     public void closed(@Nullable Throwable cause) {
@@ -231,6 +241,7 @@ final class PeerLink {
       }
       if (idleChecks == 1 && isGreeted() && !invitation.isEmpty()) {
         awaitsReceipt = true;
+        sendNote(THIS_PROCESS);
         sendNote(invitation);
       }
       if (shared != null && ++checksWithoutInvitation > MAX_CHECKS_WITHOUT_INVITATION) {

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The end of a peer connection that accepted it. Within a second of hearing anything it sends a
- * receipt: first its greeting, and later an empty note.
+ * receipt: a note that names this process, the first time after its greeting.
  */
 final class PeerReceiver extends PeerConnection {
   private static final Logger log = LoggerFactory.getLogger(PeerReceiver.class);
@@ -21,6 +21,7 @@ final class PeerReceiver extends PeerConnection {
   private final Function<String, @Nullable PeerLink> linkToInvite;
   private final CallerMemory.Share asStranger;
   private @Nullable PeerLink invited;
+  private String process = "";
   private boolean isTrusted;
   private boolean hasGreeted;
   private boolean receiptDue;
@@ -61,10 +62,14 @@ final class PeerReceiver extends PeerConnection {
   }
 
   @Override
-  void noted(String address) {
-    invited = hasGreeted ? linkToInvite.apply(address) : null;
+  void noted(String note) {
+    if (note.startsWith(PeerLink.PROCESS_MARK)) {
+      process = note;
+      return;
+    }
+    invited = hasGreeted ? linkToInvite.apply(note) : null;
     if (invited != null) {
-      invited.invitedTo(this);
+      invited.invitedTo(this, process);
     }
   }
 
@@ -90,11 +95,10 @@ final class PeerReceiver extends PeerConnection {
   }
 
   private void sendReceipt() {
-    if (hasGreeted) {
-      sendNote("");
-    } else {
+    if (!hasGreeted) {
       hasGreeted = true;
       sendGreeting();
     }
+    sendNote(PeerLink.THIS_PROCESS);
   }
 }
