@@ -95,17 +95,22 @@ class BackupCommandsTest {
       Path limits =
           Files.writeString(
               dir.resolve("limits.csv"), "workspace,name,limit,period\nlate,tokens,9,lifetime");
+      Path changes =
+          Files.writeString(
+              dir.resolve("changes.csv"),
+              "op,workspace,name,key,amount,time\ngrant,late,tokens,g,3," + Instant.now());
       assertThat(
               run(
                       fresh,
                       "fresh",
-                      "restore %s --work %s --limits %s".formatted(backup, work, limits))
+                      "restore %s --work %s --limits %s --changes %s"
+                          .formatted(backup, work, limits, changes))
                   .ok())
           .contains("what was decided after", "keys billed: 1");
       Http app = caller(fresh, "fresh", appToken);
       ProcessCluster.await(
           "the old token works", () -> app.get("/v1/workspaces/hot/usage").code() == 200);
-      app.usage("late").with("/usage/0/used", "7");
+      app.usage("late").with("/usage/0/used", "7").with("/usage/0/limit", "12");
       Set<Integer> replayed = resendAll(app);
       assertThat(replayed.containsAll(required)).isTrue();
       app.usage("hot")

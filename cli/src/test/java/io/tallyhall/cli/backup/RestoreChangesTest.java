@@ -147,6 +147,27 @@ class RestoreChangesTest {
 
   @Test
   void aGrantThatIsSpentDuringTheBackupIsInIt() throws IOException {
+    spendAGrantDuringABackup();
+
+    MemoryAccess copy = restore(billing(List.of()));
+
+    assertThat(((Answer.Granted) copy.ask(grant("top-up", 500))).replayed()).isTrue();
+    assertThat(bills(copy, rig.nowMs()).getFirst().getFirst()).isEqualTo(510);
+  }
+
+  @Test
+  void aLoggedGrantThatAnOlderBackupHasSpentAndLacksCountsOnce() throws IOException {
+    spendAGrantDuringABackup();
+    MemoryAccess copy = rig.newCluster(0);
+
+    var result =
+        Restore.run(copy, rig.folderOfFormat2(), billing(work).withChanges(changes), _ -> {});
+
+    assertThat(result.changes()).isOne();
+    assertThat(bills(copy, rig.nowMs())).containsExactly(List.of(510L, 500L, 0L));
+  }
+
+  private void spendAGrantDuringABackup() throws IOException {
     change(put(PeriodKind.LIFETIME, 10));
     source.admin(new AdminRequest.Split("acme", 4, null, 0));
     source.onCall =
@@ -161,11 +182,6 @@ class RestoreChangesTest {
         };
     rig.backUp(false);
     assertThat(work).hasSize(50);
-
-    MemoryAccess copy = restore(billing(List.of()));
-
-    assertThat(((Answer.Granted) copy.ask(grant("top-up", 500))).replayed()).isTrue();
-    assertThat(bills(copy, rig.nowMs()).getFirst().getFirst()).isEqualTo(510);
   }
 
   @Test

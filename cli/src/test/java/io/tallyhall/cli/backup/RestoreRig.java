@@ -16,6 +16,7 @@ import io.tallyhall.storage.PieceFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 
 /** A cluster in memory, its backup, and new clusters to restore that into. */
 final class RestoreRig {
@@ -52,11 +53,29 @@ final class RestoreRig {
 
   /** A copy of the backup, with one number of its manifest changed. */
   MemoryDisk folderWith(String field, long value) throws IOException {
+    return folderWith(
+        manifest -> {
+          assertThat(manifest.has(field)).isTrue();
+          manifest.put(field, value);
+        });
+  }
+
+  /** A copy of the backup as 0.3.0 would have taken it, with one image of each home. */
+  MemoryDisk folderOfFormat2() throws IOException {
+    return folderWith(
+        manifest ->
+            manifest
+                .put("format", 2)
+                .get("parts")
+                .forEach(part -> ((ObjectNode) part).remove("later")));
+  }
+
+  private MemoryDisk folderWith(Consumer<ObjectNode> edit) throws IOException {
     JsonMapper json = new JsonMapper();
     var manifest = (ObjectNode) json.readTree(PieceFile.readExisting(folder, "backup").getFirst());
-    assertThat(manifest.has(field)).isTrue();
+    edit.accept(manifest);
     MemoryDisk changed = folder.copy();
-    PieceFile.write(changed, "backup", json.writeValueAsBytes(manifest.put(field, value)));
+    PieceFile.write(changed, "backup", json.writeValueAsBytes(manifest));
     return changed;
   }
 
