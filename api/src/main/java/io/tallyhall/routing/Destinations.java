@@ -3,6 +3,7 @@ package io.tallyhall.routing;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tallyhall.api.Route;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,11 +25,17 @@ final class Destinations {
   /** Less than the time after which an unused connection is closed. */
   private static final long CONNECT_AHEAD_GAP_NANOS = MILLISECONDS.toNanos(10_000);
 
+  /** A ping that takes longer may owe that to a pause, or to its connection's handshake. */
+  private static final long MAX_ROUND_TRIP_MS = 3_500;
+
+  private static final long SLOW_ROUND_TRIP_MS = 500;
+
   private final Scheduler scheduler;
   private final RandomGenerator random;
   private final List<String> seeds;
   private final Consumer<Destination> sendPing;
   private final Map<String, Destination> byAddress = new LinkedHashMap<>();
+  private final Map<String, Long> slowRoundTripsMs = new HashMap<>();
   private String lastTrouble = "";
 
   Destinations(
@@ -98,6 +105,27 @@ final class Destinations {
         scheduler.after(random.nextLong(CONNECT_SPREAD_NANOS), () -> ping(node));
       }
     }
+  }
+
+  void pingAnswered(Destination node, long afterMs) {
+    if (afterMs < SLOW_ROUND_TRIP_MS) {
+      slowRoundTripsMs.remove(node.address);
+    } else {
+      slowRoundTripsMs.put(node.address, Math.min(afterMs, MAX_ROUND_TRIP_MS));
+    }
+  }
+
+  boolean anyIsSlow() {
+    return !slowRoundTripsMs.isEmpty();
+  }
+
+  /** 0 unless the node is slow. A slow one is measured again, so that its recovery shows. */
+  long slowRoundTripMs(String address) {
+    long roundTripMs = slowRoundTripsMs.getOrDefault(address, 0L);
+    if (roundTripMs > 0) {
+      ping(at(address));
+    }
+    return roundTripMs;
   }
 
   void unreachable(Destination node, String reason) {

@@ -67,9 +67,7 @@ public final class Router {
     this.transport = transport;
     this.scheduler = scheduler;
     this.maxInFlight = maxInFlight;
-    this.nodes =
-        new Destinations(
-            scheduler, random, seeds, node -> askForRoutes(node, Position.MAX, answer -> {}));
+    this.nodes = new Destinations(scheduler, random, seeds, this::ping);
   }
 
   /**
@@ -103,6 +101,12 @@ public final class Router {
   /** The newest route known for a position. */
   public @Nullable Route route(Position position) {
     return routes.get(position);
+  }
+
+  /** The round trip to this position's leader if that is slow, up to 3.5 s, and otherwise 0. */
+  public long slowRoundTripMs(Position position) {
+    Route route = nodes.anyIsSlow() ? routes.get(position) : null;
+    return route == null || route.leader() == null ? 0 : nodes.slowRoundTripMs(route.leader());
   }
 
   /** Takes a route from elsewhere; it is kept where it is the newest. */
@@ -258,6 +262,18 @@ public final class Router {
               ended = true;
               lookedUp(position);
             }
+          }
+        });
+  }
+
+  private void ping(Destination node) {
+    long sentNanos = scheduler.nanos();
+    askForRoutes(
+        node,
+        Position.MAX,
+        answer -> {
+          if (answer instanceof Answer.Routes) {
+            nodes.pingAnswered(node, NANOSECONDS.toMillis(scheduler.nanos() - sentNanos));
           }
         });
   }

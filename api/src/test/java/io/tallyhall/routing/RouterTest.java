@@ -30,6 +30,21 @@ class RouterTest {
   }
 
   @Test
+  void aLeadersRoundTripCountsOnlyWhileItIsSlow() {
+    Position position = RoutingFixture.charge("k").position();
+    stage.responsive.remove("a");
+    stage.attempt("k", 2_000);
+    stage.pass(3_150);
+    assertThat(stage.router.slowRoundTripMs(position)).isZero();
+
+    stage.answer(stage.questions.remove(), new Answer.Routes(List.of()));
+    stage.responsive.add("a");
+    assertThat(stage.router.slowRoundTripMs(position)).isEqualTo(3_000);
+    stage.pass(1);
+    assertThat(stage.router.slowRoundTripMs(position)).isZero();
+  }
+
+  @Test
   void withoutADirectoryAnyNodeIsAsked() {
     RoutingFixture cold = new RoutingFixture();
     cold.attempt("k", 1_000);

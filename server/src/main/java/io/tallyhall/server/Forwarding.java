@@ -1,6 +1,7 @@
 package io.tallyhall.server;
 
 import io.netty.channel.EventLoop;
+import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.client.ClientSettings;
 import io.tallyhall.client.LoopClient;
@@ -24,6 +25,9 @@ final class Forwarding implements Forwarder {
 
   @Override
   public void send(Request request, long waitedMs, Resender.Listener answer) {
-    client.resender().forward(request, request.position(), TIMEOUT_MS - waitedMs, answer);
+    Position position = request.position();
+    // Without this, no answer of a leader that is TIMEOUT_MS away would ever come in time.
+    long travelMs = client.router().slowRoundTripMs(position);
+    client.resender().forward(request, position, TIMEOUT_MS + travelMs - waitedMs, answer);
   }
 }

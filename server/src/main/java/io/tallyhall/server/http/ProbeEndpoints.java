@@ -27,10 +27,7 @@ final class ProbeEndpoints {
                     call.reply(
                         state.ready()
                             ? Responses.ok(Map.of())
-                            : Responses.busy(
-                                node.isRestoring()
-                                    ? RestoreMark.UNFINISHED
-                                    : "this node is joining, catching up, stopping, or sees no leader")));
+                            : Responses.busy(whyNotReady(node))));
     // Unless told otherwise, HAProxy checks with OPTIONS, and asks for the root.
     for (String method : List.of("GET", "OPTIONS")) {
       routes.add(method + " /health/live", Routes.Guard.PUBLIC, live);
@@ -44,6 +41,15 @@ final class ProbeEndpoints {
                 node.readState(
                     HttpCall.OFF_THREAD, state -> gathered.accept(() -> text(metrics, state))));
     routes.add("GET /metrics", Routes.Guard.of(Scope.READ), scrape::serve);
+  }
+
+  private static String whyNotReady(RunningNode node) {
+    if (!node.hasValidCertificate()) {
+      return "by this node's clock its certificate has expired, or is not yet valid";
+    }
+    return node.isRestoring()
+        ? RestoreMark.UNFINISHED
+        : "this node is joining, catching up, stopping, or sees no leader";
   }
 
   private static FullHttpResponse text(Metrics metrics, RunningNode.State state) {
