@@ -20,7 +20,7 @@ import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.net.Address;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.ConnectionLimit;
-import io.tallyhall.server.net.OpenFiles;
+import io.tallyhall.server.net.ConnectionRoom;
 import io.tallyhall.server.net.PeerNetwork;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.DecisionBridge;
@@ -206,12 +206,12 @@ public final class Server {
               paths.forwarder(new Forwarding(loop, forwarding, bridge), bridge), FORWARDING_ROOM));
     }
     CallerMemory memory = callerMemory();
-    OpenFiles files = openFiles();
+    ConnectionRoom room = connectionRoom();
     listen(
         peerSockets,
         "peer",
         self.peer(),
-        files,
+        room.newPort(MAX_PEER_CONNECTIONS, tls(Credentials::forPeers)),
         (channel, admitted) -> {
           if (admitted) {
             peers.serve(channel, tls(Credentials::forPeers), memory);
@@ -223,7 +223,7 @@ public final class Server {
         clientSockets,
         "binary",
         self.binary(),
-        files,
+        room.newPort(settings.maxConnections(), tls(Credentials::forBinary)),
         (channel, admitted) -> {
           var connection =
               new BinaryConnection(
@@ -240,7 +240,7 @@ public final class Server {
         clientSockets,
         "http",
         self.http(),
-        files,
+        room.newPort(settings.maxConnections(), tls(Credentials::forHttp)),
         (channel, admitted) -> {
           http.serve(
               channel,
@@ -275,12 +275,9 @@ public final class Server {
       Sockets sockets,
       String port,
       String advertised,
-      OpenFiles files,
+      ConnectionLimit connections,
       BiConsumer<Channel, Boolean> serve)
       throws IOException {
-    ConnectionLimit connections =
-        new ConnectionLimit(
-            sockets.equals(peerSockets) ? MAX_PEER_CONNECTIONS : settings.maxConnections(), files);
     metrics.gauge(port + "_connections", "Open connections to this port", connections::open);
     sockets.listen(
         bindAddress(settings, advertised),
@@ -291,18 +288,18 @@ public final class Server {
         });
   }
 
-  private OpenFiles openFiles() throws IOException {
-    OpenFiles files = OpenFiles.ofThisProcess(clock::nanos);
-    metrics.gauge(
-        "connections_room", "What the limit on open files leaves for all ports", files::room);
-    if (files.room() < 2L * settings.maxConnections()) {
+  private ConnectionRoom connectionRoom() throws IOException {
+    long heapBytes = (Runtime.getRuntime().maxMemory() - BASE_HEAP_BYTES) / 2;
+    ConnectionRoom room = ConnectionRoom.ofThisProcess(heapBytes, clock::nanos);
+    if (Math.min(room.byFiles(), room.byHeap()) < 2L * settings.maxConnections()) {
       log.warn(
-          "The limit on open files leaves room for {} connections on all ports together, and"
-              + " max-connections is {} on each; raise `ulimit -n` to serve more",
-          files.room(),
-          settings.maxConnections());
+          "max-connections is {} on each port, but on all together `ulimit -n` leaves room for {},"
+              + " and the heap for at most {}",
+          settings.maxConnections(),
+          room.byFiles(),
+          room.byHeap());
     }
-    return files;
+    return room;
   }
 
   private void scrapeOwnMetrics() throws IOException {

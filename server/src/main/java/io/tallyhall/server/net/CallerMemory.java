@@ -42,7 +42,7 @@ public final class CallerMemory {
 
   /** Unread answers are in direct memory, which the JVM caps at the heap's size. */
   public static long boundFor(long maxHeapBytes) {
-    return Math.clamp(maxHeapBytes / 8, LEAST_BYTES, MOST_BYTES);
+    return Math.clamp(maxHeapBytes / 8, Math.min(LEAST_BYTES, maxHeapBytes / 4), MOST_BYTES);
   }
 
   /** Call before a codec is added, since the share counts the bytes written through it. */

@@ -4,8 +4,8 @@ import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
 
 /**
- * Bounds the connections to one port, by a setting and by the files that the process may open. A
- * few more stay open for long enough to be told why.
+ * Bounds the connections to one port, by a setting and by the {@link ConnectionRoom}. A few more
+ * stay open for long enough to be told why.
  */
 public final class ConnectionLimit {
   static final int MAX_BEING_REFUSED = 256;
@@ -14,11 +14,13 @@ public final class ConnectionLimit {
 
   private final BoundedCounter admitted;
   private final BoundedCounter beingRefused = new BoundedCounter(MAX_BEING_REFUSED);
-  private final OpenFiles.Port files;
+  private final SharedRoom.Part files;
+  private final SharedRoom.Part heap;
 
-  public ConnectionLimit(int max, OpenFiles files) {
+  ConnectionLimit(int max, SharedRoom.Part files, SharedRoom.Part heap) {
     this.admitted = new BoundedCounter(max);
-    this.files = files.newPort();
+    this.files = files;
+    this.heap = heap;
   }
 
   /** False for a connection that is open only to be refused. */
@@ -40,12 +42,17 @@ public final class ConnectionLimit {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  private boolean enter(BoundedCounter quota, Channel channel, boolean leaveSomeFiles) {
+  private boolean enter(BoundedCounter quota, Channel channel, boolean leaveSome) {
     if (!quota.tryTake(1)) {
       return false;
     }
-    if (!files.tryTake(leaveSomeFiles)) {
+    if (!files.tryTake(leaveSome)) {
       quota.giveBack(1);
+      return false;
+    }
+    if (!heap.tryTake(leaveSome)) {
+      quota.giveBack(1);
+      files.giveBack();
       return false;
     }
     channel
@@ -54,6 +61,7 @@ public final class ConnectionLimit {
             _ -> {
               quota.giveBack(1);
               files.giveBack();
+              heap.giveBack();
             });
     return true;
   }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,20 +14,22 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ConnectionLimitTest {
+  private static final long HEAP_BYTES = 40 << 20;
+
   private final List<Channel> accepted = new ArrayList<>();
   private long ownFiles = 100;
   private long nanos;
 
   @Test
   void connectionsBeyondThoseBeingRefusedAreClosedUnserved() throws IOException {
-    fill(new ConnectionLimit(2, files(65_536)));
+    fill(files(65_536).newPort(2, null));
 
     assertThat(accepted).hasSize(2 + 256).filteredOn(ConnectionLimit::isAdmitted).hasSize(2);
   }
 
   @Test
   void aCrowdAtOnePortLeavesFilesForTheOthersAndForTheDisk() throws IOException {
-    OpenFiles files = files(4_096);
+    ConnectionRoom files = files(4_096);
     List<ConnectionLimit> ports = List.of(port(files), port(files), port(files));
 
     fill(ports.getFirst());
@@ -54,16 +58,30 @@ class ConnectionLimitTest {
   }
 
   @Test
+  void aSmallHeapBoundsConnectionsByWhatTheyCost() throws IOException {
+    ConnectionRoom room = files(65_536);
+    ConnectionLimit peers = port(room);
+    var jdkTls = SslContextBuilder.forClient().sslProvider(SslProvider.JDK).build();
+    ConnectionLimit http = room.newPort(10_000, jdkTls);
+
+    fill(http);
+    assertThat(http.open()).isBetween(3_000L, HEAP_BYTES / 11_000);
+    fill(peers);
+    assertThat(peers.open()).isBetween(100L, 300L);
+  }
+
+  @Test
   void aLimitThatLeavesNoRoomIsNamed() {
     assertThatThrownBy(() -> files(256)).hasMessageContainingAll("256 files", "ulimit -n");
   }
 
-  private OpenFiles files(long limit) throws IOException {
-    return new OpenFiles(limit, () -> ownFiles + accepted.size(), () -> nanos);
+  private ConnectionRoom files(long limit) throws IOException {
+    return new ConnectionRoom(
+        new OpenFiles(limit, () -> ownFiles + accepted.size(), () -> nanos), HEAP_BYTES);
   }
 
-  private static ConnectionLimit port(OpenFiles files) {
-    return new ConnectionLimit(10_000, files);
+  private static ConnectionLimit port(ConnectionRoom room) {
+    return room.newPort(10_000, null);
   }
 
   private void fill(ConnectionLimit port) {
