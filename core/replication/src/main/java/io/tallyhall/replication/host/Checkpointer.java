@@ -11,6 +11,7 @@ import io.tallyhall.replication.persistence.SnapshotFiles;
 import io.tallyhall.replication.persistence.StartupReplay;
 import io.tallyhall.storage.DiskFailures;
 import io.tallyhall.storage.FileWatch;
+import io.tallyhall.storage.Shortage;
 import io.tallyhall.storage.log.LogPosition;
 import io.tallyhall.storage.log.SharedLog;
 import java.util.ArrayList;
@@ -41,6 +42,7 @@ public final class Checkpointer {
   private long dueAtBytes;
   private long fastUntilNanos;
   private long oldDataReplaced;
+  private long lastBytes;
   private boolean busy;
   private boolean logHasGap;
   private boolean hasFile;
@@ -76,10 +78,22 @@ public final class Checkpointer {
     long now = host.environment().clock().nanos();
     long usual = host.settings().checkpointBytes();
     long due = dueAtBytes + (now < fastUntilNanos ? MOST_EXTRA_INTERVALS * usual : 0);
-    if (!busy && (grown >= due || filesVanished || oldDataRead() > oldDataReplaced)) {
+    if (!busy
+        && (grown >= due
+            || filesVanished
+            || wouldFreeNeededDisk()
+            || oldDataRead() > oldDataReplaced)) {
       fastUntilNanos = now + TimeUnit.MILLISECONDS.toNanos(usual / FAST_BYTES_PER_MILLI);
       begin();
     }
+  }
+
+  /** A node without room logs too little for the next checkpoint ever to fall due. */
+  private boolean wouldFreeNeededDisk() {
+    Shortage shortage = host.records().shortage();
+    return shortage != null
+        && shortage.resource() == Shortage.Resource.DISK
+        && log.droppableBytes() > lastBytes;
   }
 
   private long oldDataRead() {
@@ -133,6 +147,7 @@ public final class Checkpointer {
             size -> {
               log.dropBefore(logStart.number());
               hasFile = true;
+              lastBytes = size;
               logHasGap = false;
               oldDataReplaced = oldDataAtFreeze;
               replacedSnapshots.forEach(snapshotFiles::delete);
