@@ -85,7 +85,7 @@ final class ChangeAttempt extends AttemptStep implements KeyRecords.Lookup {
     List<Position> older = PastChange.version1Positions(request);
     if (version1Lookups < older.size()) {
       term.node().records().find(older.get(version1Lookups++), this);
-    } else if (term.node().records().hasRoomFor(attempt.position())) {
+    } else if (term.hasRoomFor(attempt.position())) {
       propose();
     } else {
       refuse("busy: no room for more key records");

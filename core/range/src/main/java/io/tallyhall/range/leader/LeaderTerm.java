@@ -1,11 +1,12 @@
 package io.tallyhall.range.leader;
 
+import io.tallyhall.api.Position;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.replication.Replica;
 
 /** The parts that all of a leader's work shares, for one range and one Raft term. */
 public record LeaderTerm(
-    long range,
+    Replica replica,
     Ledger ledger,
     LeaderContext node,
     ProposalPipeline pipeline,
@@ -14,7 +15,15 @@ public record LeaderTerm(
   public static LeaderTerm begin(Ledger ledger, Replica replica, LeaderContext node) {
     ProposalPipeline pipeline = new ProposalPipeline(ledger, replica, node);
     PeriodOpener periods = new PeriodOpener(pipeline, node.calendar());
-    return new LeaderTerm(
-        replica.group(), ledger, node, pipeline, periods, new RangeRefusals(node));
+    return new LeaderTerm(replica, ledger, node, pipeline, periods, new RangeRefusals(node));
+  }
+
+  public long range() {
+    return replica.group();
+  }
+
+  /** Whether a new key's record would fit here, and on enough of the followers. */
+  public boolean hasRoomFor(Position position) {
+    return node.records().hasRoomFor(position) && replica.followersTakeNewKeys();
   }
 }
