@@ -64,7 +64,7 @@ which serves peers, does not run during recovery.
 
 The client now has 8 s for each of connecting, TLS and the hello. One longer timeout would have put "is this a node's binary port?" beyond a call's 10 s.
 
-That passed at a round trip of 2 s, and only just: a forwarded call had 2 s too, and answers came within the 25 ms by which it may overrun. At 3 s,
+That passed at a round trip of 2 s, and only just: a forwarded call had 2 s too, and answers probably came within the 25 ms by which it may overrun. At 3 s,
 18 of 40 workspaces had no decision in 75 s, and 19 without TLS. A longer fixed time would delay every `unknown` in an outage. Instead the router's
 pings measure the round trip, and a forwarded call adds it once it passes 500 ms. All 40 are then decided, at 2.5 and 3 s.
 
