@@ -143,8 +143,6 @@ Each rule was then left out in turn, on 12 seeds, before the fourth cause was fo
 Mending the fourth cause, by itself, took the peers from 5.0 to 2.3 and the last move from 8.9 s to 7.7. Two more ideas lost. Breaking ties between takers by
 applied load made 77 copies against 74. Holding back a taker's handovers as well as its copies made 81 against 77, and ended 1.7 s later.
 
-`SpreadTest` first demanded a mean of under 3.5 peers. One of its four seeds has 3.67, so it now checks replica sets instead, which is a weaker demand.
-
 On 90 nodes, with six seeds, copies fell from 332 to 216, and a node's peers from 3.9 to 2.2.
 
 `PlacementTest` then still failed on 3 seeds of 40, for three reasons:
@@ -174,6 +172,29 @@ Handovers still answer at once. For 8 s after a split the giver's load is taken 
 
 Simulated, that step is now spread within a quarter of the mean after 7.8 s, against 12.8 s. Real runs before and after were on a 32-core machine at loads of
 41 and 75, and neither was normal within 10 s. They show the loop, and say nothing of the cure.
+
+## Two checks that were loosened
+
+`SpreadTest` demands under 3.5 peers a node after a split, and no copy for twelve brief overloads. Each check failed after a change and was loosened,
+as if the seed had been unlucky. Traces showed three faults.
+
+| Cause | Change |
+|---|---|
+| Handovers ended the rest, which narrowed the gap for copies too. So a brief overload made copies of a layout that had been good enough | Only copies narrow the gap for copies |
+| A node that had just become hot compared itself with its followers' old reports, and broke up its replica set to shed 1% of its load | A peer is taken to apply at least the ranges that it shares with this node |
+| A node that covered for two overloaded peers in turn had their load for over 5 s | While only leadership moves, a first copy needs 1.4 times the gap |
+
+Simulated, each row adding to the one above:
+
+| | Seeds | Mean peers | Seeds where the overloads caused copies |
+|---|--:|--:|--:|
+| As it was | 24 | 2.37 | 17 |
+| The first change | 24 | 2.38 | 1 |
+| The second | 24 | 2.06 | 2 |
+| The third | 48 | 2.11 | 0 |
+
+One seed of the 48 still has 4.0 peers. The split takes 77 to 79 copies in every row. Letting only a node above its ceiling give away a followed replica
+passed the test's seeds too, but left the mean at 2.42, so that was luck and is not built in.
 
 ## Not done
 

@@ -52,6 +52,13 @@ class SpreadTest {
         .filteredOn(range -> !sets.contains(Set.copyOf(range.replicas())))
         .as("outside the founders' sets, to even out the load")
         .hasSizeLessThanOrEqualTo(3);
+    assertThat(
+            cluster.running().stream()
+                .mapToInt(node -> node.cluster.replicas().peers().size())
+                .average()
+                .orElseThrow())
+        .as("two in its own set, and now and then one more")
+        .isLessThan(3.5);
   }
 
   @Test
@@ -97,9 +104,10 @@ class SpreadTest {
     assertThat(cluster.running()).allMatch(node -> node.ranges.ledRate() < 12_500);
   }
 
-  @Test
-  void briefOverloadsAndSurgesCopyLittle() {
-    TestCluster cluster = loaded(new TestCluster());
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void briefOverloadsAndSurgesCopyNothing(long seed) {
+    TestCluster cluster = loaded(new TestCluster(seed));
     split(cluster);
     cluster.run(30_000);
 
@@ -113,7 +121,7 @@ class SpreadTest {
       copies += countCopies(cluster, 1_500);
     }
 
-    assertThat(copies).as("for 12 overloads").isLessThan(24);
+    assertThat(copies).isZero();
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -68,13 +69,14 @@ public final class BalancePlanner {
     boolean lead = way != Way.FOLLOWED_COPY;
     boolean copy = way != Way.HANDOVER;
     Map<Long, MemberLoad> known = peerLoads.all();
+    Map<Long, Double> applied = lead ? Map.of() : appliedWeights(known);
     Plan best = null;
     for (ReplicaView view : movable) {
       int times = lead ? 1 : view.voters().size();
       double gap = tolerance.gap(times, copy);
       if (view.serving() != lead
           || (copy && !relocations.isHealthy(view))
-          || (!lead && sharesItsLoad(view, known, own, gap))) {
+          || (!lead && sharesItsLoad(view, applied, own, gap))) {
         continue;
       }
       List<MemberLoad> takers =
@@ -111,13 +113,24 @@ public final class BalancePlanner {
         .orElse(0.0);
   }
 
+  /** A peer's report lags, but it applies at least the ranges that it shares with this node. */
+  private Map<Long, Double> appliedWeights(Map<Long, MemberLoad> known) {
+    Map<Long, Double> weights = new HashMap<>();
+    for (ReplicaView view : replicas.all()) {
+      view.voters().forEach(voter -> weights.merge(voter, meter.rate(view.group()), Double::sum));
+    }
+    weights.keySet().retainAll(known.keySet());
+    known.forEach((id, peer) -> weights.merge(id, peer.load().appliedWeight(), Math::max));
+    return weights;
+  }
+
   /** If all its voters are as loaded, moving one would only break up a replica set. */
   private static boolean sharesItsLoad(
-      ReplicaView view, Map<Long, MemberLoad> known, Load own, double gap) {
+      ReplicaView view, Map<Long, Double> applied, Load own, double gap) {
     return view.voters().stream()
-        .map(known::get)
+        .map(applied::get)
         .filter(Objects::nonNull)
-        .allMatch(voter -> voter.load().appliedWeight() > own.appliedWeight() - gap / 2);
+        .allMatch(weight -> weight > own.appliedWeight() - gap / 2);
   }
 
   private boolean suits(Way way, ReplicaView view, MemberLoad taker, Load own, double gap) {

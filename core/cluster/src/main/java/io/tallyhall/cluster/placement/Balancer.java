@@ -137,7 +137,7 @@ public final class Balancer {
       return Optional.empty();
     }
     long now = timers.nowMillis();
-    Load own = tolerance.beyondNoise(meter.expected());
+    Load own = tolerance.beyondNoise(meter.expected(), false);
     List<ReplicaView> movable = replicas.all().stream().filter(this::isMovable).toList();
     Optional<Plan> handover = planner.best(Way.HANDOVER, movable, own);
     if (handover.filter(plan -> plan.ledAfter() <= tolerance.ceiling(1)).isPresent()) {
@@ -148,7 +148,7 @@ public final class Balancer {
       return Optional.empty();
     }
     // Copies cause brief overloads and surges, which must not cause more copies.
-    Load lasting = tolerance.beyondNoise(meter.recentLow());
+    Load lasting = tolerance.beyondNoise(meter.recentLow(), true);
     Optional<Plan> ledCopy = planner.best(Way.LED_COPY, movable, lasting);
     return ledCopy.isPresent() || now < regroupedMillis
         ? ledCopy

@@ -9,7 +9,7 @@ import java.util.Map;
 /**
  * What a node's share of the load is, and how large a gap between two nodes is left alone. While
  * ranges move nearby the gap is narrower, so a layout comes to rest well inside the usual one, and
- * noise does not start it moving again.
+ * noise does not start it moving again. Only copies narrow the gap for copies.
  *
  * <p>{@code times} is how often a load counts each request: once if it is led load, and once for
  * each replica if it is applied load.
@@ -30,6 +30,10 @@ public final class Tolerance {
   private static final double PEAK_HALF_LIFE_MILLIS = 10_000;
 
   private static final double GAP_WHILE_MOVING = 0.7;
+
+  /** Handovers answer brief overloads too, and may yet undo the gap that they have made. */
+  private static final double FIRST_COPY_AMID_HANDOVERS = 1.4;
+
   private static final long REST_AFTER_MILLIS = 3_000;
 
   private final Timers timers;
@@ -40,6 +44,7 @@ public final class Tolerance {
   private int knownMembers;
   private long tickedMillis;
   private long restMillis = Long.MIN_VALUE;
+  private long copiesRestMillis = Long.MIN_VALUE;
 
   public Tolerance(Timers timers, PeerLoads peerLoads) {
     this.timers = timers;
@@ -70,40 +75,50 @@ public final class Tolerance {
   double gap(int times, boolean copying) {
     double mean = mean(times);
     double usual = (copying ? COPY_FACTOR : 1) * SHARE * mean + NOISE * Math.sqrt(mean);
-    return (isAtRest() ? 1 : GAP_WHILE_MOVING) * usual + (times + 0.2) * Load.IDLE_WEIGHT;
+    return gapFactor(copying) * usual + (times + 0.2) * Load.IDLE_WEIGHT;
   }
 
   /**
    * At rest, a giver counts only the load that cannot be noise. That steadies every rule at once.
    */
-  Load beyondNoise(Load own) {
-    return isAtRest()
+  Load beyondNoise(Load own, boolean copying) {
+    return isAtRest(copying)
         ? own.less(
             NOISE_AT_REST * Math.sqrt(peakMeanLed),
             NOISE_AT_REST * Math.sqrt(Math.max(0, own.applied())))
         : own;
   }
 
-  private boolean isAtRest() {
-    return timers.nowMillis() >= restMillis;
+  private double gapFactor(boolean copying) {
+    if (!isAtRest(copying)) {
+      return GAP_WHILE_MOVING;
+    }
+    return isAtRest(false) ? 1 : FIRST_COPY_AMID_HANDOVERS;
+  }
+
+  private boolean isAtRest(boolean copying) {
+    return timers.nowMillis() >= (copying ? copiesRestMillis : restMillis);
   }
 
   private void watchForMoves(Load own) {
     Map<Long, Load> loads = new HashMap<>();
-    boolean moved = countsDiffer(own, lastOwn);
+    noteMoves(own, lastOwn);
     for (PeerLoads.MemberLoad peer : peerLoads.all().values()) {
       long id = peer.member().id();
       loads.put(id, peer.load());
-      moved |= countsDiffer(peer.load(), lastLoads.getOrDefault(id, peer.load()));
+      noteMoves(peer.load(), lastLoads.getOrDefault(id, peer.load()));
     }
     lastLoads = loads;
     lastOwn = own;
-    if (moved) {
-      restMillis = timers.nowMillis() + REST_AFTER_MILLIS;
-    }
   }
 
-  private static boolean countsDiffer(Load now, Load before) {
-    return now.leaders() != before.leaders() || now.replicas() != before.replicas();
+  private void noteMoves(Load now, Load before) {
+    boolean copied = now.replicas() != before.replicas();
+    if (copied || now.leaders() != before.leaders()) {
+      restMillis = timers.nowMillis() + REST_AFTER_MILLIS;
+    }
+    if (copied) {
+      copiesRestMillis = restMillis;
+    }
   }
 }
