@@ -2,6 +2,7 @@ package io.tallyhall.simulation.faults;
 
 import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
+import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.admin.AdminRequest;
@@ -81,6 +82,7 @@ public final class LastingFault {
       case GRACEFUL_RESTART -> Optional.of(cleanRestartsBesideDead());
       case MOVE -> bothEndsOfAMoveLost();
       case SPLIT -> splitMissedBesideDead();
+      case MINORITY_SUSPENSION -> Optional.of(minorityWakesUnderLoad());
       default -> throw new IllegalArgumentException(fault + " does not last");
     };
   }
@@ -176,6 +178,30 @@ public final class LastingFault {
     world.runFor(random.between(0, 200 * MILLI));
     cutAMinority();
     return Optional.of(new Demand("a missed split", groups(), true, () -> {}));
+  }
+
+  /**
+   * The rest cannot elect meanwhile, so new keys reach a leader whose clock stays behind. They
+   * return one by one, so the next election needs the sleepers' votes.
+   */
+  private Demand minorityWakesUnderLoad() {
+    Runnable setClocks = () -> cluster.machines().forEach(machine -> machine.setClockJump(0));
+    setClocks.run();
+    load(SECOND);
+    running.sort(comparingLong(m -> -m.replicas().stream().filter(ReplicaView::serving).count()));
+    List<Runnable> wakes = new ArrayList<>(List.of(running.removeFirst().suspend()));
+    while (wakes.size() < cluster.replicas() / 2) {
+      wakes.add(takeOne().suspend());
+    }
+    List<Runnable> reconnects = running.stream().map(cluster::isolate).toList();
+    world.runFor(random.between(2 * SECOND, 10 * SECOND));
+    wakes.forEach(Runnable::run);
+    load(random.scaleBetween(10 * MILLI, SECOND));
+    for (Runnable reconnect : reconnects) {
+      world.runFor(random.between(0, 3 * SECOND));
+      reconnect.run();
+    }
+    return new Demand("a suspended minority", groups(), true, setClocks);
   }
 
   private void cutAMinority() {

@@ -35,7 +35,12 @@ public final class Nemesis {
   private static final double LASTING_CHANCE = 0.4;
   private static final List<Fault> MAY_LAST =
       List.of(
-          Fault.STEADY_DELAY, Fault.STARVED_NODE, Fault.GRACEFUL_RESTART, Fault.MOVE, Fault.SPLIT);
+          Fault.STEADY_DELAY,
+          Fault.STARVED_NODE,
+          Fault.GRACEFUL_RESTART,
+          Fault.MOVE,
+          Fault.SPLIT,
+          Fault.MINORITY_SUSPENSION);
   private static final List<FaultPoint> CLAIM_POINTS =
       List.of(FaultPoint.GATHER_OR_SCATTER, FaultPoint.PENDING_CLAIM, FaultPoint.VERDICT);
   private static final List<Fault> CLAIM_FAULTS =
@@ -83,16 +88,9 @@ public final class Nemesis {
     start(allFaults, strikes, durationNanos);
   }
 
-  /**
-   * The same, but sparing the disks: a founder's data has no copy yet, and any time is believed.
-   */
+  /** The same, but sparing the disks: a founder's data has no copy yet. */
   public void startBeforeFounding(int strikes, long durationNanos) {
-    start(
-        allFaults.stream()
-            .filter(fault -> !fault.losesData() && fault != Fault.EVERY_CLOCK_AHEAD)
-            .toList(),
-        strikes,
-        durationNanos);
+    start(allFaults.stream().filter(fault -> !fault.losesData()).toList(), strikes, durationNanos);
   }
 
   /** An unused cluster believes any time, so not every clock may jump before this holds. */

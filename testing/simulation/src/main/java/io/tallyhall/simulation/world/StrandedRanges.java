@@ -1,5 +1,7 @@
 package io.tallyhall.simulation.world;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.replication.ReplicaProgress;
@@ -13,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Ranges that must wait for a dead machine: rot has cost a voter key records, and too few of the
- * others can do without the snapshot that it cannot give.
+ * others can do without the snapshot that it cannot give. A range whose sound, running voters are a
+ * majority is never excused.
  */
 public final class StrandedRanges {
   private StrandedRanges() {}
@@ -22,7 +25,6 @@ public final class StrandedRanges {
     return new TreeSet<>(views(cluster).map(ReplicaView::group).toList());
   }
 
-  /** The directory's bounds cover every position, since any call may need it to find its range. */
   public static long countOutside(SimulatedCluster cluster, List<Position> positions) {
     List<Bounds> stranded =
         views(cluster).map(ReplicaView::bounds).filter(Objects::nonNull).toList();
@@ -40,26 +42,35 @@ public final class StrandedRanges {
   }
 
   private static boolean isStranded(SimulatedCluster cluster, Machine rotten, ReplicaView view) {
-    ReplicaProgress own = voterOn(rotten, view);
-    if (own == null || !own.lostRecords()) {
-      return false;
-    }
-    var current =
-        cluster.machines().stream()
-            .map(machine -> voterOn(machine, view))
-            .filter(Objects::nonNull)
-            .filter(voter -> voter.lastIndex() >= own.base())
-            .toList();
-    // A sound voter with all that was committed could lead, and send the snapshots.
-    return 2 * current.size() <= view.voters().size()
-        && current.stream()
-            .allMatch(voter -> voter.lostRecords() || voter.lastIndex() < own.applied());
+    ReplicaProgress own = isRunningVoter(rotten, view) ? progressOn(rotten, view) : null;
+    List<Machine> running =
+        cluster.machines().stream().filter(machine -> isRunningVoter(machine, view)).toList();
+    List<ReplicaProgress> replicas =
+        running.stream().map(m -> progressOn(m, view)).filter(Objects::nonNull).toList();
+    return own != null && mustWait(own, replicas, running.size(), view.voters().size());
   }
 
-  private static @Nullable ReplicaProgress voterOn(Machine machine, ReplicaView view) {
+  /**
+   * @param replicas those of the running voters, {@code rotten} among them. A voter may have none.
+   */
+  static boolean mustWait(
+      ReplicaProgress rotten, List<ReplicaProgress> replicas, int running, int voters) {
+    long sound = running - replicas.stream().filter(ReplicaProgress::lostRecords).count();
+    var current = replicas.stream().filter(voter -> voter.lastIndex() >= rotten.base()).toList();
+    // A sound voter with all that was committed could lead, and send the snapshots.
+    return rotten.lostRecords()
+        && 2 * sound <= voters
+        && 2 * current.size() <= voters
+        && current.stream()
+            .allMatch(voter -> voter.lostRecords() || voter.lastIndex() < rotten.applied());
+  }
+
+  private static boolean isRunningVoter(Machine machine, ReplicaView view) {
     SimulatedProcess process = machine.process();
-    return process != null && view.voters().contains(process.id())
-        ? process.node().progress(view.group())
-        : null;
+    return process != null && view.voters().contains(process.id());
+  }
+
+  private static @Nullable ReplicaProgress progressOn(Machine running, ReplicaView view) {
+    return requireNonNull(running.process()).node().progress(view.group());
   }
 }
