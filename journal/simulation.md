@@ -109,6 +109,18 @@ On a busy machine, 400 seeds took 326 s of CPU with no backups, 381 s with a sha
 A new cluster is spared one fault. With every clock a year ahead before its first stamp, it believed them, as a founder does, and the
 restored keys were at once too old. Not covered: tokens, `--limits`, `--skip-damaged-keys`, and nodes of 0.2.0.
 
+## Are the exemptions too wide?
+
+A model that had not written them checked each against the promises, and planted a bug inside it.
+
+| Exemption | Against the promises | Experiment |
+|---|---|---|
+| A range stranded by rot need not decide | **Was too wide.** It never asked whether a node was down, so it would have excused rot on one replica of three. Now rotten and dead voters must leave no sound majority. The manual lacked this wait. | With rot forced into one node's records during lasting faults, 4 of 200 seeds were excused, and without the excuse just those 4 stalled. A damaged leader that sends its snapshot anyway was caught in all 4. One that always resigns failed 5 seeds. |
+| Not every clock jumps before a range has a time | Within them: they cover a minority of wrong clocks, and the manual says that an unused cluster believes any time. **It was wider than needed:** a jump that ends before the first use was left out of founding, and is now in. | With the fault only in the restored cluster, believing any jump failed 19 of 120 seeds. Without the exemption, 1 of 120 could not finish its restore. |
+| Seeds that end in a salvage do not spend the rest | **Was too wide:** P8 has no such exception. They now reserve all that remains and release it, and have the freeze in which holds expire. | A range that denies the last unit of a large amount failed 1 of 40 seeds before, and 29 now. Nearly all were made to end in a salvage, and none was restored. |
+
+None of the narrower checks found a fault in the system. A salvage's last load is still judged only by its limits and by the restored cluster.
+
 ## 100,000 seeds
 
 Seeds 1 to 100,000 at commit `e94b703` took 2.4 minutes on twenty 8-core AMD EPYC virtual machines, at
