@@ -113,6 +113,33 @@ test("leads with all the work that was billed, and names the limit that it passe
   );
 });
 
+test("does not give a reservation's time as its commit's", async () => {
+  await putLimit("timed");
+  const call = { workspace: "timed", key: "job", amounts: { tokens: 5 } };
+  const reserved = await api("POST", "reserve", call);
+  await api("POST", "commit", call);
+  await open("key?workspace=timed&key=job");
+  await see("The commit's own time is not kept.");
+  assert.match(await shown(), new RegExp(`Reserved at[^]*${reserved.decided_at}`, "i"));
+  assert.doesNotMatch(await shown(), /Decided at/i);
+  await screenshot("commit");
+});
+
+test("does not blame this period on a hold from the one before", async () => {
+  const start = Math.ceil(Date.now() / 1_000) * 1_000 + 5_000;
+  const limit = { limit: 100, period: "day", anchor: new Date(start).toISOString() };
+  await api("PUT", "workspaces/midnight/limits/tokens", limit);
+  const hold = (key, tokens) =>
+    api("POST", "reserve", { workspace: "midnight", key, amounts: { tokens }, ttl_ms: 600_000 });
+  await hold("yesterday", 90);
+  await page.waitForTimeout(start + 500 - Date.now());
+  await hold("today", 60);
+  await open("workspace?workspace=midnight");
+  await see("none in this period");
+  assert.match(await shown(), /today\s+60 tokens\s+60%.*\s+yesterday\s+90 tokens\s+none in this/);
+  await screenshot("earlier-hold");
+});
+
 test("keeps the selection, the focus and a slow click through refreshes", async () => {
   const hold = (key) =>
     api("POST", "reserve", { workspace: "desk", key, amounts: { tokens: 1 }, ttl_ms: 3_600_000 });

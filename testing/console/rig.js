@@ -7,6 +7,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { after, before } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { chromium } from "playwright-core";
 
@@ -16,6 +17,7 @@ const folder = mkdtempSync(join(tmpdir(), "tallyhall-console-"));
 const SCREENSHOTS = fileURLToPath(new URL("../../target/checks", import.meta.url));
 const surprises = [];
 export const LAUNCHER = fileURLToPath(new URL("../../tallyhall", import.meta.url));
+const restarted = new Map();
 let cluster;
 let browser;
 export let page;
@@ -46,14 +48,43 @@ export const figure = (label) =>
     .locator("b")
     .innerText();
 
+const nodes = () => JSON.parse(readFileSync(join(folder, "cluster.json"), "utf8")).nodes;
+
+export const urlOf = (index) => nodes()[index].http;
+
 /** Node 0 serves the page. `dev` is still the parent of each node that is signalled. */
 export function signal(name, ...which) {
-  const { nodes } = JSON.parse(readFileSync(join(folder, "cluster.json"), "utf8"));
-  for (const index of which) process.kill(nodes[index].pid, name);
+  for (const index of which) process.kill(nodes()[index].pid, name);
 }
 
-async function start(nodes) {
-  cluster = spawn(LAUNCHER, ["dev", "--dir", folder, "--port", PORT, "--nodes", nodes], {
+/** Kills a node and starts it again on its data. */
+export async function restart(index) {
+  const { command, pid, http } = nodes()[index];
+  const old = restarted.get(index);
+  const answers = () =>
+    fetch(`${http}/health/live`).then(
+      (it) => it.ok,
+      () => false,
+    );
+  process.kill(old?.pid ?? pid, "SIGKILL");
+  while (isAlive(old?.pid ?? pid)) await sleep(50);
+  restarted.set(index, spawn(command[0], command.slice(1), { stdio: "ignore" }));
+  while (!(await answers())) {
+    assert.equal(restarted.get(index).exitCode, null, "the node started again");
+    await sleep(100);
+  }
+}
+
+function isAlive(pid) {
+  try {
+    return process.kill(pid, 0);
+  } catch {
+    return false;
+  }
+}
+
+async function start(size) {
+  cluster = spawn(LAUNCHER, ["dev", "--dir", folder, "--port", PORT, "--nodes", size], {
     stdio: ["ignore", "pipe", "inherit"],
   });
   let ready = false;
@@ -77,12 +108,15 @@ async function start(nodes) {
 
 async function stop() {
   await browser?.close();
+  for (const node of restarted.values()) {
+    if (node.kill("SIGKILL")) await once(node, "exit");
+  }
   if (cluster.kill()) await once(cluster, "exit");
   rmSync(folder, { recursive: true });
   assert.deepEqual(surprises, [], "no script error, dialog or foreign request");
 }
 
-export function useCluster(nodes) {
-  before(() => start(String(nodes)));
+export function useCluster(size) {
+  before(() => start(String(size)));
   after(stop);
 }

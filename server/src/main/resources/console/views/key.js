@@ -165,9 +165,12 @@ function evidence(found) {
   return [
     table([found], {
       Decision: (it) => it.decision,
-      "Decided at": (it) => it.decided_at,
+      [found.hold ? "Reserved at" : "Decided at"]: (it) => it.decided_at,
       Hold: (it) => it.hold ?? "none",
     }),
+    ...(found.hold === "committed"
+      ? [note("The commit's own time is not kept. It is billed in the period of the reservation.")]
+      : []),
     note(
       "A key has one record, however often it is sent. Two charges for one job mean that the caller used two keys: look up the other one.",
     ),

@@ -15,6 +15,8 @@ import { rangeChanges } from "./range-changes.js";
 
 /** @typedef {import("../api.js").RangeInfo} RangeInfo */
 
+const PARTIAL =
+  "Ranges are missing here: no node that answers knows them, so they may well be unavailable.";
 const MAX_BARS = 400;
 const MAX_CHANGES = 200;
 const MAX_IN_LEGEND = 16;
@@ -46,10 +48,11 @@ export const keyspaceView = (parameters) => {
   /** @type {RangeInfo[]} */
   let before = [];
   let exists = !workspace;
+  let missing = false;
   const lists = element("div", {}, heading("Changes since this page opened"), changes, list.root);
   async function refresh() {
-    /** @type {{ranges: RangeInfo[], stale: boolean}} */
-    const { ranges, stale } = await call(
+    /** @type {{ranges: RangeInfo[], stale: boolean, partial: boolean}} */
+    const { ranges, stale, partial } = await call(
       workspace ? `admin/ranges?workspace=${encodeURIComponent(workspace)}` : "admin/ranges",
     );
     // Any name hashes to some range. Only that range can say whether the workspace exists.
@@ -57,12 +60,14 @@ export const keyspaceView = (parameters) => {
       const path = `workspaces/${encodeURIComponent(workspace)}/limits`;
       const answer = await call(path, { tolerated: "not_found" }).catch(() => null);
       exists = answer?.limits !== undefined;
-      lists.hidden = answer?.status === "not_found";
+      missing = answer?.status === "not_found";
     }
-    if (workspace && lists.hidden) {
+    if (workspace && missing) {
+      lists.hidden = true;
       patch(chart, ...noWorkspace("keyspace", workspace));
       return;
     }
+    lists.hidden = ranges.length === 0;
     const time = new Date().toLocaleTimeString("en-GB");
     changes.prepend(
       ...rangeChanges(before, ranges)
@@ -73,7 +78,12 @@ export const keyspaceView = (parameters) => {
       old.remove();
     }
     before = ranges;
-    patch(chart, ...(stale ? [unconfirmed()] : []), ...loadChart(ranges));
+    patch(
+      chart,
+      ...(stale ? [unconfirmed()] : []),
+      ...(partial ? [element("p", { className: "warning" }, PARTIAL)] : []),
+      ...(ranges.length === 0 ? [heading("The ranges are not known")] : loadChart(ranges, partial)),
+    );
     list.show(ranges.toSorted(byUrgency));
   }
   return {
@@ -96,8 +106,9 @@ function byUrgency(a, b) {
 /**
  * One bar a range in key order; with too many ranges, the most urgent of each run of neighbours.
  * @param {RangeInfo[]} ranges
+ * @param {boolean} partial
  */
-function loadChart(ranges) {
+function loadChart(ranges, partial) {
   const run = Math.max(1, Math.ceil(ranges.length / MAX_BARS));
   const bars = Array.from({ length: Math.ceil(ranges.length / run) }, (_, i) =>
     ranges.slice(i * run, (i + 1) * run).reduce((a, b) => (byUrgency(b, a) < 0 ? b : a)),
@@ -141,10 +152,11 @@ function loadChart(ranges) {
     swatch.append(shape("circle", { cx: 0.5, cy: 0.5, r: 0.5 }));
     return element("span", {}, swatch, name);
   });
+  const lost = leaderless
+    ? `, ${partial ? "at least " : ""}${count(leaderless)} without a leader`
+    : "";
   return [
-    heading(
-      `${count(ranges.length)} ranges in key order${leaderless ? `, ${count(leaderless)} without a leader` : ""}`,
-    ),
+    heading(`${partial ? "At least " : ""}${count(ranges.length)} ranges in key order${lost}`),
     svg,
     element("div", { className: "legend" }, ...legend),
     note(

@@ -39,11 +39,11 @@ export const nodesView = () => {
     const atLeast = status.partial ? "at least " : "";
     patch(
       health,
-      element("p", { className: `verdict ${status.state}` }, STATES[status.state] ?? status.state),
+      element("p", { className: `verdict ${status.state}` }, stateText(status)),
       ...(status.stale ? [unconfirmed()] : []),
       ...(status.partial ? [element("p", { className: "warning" }, PARTIAL)] : []),
       tiles({
-        "nodes up": `${count(status.nodes_up)} of ${count(status.nodes)}`,
+        "nodes up": `${count(status.nodes_up)} of ${count(status.nodes)}${status.partial ? "+" : ""}`,
         "requests a second": count(nodes.reduce((sum, node) => sum + node.requests_per_s, 0)),
         ranges: atLeast + count(status.ranges),
         "short of replicas": atLeast + count(status.under_replicated),
@@ -67,6 +67,13 @@ export const nodesView = () => {
   }
   return { root: element("section", {}, health, list.root), refresh };
 };
+
+/** @param {{state: string, partial: boolean}} status */
+function stateText({ state, partial }) {
+  return partial && state === "unavailable"
+    ? "Unavailable: no range that this node knows of can decide"
+    : (STATES[state] ?? state);
+}
 
 /** @param {{unavailable: {range: number, waits_for: string}[], unavailable_ranges: number}} status */
 function waits({ unavailable, unavailable_ranges }) {

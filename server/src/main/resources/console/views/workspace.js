@@ -13,7 +13,7 @@ import {
 } from "../widgets.js";
 import { noWorkspace } from "./no-workspace.js";
 
-/** @typedef {{key: string, amounts: import("../api.js").Amounts, decided_at: string, expires_at: string, share: number}} Hold */
+/** @typedef {{key: string, amounts: import("../api.js").Amounts, decided_at: string, expires_at: string, share: number | null}} Hold */
 /** @typedef {{range: number, name: string, free: number, used: number}} Allotment */
 
 const MAX_RANGES = 256;
@@ -120,17 +120,28 @@ function usageTable(usage) {
 }
 
 /**
- * Meters have different units, so holds are compared by their largest share of any limit.
+ * Meters have different units, so holds are compared by their largest share of any limit. A hold
+ * takes room only in the period that admitted it; one from before every current period has no share.
  * @param {Hold[]} holds
- * @param {{meter: string, limit: number}[]} usage
+ * @param {{meter: string, limit: number, period_start: string | null}[]} usage
  */
 function largestFirst(holds, usage) {
   /** @param {Hold} hold */
-  const share = (hold) =>
-    Math.max(0, ...usage.map(({ meter, limit }) => (hold.amounts[meter] ?? 0) / (limit || 1)));
+  const share = (hold) => {
+    const shares = usage
+      .filter(({ meter }) => Object.hasOwn(hold.amounts, meter))
+      .filter(
+        ({ period_start: start }) => !start || Date.parse(start) <= Date.parse(hold.decided_at),
+      )
+      .map(({ meter, limit }) => (hold.amounts[meter] ?? 0) / (limit || 1));
+    return shares.length === 0 ? null : Math.max(...shares);
+  };
   return holds
     .map((hold) => ({ ...hold, share: share(hold) }))
-    .sort((a, b) => b.share - a.share || Date.parse(a.decided_at) - Date.parse(b.decided_at));
+    .sort(
+      (a, b) =>
+        (b.share ?? -1) - (a.share ?? -1) || Date.parse(a.decided_at) - Date.parse(b.decided_at),
+    );
 }
 
 /** @param {string} workspace */
@@ -142,7 +153,8 @@ function holdList(workspace) {
       table(holds, {
         Key: ({ key }) => element("a", { href: address("key", { workspace, key }) }, key),
         Amounts: (hold) => amounts(hold.amounts),
-        "Of a limit": (hold) => PERCENT.format(hold.share),
+        "Of a limit": (hold) =>
+          hold.share === null ? "none in this period" : PERCENT.format(hold.share),
         Since: (hold) => hold.decided_at,
         Expires: (hold) => hold.expires_at,
       }),

@@ -160,6 +160,9 @@ public final class ClusterCommands {
       if (answer.path("stale").asBoolean()) {
         out.println("The directory did not confirm this list, so it may be out of date.");
       }
+      if (answer.path("partial").asBoolean()) {
+        out.println("Ranges are missing from it: no node that was asked knows them.");
+      }
     }
   }
 

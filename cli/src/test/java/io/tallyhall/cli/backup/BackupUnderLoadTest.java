@@ -78,7 +78,7 @@ class BackupUnderLoadTest {
   }
 
   private static void moveOne(MemoryAccess source, AdminReply listing) {
-    if (listing instanceof AdminReply.Ranges(List<AdminReply.RangeInfo> ranges, _)
+    if (listing instanceof AdminReply.Ranges(List<AdminReply.RangeInfo> ranges, _, _)
         && !ranges.isEmpty()) {
       AdminReply.RangeInfo range = ranges.get(source.random.nextInt(ranges.size()));
       source.names.stream()

@@ -130,6 +130,34 @@ class OutageReportTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"5", "12"})
+  void aNodeThatRestartsWithoutTheDirectoryLearnsTheOutageFromItsPeers(int size) {
+    TestCluster cluster = TestCluster.ready(size);
+    cluster.run(15_000);
+    cluster.directoryReplicas().forEach(TestNode::kill);
+    cluster.run(5_000);
+    TestNode asked = cluster.running().getFirst();
+    AdminReply.Health before = health(cluster, asked);
+
+    restart(List.of(asked));
+    cluster.run(5_000);
+    AdminReply.Ranges listed = ranges(cluster, asked);
+    assertThat(listed.partial()).isFalse();
+    assertThat(listed.ranges())
+        .hasSize(before.ranges())
+        .filteredOn(range -> range.leader() == null)
+        .hasSizeGreaterThanOrEqualTo(before.unavailableRanges());
+
+    restart(List.of(asked));
+    cluster.run(5_000);
+    AdminReply.Health after = health(cluster, asked);
+    assertThat(after.partial()).isFalse();
+    assertThat(after.nodes()).isEqualTo(size);
+    assertThat(after.ranges()).isEqualTo(before.ranges());
+    assertThat(after.unavailableRanges()).isGreaterThanOrEqualTo(before.unavailableRanges());
+  }
+
   @Test
   void aNodeThatKnowsOnlyPartOfTheClusterSaysSo() {
     TestCluster cluster = TestCluster.ready(12);
@@ -140,12 +168,12 @@ class OutageReportTest {
             .findFirst()
             .orElseThrow();
     directory.forEach(TestNode::kill);
-    asked.kill();
-    asked.start();
+    restart(cluster.running());
     cluster.run(2_000);
 
     AdminReply.Health health = health(cluster, asked);
     assertThat(health.partial()).isTrue();
+    assertThat(ranges(cluster, asked).partial()).isTrue();
     assertThat(health.state()).isIn("partly_unavailable", "unavailable");
   }
 
@@ -180,6 +208,11 @@ class OutageReportTest {
     AdminReply.Health health = health(cluster, cluster.node("n1"));
     assertThat(health.underReplicated()).isEqualTo(health.ranges());
     assertThat(health.directoryUnderReplicated()).isTrue();
+  }
+
+  private static void restart(List<TestNode> nodes) {
+    nodes.forEach(TestNode::kill);
+    nodes.forEach(TestNode::start);
   }
 
   private static List<AdminReply.NodeInfo> nodes(TestCluster cluster, TestNode asked) {

@@ -18,10 +18,13 @@ public sealed interface AdminReply {
   record Vouched(String message, List<ReplicaNote> changed, List<ReplicaNote> refused)
       implements AdminReply {}
 
-  /** In key order; {@code stale} if the directory could not confirm them. */
-  record Ranges(List<RangeInfo> ranges, boolean stale) implements AdminReply {
+  /**
+   * In key order; {@code stale} if the directory could not confirm them, and {@code partial} if
+   * some are missing.
+   */
+  record Ranges(List<RangeInfo> ranges, boolean stale, boolean partial) implements AdminReply {
     public Ranges(List<RangeInfo> ranges) {
-      this(ranges, false);
+      this(ranges, false, false);
     }
   }
 

@@ -27,8 +27,10 @@ import org.jspecify.annotations.Nullable;
  * answer, from the nodes most likely to know.
  */
 public final class RouteFinder {
-  private static final RpcMethod<Bounds, RangePage> ASK_NODE =
+  /** A page of the routes that a node knows. */
+  public static final RpcMethod<Bounds, RangePage> ASK_NODE =
       new RpcMethod<>("routes", Bounds.class, RangePage.class);
+
   private static final int MAX_WAITING = 4_096;
   private static final int FETCHES_AT_ONCE = 4;
   private static final long FRESH_MILLIS = 1_000;

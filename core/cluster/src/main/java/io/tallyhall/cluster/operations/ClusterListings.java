@@ -70,6 +70,13 @@ public final class ClusterListings {
     rangesFrom(bounds, new ArrayList<>(), false, done);
   }
 
+  /** Those that this node has routes to, with what it knows of them itself. */
+  List<AdminReply.RangeInfo> knownRanges(Bounds bounds) {
+    return routes.within(bounds, Integer.MAX_VALUE).stream()
+        .map(range -> describe(range, null, hasLeader(range, List.of())))
+        .toList();
+  }
+
   void nodes(Consumer<NodeListing> done) {
     nodesFrom("", new TreeMap<>(), done);
   }
@@ -183,7 +190,7 @@ public final class ClusterListings {
             found.add(describe(range, loads.get(range.group()), hasLeader(range, leaderless)));
           }
           if (next == null) {
-            done.accept(new AdminReply.Ranges(found, stale));
+            done.accept(new AdminReply.Ranges(found, stale, false));
           } else {
             rangesFrom(new Bounds(next, rest.last()), found, stale, done);
           }

@@ -13,6 +13,7 @@ import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.replication.Groups;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class SurveyedListings {
   private final LocalReplicas replicas;
   private final RouteCache routes;
   private final ClusterListings listings;
+  private final PeerRoutes peerRoutes;
   private final int configuredReplicas;
 
   public SurveyedListings(
@@ -52,6 +54,7 @@ public final class SurveyedListings {
     this.routes = routes;
     this.listings = listings;
     this.configuredReplicas = configuredReplicas;
+    peerRoutes = new PeerRoutes(book, rpc, replicas, routes);
   }
 
   void ranges(Bounds bounds, Consumer<AdminReply> reply) {
@@ -60,15 +63,41 @@ public final class SurveyedListings {
         listed -> {
           if (!listed.stale()) {
             reply.accept(listed);
-            return;
+          } else if (isWhole(listed.ranges(), bounds)) {
+            surveyRanges(listed.ranges(), bounds, reply);
+          } else {
+            peerRoutes.fill(
+                bounds, () -> surveyRanges(listings.knownRanges(bounds), bounds, reply));
           }
-          survey(
-              listings.knownMembers(),
-              survey ->
-                  reply.accept(
-                      new AdminReply.Ranges(
-                          listed.ranges().stream().map(survey::correct).toList(), true)));
         });
+  }
+
+  private void surveyRanges(
+      List<AdminReply.RangeInfo> ranges, Bounds bounds, Consumer<AdminReply> reply) {
+    survey(
+        listings.knownMembers(),
+        survey ->
+            reply.accept(
+                new AdminReply.Ranges(
+                    ranges.stream().map(survey::correct).toList(),
+                    true,
+                    !isWhole(ranges, bounds))));
+  }
+
+  /** By the listing itself, since a long one is more than the routes can hold. */
+  private static boolean isWhole(List<AdminReply.RangeInfo> ranges, Bounds bounds) {
+    BigInteger next = number(bounds.first().toString());
+    for (AdminReply.RangeInfo range : ranges) {
+      if (number(range.first()).compareTo(next) > 0) {
+        return false;
+      }
+      next = number(range.last()).add(BigInteger.ONE);
+    }
+    return next.compareTo(number(bounds.last().toString())) > 0;
+  }
+
+  private static BigInteger number(String position) {
+    return new BigInteger(position, 16);
   }
 
   void nodes(Consumer<AdminReply> reply) {
@@ -90,7 +119,9 @@ public final class SurveyedListings {
         listed -> {
           if (listed != null && !listed.stale()) {
             reply.accept(listed);
-          } else if (listed == null || listed.nodes() > MAX_ASKED) {
+          } else if (listed == null) {
+            peerRoutes.fill(Bounds.ALL, () -> surveyHealth(listings.knownMembers(), null, reply));
+          } else if (listed.nodes() > MAX_ASKED) {
             surveyHealth(listings.knownMembers(), listed, reply);
           } else {
             // Listing the ranges brings this node's routes up to date.
