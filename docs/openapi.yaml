@@ -708,7 +708,7 @@ components:
       description: It does not fit. Trying again takes a new key.
       headers:
         Retry-After:
-          description: The seconds until `resets_at`, or a day for a lifetime limit.
+          description: The seconds until the amounts would fit every limit, through a reset or the expiry of holds. Absent if no wait helps.
           schema: { type: integer }
       content: { application/json: { schema: { $ref: "#/components/schemas/Denied" } } }
     Closed:
@@ -1225,10 +1225,11 @@ components:
     Ranges:
       type: object
       additionalProperties: false
-      required: [status, ranges, stale]
+      required: [status, ranges, stale, partial]
       properties:
         status: { enum: [ok] }
         stale: { type: boolean, description: The directory could not confirm the list. }
+        partial: { type: boolean, description: Some ranges are missing from it. }
         ranges: { type: array, items: { $ref: "#/components/schemas/Range" } }
     Node:
       type: object

@@ -79,7 +79,8 @@ def _shaped(attempt: Attempt, report: Report) -> Attempt:
         attempt.code in (code, None)
         and all(field in attempt.answer for field in fields)
         and (not attempt.answered or attempt.status in _POSSIBLE[attempt.op])
-        and (attempt.code not in (429, 503) or (attempt.retry_after or "").isdigit())
+        and (attempt.code != 503 or attempt.retry_after is not None)
+        and (attempt.retry_after is None or attempt.retry_after.isdigit())
     ):
         return attempt
     report.breach("statuses", "not an answer that this call can have", [attempt])

@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -148,8 +150,38 @@ class HttpProtocolTest {
   }
 
   @Test
+  void aSplitWorkspacesDenialWaitsForHoldsInOtherRangesAndItsReplaySeesTheirEnd() {
+    http.send("POST", "/v1/admin/split", "{'workspace':'" + workspace + "','ways':4,'pin':true}")
+        .expect(200, "ok");
+    for (int i = 0; i < 10; i++) {
+      String hold = ",'amounts':{'tokens':10},'ttl_ms':" + (i + 1) * 600_000;
+      http.decide("reserve", workspace, "held" + i, hold).expect(200, "allowed");
+    }
+    Supplier<OptionalLong> wait =
+        () ->
+            http.charge(workspace, "denied", 25)
+                .expect(429, "denied")
+                .headers()
+                .firstValueAsLong("Retry-After");
+    assertThat(wait.get().orElseThrow())
+        .as("until the third hold expires")
+        .isBetween(1_201L, 1_801L);
+
+    for (int i = 0; i < 3; i++) {
+      http.decide("release", workspace, "held" + i, "").expect(200, "released");
+    }
+    assertThat(wait.get()).hasValue(1);
+    http.charge(workspace, "another", 30).expect(200, "allowed");
+    for (int i = 3; i < 10; i++) {
+      http.decide("commit", workspace, "held" + i, "").expect(200, "committed");
+    }
+    assertThat(wait.get()).as("a lifetime limit that is spent").isEmpty();
+  }
+
+  @Test
   void everyAnswerIsDatedAndADenialSaysWhenToComeBack() {
-    http.send("PUT", "/v1/workspaces/" + workspace + "/limits/d", "{'limit':0,'period':'day'}");
+    http.send("PUT", "/v1/workspaces/" + workspace + "/limits/d", "{'limit':1,'period':'day'}");
+    http.decide("charge", workspace, "all", ",'amounts':{'d':1}").expect(200, "allowed");
     Http.Response denied =
         http.decide("charge", workspace, "k", ",'amounts':{'d':1}").expect(429, "denied");
     Instant decidedAt = Instant.parse(denied.text("/decided_at"));
@@ -158,7 +190,12 @@ class HttpProtocolTest {
     assertThat(denied.headers().firstValueAsLong("Retry-After"))
         .hasValue(Math.ceilDiv(untilResetMs, 1_000));
     Http.Response forGood = http.charge(workspace, "large", 101).expect(429, "denied");
-    assertThat(forGood.headers().firstValueAsLong("Retry-After")).hasValue(86_400);
+    assertThat(forGood.headers().firstValueAsLong("Retry-After")).isEmpty();
+    http.decide("reserve", workspace, "held", ",'amounts':{'tokens':100},'ttl_ms':600000")
+        .expect(200, "allowed");
+    Http.Response behindAHold = http.charge(workspace, "small", 1).expect(429, "denied");
+    assertThat(behindAHold.headers().firstValueAsLong("Retry-After").orElseThrow())
+        .isBetween(300L, 601L);
 
     for (Http.Response response : List.of(denied, http.get("/nothing"), http.get("/console/"))) {
       String date = response.headers().firstValue("Date").orElseThrow();

@@ -3,6 +3,7 @@ package io.tallyhall.server.http;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.InvalidRequestException;
@@ -13,6 +14,9 @@ import io.tallyhall.api.Status;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -32,8 +36,11 @@ final class DecisionEndpoints {
   private DecisionEndpoints() {}
 
   static void addTo(Routes routes) {
+    ThreadLocal<DenialWaits> waits =
+        ThreadLocal.withInitial(() -> new DenialWaits(System::nanoTime));
     for (Op op : Op.values()) {
-      routes.add("POST /v1/" + TextForms.OPS.of(op), Routes.Guard.TOKEN, call -> single(op, call));
+      routes.add(
+          "POST /v1/" + TextForms.OPS.of(op), Routes.Guard.TOKEN, call -> single(op, call, waits));
     }
     ThreadLocal<FlushSchedule> schedules = ThreadLocal.withInitial(FlushSchedule::new);
     routes.add("POST /v1/batch", Routes.Guard.TOKEN, call -> batch(call, schedules.get()));
@@ -54,7 +61,7 @@ final class DecisionEndpoints {
         .toList();
   }
 
-  private static void single(Op op, HttpCall call) {
+  private static void single(Op op, HttpCall call, ThreadLocal<DenialWaits> waits) {
     JsonFields body = call.body();
     Request.Decide request;
     boolean includeUsage;
@@ -74,7 +81,32 @@ final class DecisionEndpoints {
         request,
         0,
         includeUsage,
-        result -> call.reply(Responses.of(result.answer(), result::write)));
+        result -> {
+          if (result.answer() instanceof Answer.Denied denied) {
+            deny(call, result, waits.get().find(request, denied, reader(call)));
+          } else {
+            call.reply(Responses.of(result.answer(), result::write));
+          }
+        });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static void deny(HttpCall call, CallResult result, CompletableFuture<OptionalLong> wait) {
+    wait.whenComplete(
+        (waitMs, failure) -> {
+          FullHttpResponse response = Responses.of(result.answer(), result::write);
+          if (failure == null) {
+            waitMs.ifPresent(ms -> Responses.retryAfter(response, ms));
+          }
+          call.reply(response);
+        });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private static DenialWaits.Reader reader(HttpCall call) {
+    return new DenialWaits.Reader(
+        (request, answer) -> call.forwarded().send(request, 0, answer),
+        (delayMs, task) -> call.thread().schedule(task, delayMs, TimeUnit.MILLISECONDS));
   }
 
   private static void batch(HttpCall call, FlushSchedule schedule) {

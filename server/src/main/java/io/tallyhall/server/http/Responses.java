@@ -31,9 +31,6 @@ final class Responses {
 
   private static final long RETRY_AFTER_MS = 1_000;
 
-  /** A lifetime limit never resets, though a grant or a raise may make room. */
-  private static final long LIFETIME_RETRY_AFTER_MS = 86_400_000;
-
   private static final JsonMapper JSON =
       JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
 
@@ -53,8 +50,6 @@ final class Responses {
     FullHttpResponse response = json(answer.status().httpCode(), fields);
     if (answer instanceof Answer.Retry retry) {
       retryAfter(response, retry.retryAfterMs());
-    } else if (answer instanceof Answer.Denied denied) {
-      retryAfter(response, untilReset(denied));
     } else if (answer.status() == Status.UNAUTHORIZED) {
       response.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
     }
@@ -129,19 +124,7 @@ final class Responses {
     return response;
   }
 
-  private static void retryAfter(FullHttpResponse response, long ms) {
+  static void retryAfter(FullHttpResponse response, long ms) {
     response.headers().set(HttpHeaderNames.RETRY_AFTER, Math.max(1, Math.ceilDiv(ms, 1_000)));
-  }
-
-  /** A fresh denial carries the cluster's own time, which is better than this machine's. */
-  private static long untilReset(Answer.Denied denied) {
-    if (denied.resetsAtMs() == Answer.NEVER) {
-      return LIFETIME_RETRY_AFTER_MS;
-    }
-    long nowMs =
-        denied.replayed()
-            ? Math.max(denied.decidedAtMs(), System.currentTimeMillis())
-            : denied.decidedAtMs();
-    return denied.resetsAtMs() - nowMs;
   }
 }

@@ -1,0 +1,36 @@
+# When a denied caller should come back
+
+## The problem
+
+A denial's `Retry-After` was the time until the named limit reset. Callers that obeyed it were misled in three ways:
+
+| Case | Header | Right |
+|---|---|---|
+| A minute's limit and the month's are both used up | The rest of the minute | The rest of the month |
+| The amount is more than the whole limit | 53 s | None |
+| Only a hold of 5 s is in the way | 21 days | About 5 s |
+
+A lifetime limit promised room in a day. A replay counted down by the serving machine's clock, and ignored a grant made since.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Work the time out at apply, and keep it in the record | Not built. A holder of a split workspace knows neither the other ranges' holds nor their usage, the stored time is wrong after any commit or grant, and every denial's record grows. |
+| Work it out on the leader, and send it in the answer | Not built. The same blindness in a split workspace, and a new version of the binary protocol for a header that only HTTP has. |
+| Read the workspace from the node that serves the HTTP call | Chosen. One rule for split and unsplit workspaces, replays and checks, from calls that every node already answers. |
+
+## The rule
+
+`RoomForecast` takes a usage read. Each limit has room from now, from the expiry that frees enough, or from its reset, and keeps it
+after the reset only if the next period's limit is large enough. The header gives the first moment at which all have room, and is absent if there is none.
+Holds are listed only when they decide the answer, 1,000 at most.
+
+A hold may be committed, and others may spend, so the header is a forecast. It assumes that holds expire, since that errs towards one try in vain.
+
+## What it costs
+
+A single HTTP denial waits for one more read, and for the holds if they matter; a replay first makes a check, which gives the cluster's time.
+Each I/O thread reads a workspace at most 8 times a second, one read at a time. Further denials share the last finished reading, up to 2 s old, so a storm on a
+spent limit adds almost nothing. A read that takes 400 ms is given up, and the header is then 5 s: an absent header would say that no wait helps.
+Batches and the binary protocol have no header, and pay nothing. The added wait was not measured.

@@ -1,0 +1,145 @@
+package io.tallyhall.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitUsage;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class DenialWaitsTest {
+  private static final long NOW = 1_000_000;
+  private static final long MINUTE = 53_000;
+  private static final long MONTH = 1_800_000_000;
+  private static final long SLACK = RoomForecast.EXPIRY_SLACK_MS;
+
+  private final List<Request> asked = new ArrayList<>();
+  private final List<Runnable> timers = new ArrayList<>();
+  private final List<Answer.OpenHold> holds = new ArrayList<>();
+  private long nanos;
+  private final DenialWaits waits = new DenialWaits(() -> nanos);
+  private @Nullable List<LimitUsage> usage;
+  private Answer checked = new Answer.Allowed(NOW, null, false);
+
+  @Test
+  void waitsForTheLastOfTheLimitsThatAreUsedUp() {
+    LimitUsage otherMeter = new LimitUsage("o", "o", 1, 1, 0, 1, 0, NOW + 2 * MONTH, false);
+    usage = List.of(limit(10, 10, 0, 10, MINUTE), limit(10, 10, 0, 10, MONTH), otherMeter);
+    assertThat(waitFor(1)).hasValue(MONTH);
+    usage = List.of(limit(10, 10, 0, 10, MINUTE), limit(99, 10, 0, 99, MONTH));
+    assertThat(waitFor(1)).hasValue(MINUTE);
+  }
+
+  @Test
+  void givesNoWaitWhereNoneHelps() {
+    usage = List.of(limit(8, 0, 0, 8, MINUTE));
+    assertThat(waitFor(9)).as("more than the whole limit").isEmpty();
+    usage = List.of(limit(10, 10, 0, 4, MINUTE));
+    assertThat(waitFor(5)).as("cut from the next period on").isEmpty();
+    usage = List.of(new LimitUsage("l", "t", 10, 10, 0, 10, 0, Answer.NEVER, false));
+    assertThat(waitFor(1)).as("a lifetime limit").isEmpty();
+    usage = List.of(limit(20, 0, 0, 4, MINUTE), limit(10, 10, 0, 10, MONTH));
+    assertThat(waitFor(5)).as("a grant that ends before the month does").isEmpty();
+  }
+
+  @Test
+  void waitsUntilEnoughHoldsOfThisPeriodHaveExpiredInAllRanges() {
+    usage = List.of(limit(10, 1, 9, 10, MONTH));
+    holds.addAll(List.of(hold(3, 90_000), hold(3, 5_000), hold(3, 20_000)));
+    holds.add(new Answer.OpenHold("last month's", Amounts.of("t", 9), 0, NOW + 1_000));
+    assertThat(waitFor(3)).hasValue(5_000 + SLACK);
+    assertThat(waitFor(4)).hasValue(20_000 + SLACK);
+    assertThat(waitFor(10)).hasValue(MONTH);
+    usage = List.of(limit(10, 1, 9, 10, MINUTE));
+    assertThat(waitFor(9)).hasValue(MINUTE);
+  }
+
+  @Test
+  void overageTakesWhatHoldsFreeFirst() {
+    usage = List.of(new LimitUsage("l", "t", 10, 4, 6, 10, 1, NOW + MONTH, false, false, 2));
+    holds.addAll(List.of(hold(3, 5_000), hold(3, 20_000)));
+    assertThat(waitFor(2)).hasValue(20_000 + SLACK);
+    assertThat(waitFor(5)).hasValue(MONTH);
+  }
+
+  @Test
+  void aReplayIsAdvisedByTheWorkspaceAndTheClustersTimeAsTheyAreNow() {
+    usage = List.of(limit(10, 10, 0, 10, MINUTE));
+    assertThat(find(1, true)).isCompletedWithValue(OptionalLong.of(0));
+    checked = new Answer.Denied(NOW + 50_000, "l", NOW + MINUTE, false);
+    assertThat(find(1, true)).isCompletedWithValue(OptionalLong.of(MINUTE - 50_000));
+  }
+
+  @Test
+  void aStormOfDenialsSharesAFewReadsASecond() {
+    usage = List.of(limit(10, 10, 0, 10, MINUTE));
+    for (int i = 0; i < 1_000; i++) {
+      assertThat(waitFor(1)).hasValue(MINUTE);
+    }
+    assertThat(asked).hasSize(DenialWaits.READINGS_PER_SECOND);
+    nanos += 1_000_000_000;
+    usage = List.of(limit(10, 10, 0, 10, MONTH));
+    assertThat(waitFor(1)).hasValue(MONTH);
+  }
+
+  @Test
+  void denialsThatComeDuringAReadUseTheOneBefore() {
+    usage = List.of(limit(10, 10, 0, 10, MINUTE));
+    assertThat(waitFor(1)).hasValue(MINUTE);
+    nanos += 1_000_000_000;
+    usage = null;
+
+    assertThat(find(1, false)).isNotDone();
+    assertThat(waitFor(1)).hasValue(MINUTE);
+    assertThat(asked).hasSize(2);
+  }
+
+  @Test
+  void aWorkspaceThatCannotBeReadGivesAShortWait() {
+    CompletableFuture<OptionalLong> wait = find(1, false);
+    timers.forEach(Runnable::run);
+    assertThat(wait).isCompletedWithValue(OptionalLong.of(DenialWaits.UNKNOWN_WAIT_MS));
+  }
+
+  private OptionalLong waitFor(long amount) {
+    return find(amount, false).resultNow();
+  }
+
+  private CompletableFuture<OptionalLong> find(long amount, boolean replayed) {
+    return waits.find(
+        Request.Decide.charge("w", "k", Amounts.of("t", amount)),
+        new Answer.Denied(NOW, "l", NOW + MINUTE, replayed),
+        new DenialWaits.Reader(this::answer, (_, task) -> timers.add(task)));
+  }
+
+  /** Each hold lies in a range of its own. */
+  private void answer(Request request, Consumer<Answer> reply) {
+    asked.add(request);
+    if (request instanceof Request.ListHolds list) {
+      int index = (int) list.position().keyLow();
+      Position next = new Position(list.position().workspace(), 0, index + 1L);
+      reply.accept(
+          new Answer.Holds(List.of(holds.get(index)), index + 1 < holds.size() ? next : null));
+    } else if (request instanceof Request.Decide) {
+      reply.accept(checked);
+    } else if (usage != null) {
+      reply.accept(new Answer.Usage(usage));
+    }
+  }
+
+  private static LimitUsage limit(long size, long used, long held, long next, long endsInMs) {
+    return new LimitUsage("l", "t", size, used, held, next, 1, NOW + endsInMs, false);
+  }
+
+  private static Answer.OpenHold hold(long amount, long expiresInMs) {
+    return new Answer.OpenHold("h", Amounts.of("t", amount), NOW, NOW + expiresInMs);
+  }
+}
