@@ -3,11 +3,7 @@ package io.tallyhall.cluster;
 import io.tallyhall.cluster.clock.MajorityClock;
 import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.routes.LocalReplicas;
-import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Timers;
-import io.tallyhall.replication.Groups;
-import io.tallyhall.replication.ReplicaView;
-import java.util.List;
 
 /** Whether a running node is in touch with a part of the cluster that can decide. */
 final class Availability {
@@ -41,10 +37,6 @@ final class Availability {
   }
 
   private boolean seesALeader() {
-    List<ReplicaView> ranges =
-        replicas.all().stream().filter(view -> view.group() != Groups.DIRECTORY).toList();
-    return ranges.isEmpty()
-        ? reporter.wasAnswered()
-        : ranges.stream().anyMatch(view -> view.leader() != Peers.NOBODY);
+    return replicas.hasRanges() ? replicas.anyRangeHasALeader() : reporter.wasAnswered();
   }
 }

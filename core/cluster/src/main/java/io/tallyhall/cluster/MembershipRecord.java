@@ -72,7 +72,7 @@ final class MembershipRecord {
   }
 
   void save() {
-    boolean alone = replicas.all().stream().anyMatch(view -> view.voters().size() == 1);
+    boolean alone = replicas.anyHasOneVoter();
     // Once the cluster has grown, a damaged disk must not found a group of one again.
     List<RangeDescriptor> toFound =
         joined.founded().stream()

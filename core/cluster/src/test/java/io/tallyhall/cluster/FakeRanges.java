@@ -155,6 +155,11 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   }
 
   @Override
+  public List<Long> active() {
+    return List.copyOf(led.keySet());
+  }
+
+  @Override
   public long bytesWithin(Bounds bounds) {
     return demand.bytes(bounds);
   }

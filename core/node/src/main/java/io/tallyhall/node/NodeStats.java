@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's gauges.
  *
+ * @param sleeping replicas here that are idle, and so cost no work
  * @param leaderless replicas here that know of no leader
  * @param recovering replicas here that may not vote yet
  * @param clockErrorMs how far this machine's clock is ahead of the agreed time
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public record NodeStats(
     int replicas,
     int leaders,
+    int sleeping,
     int leaderless,
     int recovering,
     int peers,

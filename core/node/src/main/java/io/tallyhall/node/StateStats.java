@@ -4,7 +4,7 @@ import io.tallyhall.ledger.budget.Footprint;
 import io.tallyhall.range.RangeMachine;
 import io.tallyhall.range.RangeService;
 import io.tallyhall.range.leader.MemoryGuard;
-import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.replication.StateMachine;
 import io.tallyhall.replication.host.ReplicaHost;
 import io.tallyhall.replication.local.StateMemory;
 import java.util.LinkedHashMap;
@@ -22,8 +22,8 @@ public record StateStats(
   static StateStats of(ReplicaHost host, RangeService ranges, long settings) {
     Footprint sum = Footprint.NONE;
     long holds = 0;
-    for (ReplicaView view : host.views()) {
-      if (host.machine(view.group()) instanceof RangeMachine range) {
+    for (StateMachine machine : host.machines()) {
+      if (machine instanceof RangeMachine range) {
         sum = sum.plus(range.accountsFootprint());
         holds += range.openHolds();
       }

@@ -6,6 +6,7 @@ import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.range.RangeService;
 import io.tallyhall.replication.LedRange;
 import io.tallyhall.storage.records.RecordStore;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,11 @@ record StoredRanges(RangeService ranges, RecordStore records) implements LocalRa
   @Override
   public @Nullable LedRange led(long group) {
     return ranges.led(group);
+  }
+
+  @Override
+  public List<Long> active() {
+    return ranges.awake();
   }
 
   @Override

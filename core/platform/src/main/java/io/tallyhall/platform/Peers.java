@@ -12,7 +12,8 @@ public interface Peers {
     CLUSTER,
     RAFT,
     SNAPSHOT,
-    RANGE_MESSAGE
+    RANGE_MESSAGE,
+    PULSE
   }
 
   /** Runs on the decision thread, never inside a call to {@link #send}. */
@@ -25,6 +26,11 @@ public interface Peers {
   /** For logs. */
   default String nameOf(long node) {
     return "node " + node;
+  }
+
+  /** False while a node of an earlier release may be a member. Once true, it stays so. */
+  default boolean allRead(Topic topic) {
+    return true;
   }
 
   void send(long node, Topic topic, byte[] message);

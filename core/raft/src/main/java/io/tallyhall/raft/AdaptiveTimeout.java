@@ -15,6 +15,10 @@ final class AdaptiveTimeout {
     return ticks;
   }
 
+  boolean isRaised() {
+    return ticks > base;
+  }
+
   /** Silence up to this counts as prompt. The margin keeps the timeout from falling too soon. */
   int promptWithin() {
     return base / 2;

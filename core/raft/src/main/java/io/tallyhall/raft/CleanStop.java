@@ -24,6 +24,10 @@ final class CleanStop {
     return seal != null;
   }
 
+  boolean isRequested() {
+    return requested;
+  }
+
   void request() {
     if (!requested) {
       requested = true;

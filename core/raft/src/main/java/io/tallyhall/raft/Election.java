@@ -106,6 +106,16 @@ final class Election {
     quietTicks = 0;
   }
 
+  /** The leader's node was heard that long ago, which does for a follower that sleeps. */
+  void heardPulse(int ticksAgo) {
+    quietTicks = ticksAgo;
+  }
+
+  /** Whether ticks would change nothing for as long as the leader is heard. */
+  boolean isSettled() {
+    return backingTicksLeft == 0 && suspicionTicksLeft == 0 && !leaderTimeout.isRaised();
+  }
+
   /** A successor is heard from after two round trips, and its transfer took at least one. */
   void awaitSuccessor(long node, int transferTicks) {
     heardFrom(node);

@@ -2,7 +2,9 @@ package io.tallyhall.raft;
 
 import io.tallyhall.raft.Message.Accepted;
 import io.tallyhall.raft.Message.Append;
+import io.tallyhall.raft.Message.Asleep;
 import io.tallyhall.raft.Message.Rejected;
+import io.tallyhall.raft.Message.Sleep;
 
 /** Takes one leader's entries for one term, and acknowledges them once per sync. */
 final class FollowerState {
@@ -11,6 +13,8 @@ final class FollowerState {
   private final Durability durability;
   private final long leader;
   private final long term;
+  private final PeerNodes nodes;
+  private final LeaderPresence presence;
   private long round;
 
   /** The log is known to equal the leader's through here. */
@@ -20,12 +24,30 @@ final class FollowerState {
   private boolean counted;
   private boolean replyOwed;
 
-  FollowerState(ReplicaId self, RaftLog log, Durability durability, long leader) {
+  FollowerState(ReplicaId self, RaftLog log, Durability durability, long leader, PeerNodes nodes) {
     this.self = self;
     this.log = log;
     this.durability = durability;
     this.leader = leader;
     this.term = durability.term();
+    this.nodes = nodes;
+    this.presence = new LeaderPresence(leader, nodes);
+  }
+
+  LeaderPresence presence() {
+    return presence;
+  }
+
+  boolean sleepsUnder(long node) {
+    return node == leader && isCurrent() && presence.isAsleep();
+  }
+
+  /** After {@link #receive} has had the heartbeat. A late copy may be from before later entries. */
+  void sleep(Sleep sleep) {
+    long last = log.lastIndex();
+    if (sleep.heartbeat().previous().equals(log.last()) && log.committed() == last) {
+      presence.fallAsleep(sleep.run());
+    }
   }
 
   /** False once the replica has moved on to a later term. */
@@ -34,6 +56,7 @@ final class FollowerState {
   }
 
   void receive(Append append, boolean counts) {
+    presence.wake();
     round = Math.max(round, append.round());
     LogId previous = append.previous();
     if (previous.index() < log.committed()) {
@@ -63,7 +86,8 @@ final class FollowerState {
     long index = Math.min(matched, log.synced());
     boolean news = index > acknowledged || counts != counted;
     if ((replyOwed || news) && index > 0 && isCurrent() && durability.isVoteSynced()) {
-      durability.sendNow(leader, new Accepted(term, round, self.incarnation(), index, counts));
+      var reply = new Accepted(term, round, self.incarnation(), index, counts);
+      durability.sendNow(leader, presence.isAsleep() ? new Asleep(reply, nodes.ownRun()) : reply);
       acknowledged = index;
       counted = counts;
       replyOwed = false;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.raft.Membership.Change;
 import io.tallyhall.raft.Message.Accepted;
+import io.tallyhall.raft.Message.Asleep;
 import io.tallyhall.raft.Message.Rejected;
 import io.tallyhall.raft.Message.Witnessed;
 import java.util.ArrayList;
@@ -27,6 +28,11 @@ final class LeaderState {
   private long committedAtLastBeat;
   private long committedAtBeatBefore;
   private int ticksLed;
+
+  /** For how long the log has ended at {@link #idleAtIndex}, all applied, with no transfer. */
+  private int idleTicks;
+
+  private long idleAtIndex;
   private @Nullable Progress successor;
   private int transferTicks;
   private int mostTransferTicks;
@@ -173,6 +179,11 @@ final class LeaderState {
     }
   }
 
+  void asleep(long from, Asleep reply) {
+    withFollower(from, follower -> follower.asleep(reply, isIdle()));
+    advanceCommit();
+  }
+
   void rejected(long from, Rejected reply) {
     withFollower(from, follower -> follower.rejected(reply));
   }
@@ -196,6 +207,9 @@ final class LeaderState {
   /** Returns false if this leader has lost its quorum. */
   boolean tick(boolean heartbeat) {
     followers.forEach(Progress::tick);
+    boolean quiet = isQuiet() && host.peerNodes().allowSleep();
+    idleTicks = quiet ? Math.min(idleTicks + 1, Timeouts.IDLE) : 0;
+    idleAtIndex = log.lastIndex();
     if (heartbeat) {
       requestHeartbeats();
       committedAtBeatBefore = committedAtLastBeat;
@@ -227,8 +241,46 @@ final class LeaderState {
 
   void flush() {
     for (Progress follower : followers) {
-      follower.flush(isSoleWitness(follower));
+      if (!isIdle() || !follower.flushIdle()) {
+        follower.wake();
+        follower.flush(isSoleWitness(follower));
+      }
     }
+  }
+
+  /**
+   * Whether ticks would change nothing. Over quick links, one that {@code asksTimeFirst} stays
+   * awake until it need not, which spares its next request a round trip.
+   */
+  boolean isAsleep(boolean asksTimeFirst) {
+    return isIdle()
+        && !(asksTimeFirst && log.membership().isQuorum(this::isQuick))
+        && ticksLed >= quorumTimeout.ticks()
+        && !quorumTimeout.isRaised()
+        && followers.stream().allMatch(follower -> follower.presence().isSettled())
+        && hasQuorum(log.membership(), Timeouts.ELECTION);
+  }
+
+  List<Long> reliesOn() {
+    return mayHaveSleepers() ? followers.stream().map(Progress::node).toList() : List.of();
+  }
+
+  boolean mayHaveSleepers() {
+    return idleTicks >= Timeouts.IDLE
+        || followers.stream().anyMatch(follower -> follower.presence().reliesOnPulses());
+  }
+
+  private boolean isQuick(long voter) {
+    PeerNodes nodes = host.peerNodes();
+    return voter == self || !(nodes.isSlow(voter) || nodes.isUnreachable(voter));
+  }
+
+  private boolean isIdle() {
+    return idleTicks >= Timeouts.IDLE && isQuiet();
+  }
+
+  private boolean isQuiet() {
+    return log.lastIndex() == idleAtIndex && log.applied() == idleAtIndex && successor == null;
   }
 
   long droppableThrough(long index, long keepBytes) {

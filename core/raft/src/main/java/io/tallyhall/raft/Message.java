@@ -96,9 +96,24 @@ public sealed interface Message {
 
   record TimeAnswer(TimeQuestion question, long millis) implements Message {}
 
-  /** The message itself, or the append inside an offer. */
+  /** Names the run of the sender's node, whose {@link Pulse}s speak for the sender from now on. */
+  sealed interface AboutSleep extends Message {
+    long run();
+  }
+
+  /** A heartbeat after which a follower that has the whole log is to expect no more. */
+  record Sleep(Append heartbeat, long run) implements AboutSleep {}
+
+  /** The answer of a follower that expects no more heartbeats. */
+  record Asleep(Accepted accepted, long run) implements AboutSleep {}
+
+  /** The message itself, or the append inside it. */
   default Message unwrapped() {
-    return this instanceof Offer offer ? offer.append() : this;
+    return switch (this) {
+      case Offer offer -> offer.append();
+      case Sleep sleep -> sleep.heartbeat();
+      default -> this;
+    };
   }
 
   default void write(ByteWriter out) {

@@ -5,6 +5,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.raft.Message.Accepted;
 import io.tallyhall.raft.Message.Append;
+import io.tallyhall.raft.Message.Asleep;
 import io.tallyhall.raft.Message.Handover;
 import io.tallyhall.raft.Message.Offer;
 import io.tallyhall.raft.Message.Question;
@@ -12,6 +13,7 @@ import io.tallyhall.raft.Message.Rejected;
 import io.tallyhall.raft.Message.Report;
 import io.tallyhall.raft.Message.SealGrant;
 import io.tallyhall.raft.Message.SealRequest;
+import io.tallyhall.raft.Message.Sleep;
 import io.tallyhall.raft.Message.TimeAnswer;
 import io.tallyhall.raft.Message.TimeQuestion;
 import io.tallyhall.raft.Message.VoteReply;
@@ -34,6 +36,8 @@ final class MessageCodec {
   private static final int WITNESSED = 11;
   private static final int TIME_QUESTION = 12;
   private static final int TIME_ANSWER = 13;
+  private static final int SLEEP = 14;
+  private static final int ASLEEP = 15;
 
   private MessageCodec() {}
 
@@ -50,9 +54,14 @@ final class MessageCodec {
         writeTimeQuestion(m.question(), out.u8(TIME_ANSWER));
         out.fixed64(m.millis());
       }
-      case Accepted m -> {
-        out.u8(ACCEPTED).varint(m.term()).varint(m.round()).fixed64(m.incarnation());
-        out.varint(m.index()).bool(m.counts());
+      case Accepted m -> writeAccepted(m, out.u8(ACCEPTED));
+      case Sleep m -> {
+        writeAppend(m.heartbeat(), out.u8(SLEEP));
+        out.fixed64(m.run());
+      }
+      case Asleep m -> {
+        writeAccepted(m.accepted(), out.u8(ASLEEP));
+        out.fixed64(m.run());
       }
       case Rejected m -> {
         out.u8(REJECTED).varint(m.term()).varint(m.round()).fixed64(m.incarnation());
@@ -89,7 +98,9 @@ final class MessageCodec {
       case WITNESSED -> new Witnessed(in.varint(), in.varint(), in.bool());
       case TIME_QUESTION -> readTimeQuestion(in);
       case TIME_ANSWER -> new TimeAnswer(readTimeQuestion(in), in.fixed64());
-      case ACCEPTED -> new Accepted(in.varint(), in.varint(), in.fixed64(), in.varint(), in.bool());
+      case ACCEPTED -> readAccepted(in);
+      case SLEEP -> new Sleep(readAppend(in), in.fixed64());
+      case ASLEEP -> new Asleep(readAccepted(in), in.fixed64());
       case REJECTED ->
           new Rejected(in.varint(), in.varint(), in.fixed64(), LogId.read(in), in.bool());
       case VOTE_REQUEST -> new VoteRequest(in.varint(), in.fixed64(), LogId.read(in), in.bool());
@@ -109,6 +120,15 @@ final class MessageCodec {
       case SEAL_GRANT -> new SealGrant(in.fixed64(), in.fixed64());
       default -> throw new MalformedException("no Raft message has the tag " + tag);
     };
+  }
+
+  private static void writeAccepted(Accepted reply, ByteWriter out) {
+    out.varint(reply.term()).varint(reply.round()).fixed64(reply.incarnation());
+    out.varint(reply.index()).bool(reply.counts());
+  }
+
+  private static Accepted readAccepted(ByteReader in) {
+    return new Accepted(in.varint(), in.varint(), in.fixed64(), in.varint(), in.bool());
   }
 
   private static void writeQuestion(Question question, ByteWriter out) {

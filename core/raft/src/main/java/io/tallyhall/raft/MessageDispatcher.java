@@ -4,6 +4,7 @@ import static io.tallyhall.raft.Raft.NOBODY;
 
 import io.tallyhall.raft.Message.Accepted;
 import io.tallyhall.raft.Message.Append;
+import io.tallyhall.raft.Message.Asleep;
 import io.tallyhall.raft.Message.Handover;
 import io.tallyhall.raft.Message.Offer;
 import io.tallyhall.raft.Message.Question;
@@ -11,6 +12,7 @@ import io.tallyhall.raft.Message.Rejected;
 import io.tallyhall.raft.Message.Report;
 import io.tallyhall.raft.Message.SealGrant;
 import io.tallyhall.raft.Message.SealRequest;
+import io.tallyhall.raft.Message.Sleep;
 import io.tallyhall.raft.Message.TimeAnswer;
 import io.tallyhall.raft.Message.TimeQuestion;
 import io.tallyhall.raft.Message.VoteReply;
@@ -67,8 +69,19 @@ final class MessageDispatcher {
       return;
     }
     forcedReconfiguration.hear(from, message.unwrapped());
+    role.beforeMessage(from, message);
     switch (message) {
       case Append append -> receiveAppend(from, append);
+      case Sleep sleep -> {
+        if (receiveAppend(from, sleep.heartbeat())) {
+          role.sleep(sleep);
+        }
+      }
+      case Asleep reply -> {
+        if (role.observe(reply.accepted().term()) && role.leadership() != null) {
+          role.leadership().asleep(from, reply);
+        }
+      }
       case Offer offer -> receiveOffer(from, offer);
       case Witnessed reply -> {
         if (role.leadership() != null) {
@@ -127,22 +140,24 @@ final class MessageDispatcher {
     receiveAppend(from, recent ? offer.append() : offer.storedPart());
   }
 
-  private void receiveAppend(long from, Append append) {
+  /** Returns whether this replica follows the sender. */
+  private boolean receiveAppend(long from, Append append) {
     if (!role.observe(append.term())) {
       durability.sendAfterVote(
           from, new Rejected(durability.term(), NO_ROUND, self.incarnation(), log.last(), false));
-      return;
+      return false;
     }
     if (role.leadership() != null) {
       throw new AssertionError(
           "%s and node %d both lead term %d".formatted(self, from, durability.term()));
     }
     if (election.ignores(from)) {
-      return;
+      return false;
     }
     election.heardFrom(from);
     role.follow(from, append);
     recovery.calledBy(from);
+    return true;
   }
 
   private void receiveVoteRequest(long from, VoteRequest request) {

@@ -2,8 +2,10 @@ package io.tallyhall.raft;
 
 import io.tallyhall.raft.Message.Accepted;
 import io.tallyhall.raft.Message.Append;
+import io.tallyhall.raft.Message.Asleep;
 import io.tallyhall.raft.Message.Offer;
 import io.tallyhall.raft.Message.Rejected;
+import io.tallyhall.raft.Message.Sleep;
 import io.tallyhall.raft.Message.Witnessed;
 import java.util.List;
 
@@ -17,11 +19,11 @@ final class Progress {
   private final long term;
   private final RaftLog log;
   private final RaftHost host;
+  private final FollowerPresence presence;
 
   private long matched;
   private long sent;
   private boolean counts;
-  private int silentTicks;
   private boolean heartbeatDue = true;
 
   /** Rises with each new start, so that one loss causes one resend. */
@@ -54,6 +56,7 @@ final class Progress {
     this.term = term;
     this.log = log;
     this.host = host;
+    this.presence = new FollowerPresence(node, host.peerNodes());
     this.sent = assumedMatch;
     this.roundBegin = assumedMatch;
   }
@@ -110,7 +113,7 @@ final class Progress {
   }
 
   boolean answeredWithin(int ticks) {
-    return silentTicks < ticks;
+    return presence.silentTicks() < ticks;
   }
 
   void accepted(Accepted reply) {
@@ -125,6 +128,27 @@ final class Progress {
       needsSnapshot = false;
       startRoundAt(matched);
     }
+  }
+
+  /** A late answer, to a request from before the leader last had work, puts nobody to sleep. */
+  void asleep(Asleep reply, boolean leaderIsIdle) {
+    Accepted accepted = reply.accepted();
+    accepted(accepted);
+    if (leaderIsIdle
+        && accepted.incarnation() == incarnation
+        && accepted.round() == round
+        && accepted.index() == log.lastIndex()) {
+      presence.fellAsleep(reply.run());
+    }
+  }
+
+  FollowerPresence presence() {
+    return presence;
+  }
+
+  void wake() {
+    heartbeatDue |= presence.isAsleep();
+    presence.wake();
   }
 
   void rejected(Rejected reply) {
@@ -168,11 +192,11 @@ final class Progress {
   }
 
   void lost() {
-    silentTicks = Math.max(silentTicks, Timeouts.LIVE);
+    presence.lost();
   }
 
   void tick() {
-    silentTicks = Math.min(silentTicks + 1, Timeouts.LONGEST);
+    presence.tick();
     catchUpTicksLeft = Math.max(catchUpTicksLeft - 1, 0);
   }
 
@@ -209,6 +233,19 @@ final class Progress {
 
   private boolean takesUnstored(boolean soleWitness) {
     return soleWitness && !findsOffersOld;
+  }
+
+  /** In place of {@link #flush}, while the leader is idle. False if this follower is behind. */
+  boolean flushIdle() {
+    if (needsSnapshot || matched < log.lastIndex()) {
+      return false;
+    }
+    if (heartbeatDue && !presence.isAsleep()) {
+      var heartbeat = new Append(term, round, log.last(), List.of(), log.committed());
+      host.send(node, new Sleep(heartbeat, host.peerNodes().ownRun()));
+    }
+    heartbeatDue = false;
+    return true;
   }
 
   private long inFlightBytes() {
@@ -250,7 +287,7 @@ final class Progress {
       return false;
     }
     incarnation = sender;
-    silentTicks = 0;
+    presence.answered();
     return true;
   }
 }

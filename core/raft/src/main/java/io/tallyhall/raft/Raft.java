@@ -41,6 +41,21 @@ public interface Raft {
    */
   void tick(long number);
 
+  /**
+   * After a {@link #flush}: whether it needs no more of them, until the host calls it for another
+   * reason, the {@link Pulses} wake it, or {@link RaftClock#leaps} changes.
+   */
+  boolean isAsleep();
+
+  /** The nodes whose {@link Pulses} it takes for heartbeats or answers. */
+  List<Long> reliesOn();
+
+  /**
+   * Has a sleeping follower ask whether its leader still leads it. The host calls this now and
+   * then, since the news of a removal may have been lost while the pulses came through.
+   */
+  void doubtLeader();
+
   /** Every write through {@code ticket} is synced. */
   void persisted(long ticket);
 

@@ -14,6 +14,8 @@ public interface RaftHost {
     return RaftClock.UNUSED;
   }
 
+  PeerNodes peerNodes();
+
   /** Replaces any entry written earlier at this index or beyond. */
   long write(Entry entry);
 

@@ -75,6 +75,21 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public boolean isAsleep() {
+    return role.isAsleep();
+  }
+
+  @Override
+  public List<Long> reliesOn() {
+    return role.reliesOn();
+  }
+
+  @Override
+  public void doubtLeader() {
+    role.doubtLeader();
+  }
+
+  @Override
   public void persisted(long ticket) {
     role.persisted(ticket);
   }

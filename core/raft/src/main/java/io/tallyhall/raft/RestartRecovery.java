@@ -134,6 +134,11 @@ final class RestartRecovery {
             && grant.incarnation() == self.incarnation();
   }
 
+  /** The members that {@link #askSkipped} has yet to hear from. */
+  List<Long> skipped() {
+    return List.copyOf(skipped);
+  }
+
   void askSkipped() {
     skipped.removeIf(node -> !log.membership().contains(node));
     skipped.forEach(node -> durability.sendNow(node, new Question(self.incarnation(), round)));

@@ -1,12 +1,16 @@
 package io.tallyhall.raft;
 
 import static io.tallyhall.raft.Raft.NOBODY;
+import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.raft.Message.Append;
 import io.tallyhall.raft.Message.Handover;
 import io.tallyhall.raft.Message.Question;
+import io.tallyhall.raft.Message.Sleep;
 import io.tallyhall.raft.RaftStart.Mode;
 import java.util.Collection;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a replica leads or follows, and every step that can change that. */
@@ -65,9 +69,64 @@ final class Role {
   /** Takes entries from the leader of the current term. */
   void follow(long from, Append append) {
     if (following == null || !following.isCurrent()) {
-      following = new FollowerState(self, log, durability, from);
+      following = new FollowerState(self, log, durability, from, host.peerNodes());
     }
     following.receive(append, !recovery.isAsking());
+  }
+
+  /** After {@link #follow} has had the heartbeat. */
+  void sleep(Sleep sleep) {
+    requireNonNull(following).sleep(sleep);
+  }
+
+  /** A question or a bid for votes shows that its sender does not sleep. */
+  void beforeMessage(long from, Message message) {
+    LeaderPresence sleep = sleepAsFollower();
+    if (sleep != null) {
+      election.heardPulse(sleep.silentTicks());
+    }
+    if (message instanceof Question
+        || message instanceof Message.Report
+        || message instanceof Message.VoteRequest
+        || message instanceof Message.SealRequest) {
+      if (leadership != null) {
+        leadership.withFollower(from, Progress::wake);
+      } else if (sleep != null && from == election.leader()) {
+        sleep.wake();
+      }
+    }
+  }
+
+  boolean isAsleep() {
+    if (stop.isRequested()
+        || !recovery.skipped().stream().allMatch(host.peerNodes()::isUnreachable)) {
+      return false;
+    }
+    if (leadership != null) {
+      return leadership.isAsleep(witnesses.asksFirst());
+    }
+    LeaderPresence sleep = sleepAsFollower();
+    return sleep != null
+        && sleep.isSettled()
+        && election.isSettled()
+        && recovery.isDone()
+        && forcedReconfiguration.outcome() != VouchOutcome.ASKING;
+  }
+
+  List<Long> reliesOn() {
+    if (leadership != null) {
+      return leadership.reliesOn();
+    }
+    return sleepAsFollower() == null
+        ? List.of()
+        : Stream.concat(Stream.of(election.leader()), recovery.skipped().stream()).toList();
+  }
+
+  void doubtLeader() {
+    LeaderPresence sleep = sleepAsFollower();
+    if (sleep != null) {
+      sleep.doubt();
+    }
   }
 
   /** The next flush sends the questions of a restart. */
@@ -95,9 +154,16 @@ final class Role {
       recovery.skip();
       forcedReconfiguration.dropTheOther();
     }
+    LeaderPresence sleep = sleepAsFollower();
+    if (sleep != null) {
+      // The pulses have had this tick already, and the election is about to count it.
+      election.heardPulse(Math.max(sleep.silentTicks() - 1, 0));
+      sleep.tick();
+    }
     election.tick();
     questionsDue |= heartbeat && (recovery.isAsking() || election.leader() == NOBODY);
-    if (number % Timeouts.ELECTION == 0 && election.leader() == NOBODY && !log.isEmpty()) {
+    boolean lacksLeader = election.leader() == NOBODY || (sleep != null && sleep.isInDoubt());
+    if (number % Timeouts.ELECTION == 0 && lacksLeader && !log.isEmpty()) {
       // A replica that missed its removal hears from no leader again.
       durability.sendToOthers(self.node(), log.membership().nodes(), Question.IDLE);
     }
@@ -251,7 +317,18 @@ final class Role {
         successor.node(), new Handover(durability.term(), successor.incarnation(), log.last()));
   }
 
+  /** Null unless this replica follows a leader that sends it no heartbeats. */
+  private @Nullable LeaderPresence sleepAsFollower() {
+    return following != null && following.sleepsUnder(election.leader())
+        ? following.presence()
+        : null;
+  }
+
   private void stepDown() {
+    if (leadership != null && leadership.mayHaveSleepers()) {
+      // That wakes them, so they time out as after any leader's last heartbeat.
+      durability.sendToOthers(self.node(), log.membership().nodes(), Question.IDLE);
+    }
     leadership = null;
     durability.dropUnstored();
     election.reset();

@@ -4,6 +4,9 @@ package io.tallyhall.raft;
 final class Timeouts {
   static final int HEARTBEAT = 3;
 
+  /** A leader that has had nothing to say for this long puts its followers to sleep. */
+  static final int IDLE = 2 * HEARTBEAT;
+
   /** A follower silent for longer is not given new duties. */
   static final int LIVE = 2 * HEARTBEAT + 1;
 

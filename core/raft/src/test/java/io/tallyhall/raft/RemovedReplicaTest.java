@@ -45,6 +45,11 @@ class RemovedReplicaTest implements RaftHost {
   }
 
   @Override
+  public PeerNodes peerNodes() {
+    throw new AssertionError("it neither leads nor follows");
+  }
+
+  @Override
   public long write(Entry entry) {
     return 1;
   }

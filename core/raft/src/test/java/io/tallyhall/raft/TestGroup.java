@@ -36,6 +36,9 @@ final class TestGroup {
   /** Whether followers check their leader's time. */
   boolean witnessesTime;
 
+  /** False stands for a cluster that still has nodes of an earlier release. */
+  boolean sleeps = true;
+
   private final EventQueue events = new EventQueue();
 
   TestGroup(int voters) {
@@ -137,12 +140,24 @@ final class TestGroup {
     message.write(bytes);
     var envelope = new Envelope(from, to, Message.read(new ByteReader(bytes.toArray())));
     onSend.accept(envelope);
-    if (blocked.test(envelope) || chance(lossPercent)) {
+    if (!blocked.test(envelope)) {
+      carry(() -> deliver(envelope));
+    }
+  }
+
+  void send(long from, long to, Pulse pulse) {
+    if (connects(from, to)) {
+      carry(() -> node(to).receive(from, Pulse.decode(pulse.encode())));
+    }
+  }
+
+  private void carry(Runnable delivery) {
+    if (chance(lossPercent)) {
       return;
     }
-    after(delayMillis + random.nextInt(jitterMillis + 1), () -> deliver(envelope));
+    after(delayMillis + random.nextInt(jitterMillis + 1), delivery);
     if (chance(lossPercent)) {
-      after(random.nextInt(3_000), () -> deliver(envelope));
+      after(random.nextInt(3_000), delivery);
     }
   }
 
@@ -173,7 +188,7 @@ final class TestGroup {
     after(
         millis,
         () -> {
-          node.act(raft -> raft.tick(number));
+          node.tick(number);
           tickLater(node, number + 1, Raft.TICK_MILLIS);
         });
   }

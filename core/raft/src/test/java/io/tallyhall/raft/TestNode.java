@@ -12,7 +12,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The smallest host that does all of a host's duties, for one group. */
-final class TestNode implements RaftHost, RaftClock {
+final class TestNode implements RaftHost, RaftClock, Pulses.Host<Raft> {
+  static final int ROLL_CALL_TICKS = 400;
+
   final long id;
   final List<String> applied = new ArrayList<>();
   TestDisk disk = new TestDisk();
@@ -24,9 +26,13 @@ final class TestNode implements RaftHost, RaftClock {
   private final TestGroup group;
   private @Nullable Raft raft;
   private Membership removedBy = Membership.NONE;
+  private Pulses<Raft> pulses;
+  private boolean asleep;
   private long digest;
   private boolean up = true;
   private boolean syncing;
+  private long leapsSeen;
+  private long asleepAtIndex;
 
   /** Rises at each crash or drop, which cancels what was scheduled before. */
   private int run;
@@ -34,6 +40,7 @@ final class TestNode implements RaftHost, RaftClock {
   TestNode(TestGroup group, long id) {
     this.group = group;
     this.id = id;
+    pulses = new Pulses<>(run + 1, this);
   }
 
   Raft raft() {
@@ -67,6 +74,7 @@ final class TestNode implements RaftHost, RaftClock {
     disk.cut(unsyncedWritesSpared);
     up = false;
     close();
+    pulses = new Pulses<>(run + 1, this);
   }
 
   void restart() {
@@ -136,7 +144,59 @@ final class TestNode implements RaftHost, RaftClock {
         open(RaftStart.empty(Vote.NONE, removedBy));
       }
     }
+    if (up) {
+      pulses.hear(from, message);
+    }
     act(replica -> replica.receive(from, message));
+  }
+
+  void receive(long from, Pulse pulse) {
+    if (up) {
+      pulses.hear(from, pulse);
+    }
+  }
+
+  boolean isAsleep() {
+    return hasReplica() && asleep;
+  }
+
+  void tick(long number) {
+    if (up) {
+      pulses.tick(number);
+    }
+    // Some tests propose with no turn.
+    asleep &= leaps == leapsSeen && raft != null && raft.lastIndex() == asleepAtIndex;
+    leapsSeen = leaps;
+    if (raft != null && asleep && number % ROLL_CALL_TICKS == 0) {
+      act(Raft::doubtLeader);
+    } else if (!asleep) {
+      act(replica -> replica.tick(number));
+      if (raft != null) {
+        pulses.rely(raft, raft.reliesOn());
+        asleep = raft.isAsleep();
+        asleepAtIndex = raft.lastIndex();
+      }
+    }
+  }
+
+  @Override
+  public PeerNodes peerNodes() {
+    return pulses;
+  }
+
+  @Override
+  public boolean peersReadPulses() {
+    return group.sleeps;
+  }
+
+  @Override
+  public void send(long node, Pulse pulse) {
+    group.send(id, node, pulse);
+  }
+
+  @Override
+  public void wake(Raft replica) {
+    asleep = false;
   }
 
   @Override
@@ -213,17 +273,24 @@ final class TestNode implements RaftHost, RaftClock {
   }
 
   private void open(RaftStart start) {
+    if (raft != null) {
+      pulses.rely(raft, List.of());
+    }
     raft = Raft.start(group.id, id, start, this, group.random);
     turn();
   }
 
   private void close() {
+    if (raft != null) {
+      pulses.rely(raft, List.of());
+    }
     raft = null;
     syncing = false;
     run++;
   }
 
   private void turn() {
+    asleep = false;
     Raft replica = raft();
     for (Entry entry = replica.nextCommitted(); entry != null; entry = replica.nextCommitted()) {
       digest = 31 * digest + Objects.hash(entry.id(), Arrays.hashCode(entry.command()));

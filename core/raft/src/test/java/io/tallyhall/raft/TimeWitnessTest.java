@@ -83,6 +83,7 @@ class TimeWitnessTest {
   @Test
   void nothingAboutTimeIsSentUntilEveryNodeReadsIt() {
     TestGroup group = new TestGroup(3);
+    group.sleeps = false;
     List<TestGroup.Envelope> sent = group.record();
     group.commit(1, "a");
     group.run(1_000);

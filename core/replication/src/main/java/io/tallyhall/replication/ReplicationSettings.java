@@ -10,14 +10,18 @@ package io.tallyhall.replication;
  * @param snapshotsAtOnce how many a node sends, and how many it receives, at one time, not counting
  *     the place that is kept for an urgent one
  * @param pinnedLogBytes further entries kept for a group while its image is being sent
+ * @param leaderSearchesAtOnce how many leaderless replicas ask for votes or answers at one time,
+ *     not counting those that a peer has called
  */
 public record ReplicationSettings(
     long checkpointBytes,
     long keptLogBytes,
     long snapshotBytesPerSecond,
     int snapshotsAtOnce,
-    long pinnedLogBytes) {
+    long pinnedLogBytes,
+    int leaderSearchesAtOnce) {
   private static final long PINNED_LOG_BYTES = 256 << 20;
+  private static final int LEADER_SEARCHES_AT_ONCE = 256;
 
   public static final ReplicationSettings DEFAULTS =
       new ReplicationSettings(48 << 20, 48 << 20, 64 << 20, 2);
@@ -28,7 +32,23 @@ public record ReplicationSettings(
 
   public ReplicationSettings(
       long checkpointBytes, long keptLogBytes, long snapshotBytesPerSecond, int snapshotsAtOnce) {
-    this(checkpointBytes, keptLogBytes, snapshotBytesPerSecond, snapshotsAtOnce, PINNED_LOG_BYTES);
+    this(
+        checkpointBytes,
+        keptLogBytes,
+        snapshotBytesPerSecond,
+        snapshotsAtOnce,
+        PINNED_LOG_BYTES,
+        LEADER_SEARCHES_AT_ONCE);
+  }
+
+  public ReplicationSettings withLeaderSearchesAtOnce(int searches) {
+    return new ReplicationSettings(
+        checkpointBytes,
+        keptLogBytes,
+        snapshotBytesPerSecond,
+        snapshotsAtOnce,
+        pinnedLogBytes,
+        searches);
   }
 
   /** A snapshot is urgent if its group cannot commit without it. */
@@ -43,6 +63,7 @@ public record ReplicationSettings(
         Math.min(keptLogBytes, heapBytes / 16),
         snapshotBytesPerSecond,
         snapshotsAtOnce,
-        Math.min(pinnedLogBytes, heapBytes / 16));
+        Math.min(pinnedLogBytes, heapBytes / 16),
+        leaderSearchesAtOnce);
   }
 }

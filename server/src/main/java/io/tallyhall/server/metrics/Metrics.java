@@ -116,6 +116,7 @@ public final class Metrics {
   private void addNodeGauges() {
     gauge("ready", "1 if this node has caught up", () -> state().ready() ? 1 : 0);
     gauge("replicas", "Replicas on this node", () -> state().stats().replicas());
+    gauge("replicas_asleep", "Those that are idle", () -> state().stats().sleeping());
     gauge("leaders", "Ranges that this node leads", () -> state().stats().leaders());
     gauge(
         "leaderless_replicas",

@@ -32,6 +32,7 @@ final class Simulation {
   private static final long HOUR = 3_600 * SECOND;
 
   private static final long LAST_HOLDS_MS = 2_000;
+  private static final double LULL_CHANCE = 0.4;
   private static final int OUTAGE_KEYS = 40;
   private static final int PROBES_PER_WORKSPACE = 6;
 
@@ -92,6 +93,12 @@ final class Simulation {
       runRound(round);
     }
     progress.demand("restoring every replica", cluster::isWhole);
+    if (random.chance(LULL_CHANCE)) {
+      long lullMs = world.epochMillis();
+      new Lull(world, cluster, nemesis, progress).run();
+      healAndAudit(lullMs);
+      progress.demand("restoring every replica after a lull", cluster::isWhole);
+    }
     long lastingMs = world.epochMillis();
     nemesis
         .beginLastingFault(nanos -> workload.start(OUTAGE_KEYS, nanos))

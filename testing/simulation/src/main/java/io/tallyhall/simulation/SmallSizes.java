@@ -34,10 +34,11 @@ final class SmallSizes implements SimulatedCluster.Tuner {
             tiny.reserveBytes());
     replication =
         new ReplicationSettings(
-            random.scaleBetween(1 << 10, 64 << 10),
-            random.scaleBetween(1 << 8, 64 << 10),
-            random.scaleBetween(64 << 10, 4 << 20),
-            random.pickInt(1, 2));
+                random.scaleBetween(1 << 10, 64 << 10),
+                random.scaleBetween(1 << 8, 64 << 10),
+                random.scaleBetween(64 << 10, 4 << 20),
+                random.pickInt(1, 2))
+            .withLeaderSearchesAtOnce(random.pickInt(2, 8, 256, 256));
     placement =
         new PlacementSettings(
             random.pickInt(1, 1, 2),

@@ -10,6 +10,7 @@ import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.replication.ReplicaView;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,9 @@ public final class DirectoryProtocol {
   /**
    * A node's periodic report to the directory, which also registers it.
    *
+   * @param led the active ranges that it serves and some idle ones; all, if it was asked to report
    * @param stuck its replicas that know no leader or may not vote
+   * @param stuckAlike those beyond a few hundred, in brief, unless it was asked to report
    * @param silent peers that it does not hear
    */
   public record Report(
@@ -55,8 +58,22 @@ public final class DirectoryProtocol {
       Load load,
       List<RangeLoad> led,
       List<StuckReplica> stuck,
+      List<StuckAlike> stuckAlike,
       List<Long> silent,
-      boolean knowsTime) {}
+      boolean knowsTime) {
+
+    /** The same, with every stuck replica in {@code stuck}. */
+    Report spelledOut() {
+      List<StuckReplica> all = new ArrayList<>(stuck);
+      for (StuckAlike alike : stuckAlike) {
+        alike.groups().forEach(group -> all.add(alike.pattern().inBriefAs(group)));
+      }
+      return new Report(member, load, led, all, List.of(), silent, knowsTime);
+    }
+  }
+
+  /** Replicas that differ from the pattern only in their groups and descriptors. */
+  public record StuckAlike(StuckReplica pattern, List<Long> groups) {}
 
   /**
    * A replica that cannot take full part, and the members that it waits for.
@@ -70,7 +87,12 @@ public final class DirectoryProtocol {
       List<Long> unheard,
       boolean damaged,
       @Nullable RangeDescriptor descriptor,
-      @Nullable List<Long> electors) {}
+      @Nullable List<Long> electors) {
+
+    public StuckReplica inBriefAs(long otherGroup) {
+      return new StuckReplica(otherGroup, waitsFor, unheard, damaged, null, electors);
+    }
+  }
 
   /** What the directory lists a node as. */
   public enum MemberStatus {

@@ -121,13 +121,7 @@ record DirectoryQueries(
   }
 
   private @Nullable RangeLoad load(RangeDescriptor range) {
-    return range.voters().stream()
-        .map(liveness::report)
-        .filter(Objects::nonNull)
-        .flatMap(report -> report.led().stream())
-        .filter(load -> load.group() == range.group())
-        .findFirst()
-        .orElse(null);
+    return liveness.load(range.group());
   }
 
   private @Nullable Member member(long id) {

@@ -6,12 +6,14 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryState.Listed;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
+import io.tallyhall.cluster.load.RangeLoad;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.replication.Groups;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -35,9 +37,12 @@ final class NodeLiveness {
 
   private record Received(Report report, long atMillis) {}
 
+  private record Named(RangeLoad load, long byNode, long atMillis) {}
+
   private final Clock clock;
   private final RandomGenerator random;
   private final Map<Long, Received> reports = new LinkedHashMap<>();
+  private final Map<Long, Named> lastNamed = new HashMap<>();
   private final List<Member> absent = new ArrayList<>();
   private List<MemberLoad> lightestFirst = List.of();
   private Relays relays = new Relays(List.of(), _ -> true);
@@ -65,6 +70,7 @@ final class NodeLiveness {
   /** Forgets everything, because the reports have been going to another replica. */
   void restart() {
     reports.clear();
+    lastNamed.clear();
     sinceMillis = clock.monotonicMillis();
     lastReportMillis = sinceMillis;
   }
@@ -75,7 +81,11 @@ final class NodeLiveness {
       restart();
     }
     lastReportMillis = now;
-    boolean first = reports.put(report.member().id(), new Received(report, now)) == null;
+    report
+        .led()
+        .forEach(led -> lastNamed.put(led.group(), new Named(led, report.member().id(), now)));
+    boolean first =
+        reports.put(report.member().id(), new Received(report.spelledOut(), now)) == null;
     if (now - surveyedMillis >= SURVEY_MILLIS || (first && members <= NODES_PER_RELAY)) {
       surveyedMillis = now;
       survey(state);
@@ -88,6 +98,18 @@ final class NodeLiveness {
     return received == null || clock.monotonicMillis() - received.atMillis() > overdueMillis()
         ? null
         : received.report();
+  }
+
+  /** Null unless a node that is up has named it. One that its last report left out is idle. */
+  @Nullable RangeLoad load(long group) {
+    Named named = lastNamed.get(group);
+    Received latest = named == null ? null : reports.get(named.byNode());
+    if (named == null || latest == null || report(named.byNode()) == null) {
+      return null;
+    }
+    return latest.atMillis() == named.atMillis()
+        ? named.load()
+        : new RangeLoad(group, 0, named.load().bytes());
   }
 
   boolean isUp(long node) {

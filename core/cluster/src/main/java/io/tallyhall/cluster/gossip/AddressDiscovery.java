@@ -102,7 +102,9 @@ public final class AddressDiscovery {
   }
 
   public void tick() {
-    replicas.all().forEach(this::changed);
+    if (replicas.peers().stream().anyMatch(peer -> book.member(peer) == null)) {
+      replicas.all().forEach(this::changed);
+    }
     long now = timers.nowMillis();
     if (now < nextSearchMillis) {
       return;

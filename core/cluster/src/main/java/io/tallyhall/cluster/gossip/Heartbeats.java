@@ -30,7 +30,7 @@ import java.util.function.BinaryOperator;
  * settings' version. This is all that the clock and leader balancing need, directory or not.
  */
 public final class Heartbeats {
-  /** {@code led} lists the sender's ranges that the receiver has a replica of. */
+  /** {@code led} lists the sender's active ranges that the receiver has a replica of. */
   private record Heartbeat(
       long wallMillis,
       boolean clockTrusted,
@@ -158,7 +158,8 @@ public final class Heartbeats {
 
   private Heartbeat heartbeatFor(long receiver) {
     List<RangeLoad> shared =
-        replicas.led().stream()
+        meter
+            .activeLed()
             .filter(range -> range.nodes().contains(receiver))
             .map(range -> new RangeLoad(range.group(), Math.rint(meter.rate(range.group())), 0))
             .toList();

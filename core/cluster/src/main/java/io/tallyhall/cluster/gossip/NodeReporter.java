@@ -6,6 +6,7 @@ import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.DirectoryProtocol.MemberStatus;
 import io.tallyhall.cluster.directory.DirectoryProtocol.Report;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ReportReply;
+import io.tallyhall.cluster.directory.DirectoryProtocol.StuckAlike;
 import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.load.NodeLoadMeter;
@@ -22,8 +23,13 @@ import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +45,8 @@ public final class NodeReporter {
   private static final Retry.Policy RETRY = Retry.Policy.backingOff(200, 0.5, 4_000);
   private static final long SOONEST_MILLIS = 1_000;
   private static final int MAX_SPEED_UP = 3;
+  private static final int IDLE_RANGES_NAMED = 64;
+  private static final int STUCK_IN_FULL = 256;
 
   /** Up to this many ranges, every node keeps all their routes. */
   private static final int SWEPT_RANGES = 512;
@@ -64,6 +72,7 @@ public final class NodeReporter {
   private boolean reporting;
   private boolean answered;
   private long reports;
+  private int namedUpTo;
 
   public NodeReporter(
       Timers timers,
@@ -96,7 +105,7 @@ public final class NodeReporter {
         REPORT_NOW,
         _ -> {
           pauseMillis = 0;
-          return report();
+          return report(replicas.led().stream(), Integer.MAX_VALUE);
         });
   }
 
@@ -125,7 +134,8 @@ public final class NodeReporter {
     if (!reporting && timers.nowMillis() - sentMillis >= pauseMillis) {
       reporting = true;
       sentMillis = timers.nowMillis();
-      directory.call(DirectoryProtocol.REPORT, report(), this::receive);
+      directory.call(
+          DirectoryProtocol.REPORT, report(rangesToName(), STUCK_IN_FULL), this::receive);
     }
   }
 
@@ -133,26 +143,51 @@ public final class NodeReporter {
     return latest == null ? 0 : latest.reportIntervalMillis();
   }
 
-  private Report report() {
-    List<StuckReplica> stuck =
-        replicas.all().stream()
-            .filter(view -> view.waitsFor() != ReplicaView.Wait.NOTHING)
-            .map(
-                view ->
-                    new StuckReplica(
-                        view.group(),
-                        view.waitsFor(),
-                        view.unheard(),
-                        view.damaged(),
-                        RangeDescriptor.of(view),
-                        view.electors()))
-            .toList();
+  /** The active ranges, and a few of the rest in turn, so that the directory knows their sizes. */
+  private Stream<RangeDescriptor> rangesToName() {
+    List<RangeDescriptor> led = replicas.led();
+    int from = namedUpTo < led.size() ? namedUpTo : 0;
+    namedUpTo = Math.min(from + IDLE_RANGES_NAMED, led.size());
+    return Stream.concat(meter.activeLed(), led.subList(from, namedUpTo).stream()).distinct();
+  }
+
+  /** {@code stuckInFull}: how many of the stuck replicas, in turn, come with their descriptors. */
+  private Report report(Stream<RangeDescriptor> named, int stuckInFull) {
+    List<ReplicaView> waiting = new ArrayList<>(replicas.waiting());
+    if (waiting.size() > stuckInFull) {
+      Collections.rotate(waiting, random.nextInt(waiting.size()));
+    }
+    List<StuckReplica> stuck = new ArrayList<>();
+    Map<StuckReplica, List<Long>> alike = new LinkedHashMap<>();
+    for (ReplicaView view : waiting) {
+      var one =
+          new StuckReplica(
+              view.group(),
+              view.waitsFor(),
+              view.unheard(),
+              view.damaged(),
+              RangeDescriptor.of(view),
+              view.electors());
+      if (stuck.size() < stuckInFull) {
+        stuck.add(one);
+      } else {
+        alike.computeIfAbsent(one.inBriefAs(0), _ -> new ArrayList<>()).add(view.group());
+      }
+    }
     List<Long> silent =
         replicas.peers().stream()
             .filter(id -> !book.isReachable(id) || book.silenceMillis(id) > SILENT_MILLIS)
             .toList();
     return new Report(
-        book.self(), meter.actual(), meter.ledRanges(), stuck, silent, agreedClock.isKnown());
+        book.self(),
+        meter.actual(),
+        meter.loadsOf(named),
+        stuck,
+        alike.entrySet().stream()
+            .map(each -> new StuckAlike(each.getKey(), each.getValue()))
+            .toList(),
+        silent,
+        agreedClock.isKnown());
   }
 
   private void receive(@Nullable ReportReply reply) {

@@ -125,9 +125,7 @@ public final class SlowNodeDetector {
 
   /** A range's voters come together, so the first few lie in several zones. */
   private List<Long> peersToProbe() {
-    return Stream.concat(
-            replicas.all().stream().flatMap(view -> view.voters().stream()),
-            peerLoads.all().keySet().stream())
+    return Stream.concat(replicas.peersByRange(), peerLoads.all().keySet().stream())
         .filter(node -> node != book.selfId() && book.isReachable(node))
         .distinct()
         .limit(PEERS_PROBED)

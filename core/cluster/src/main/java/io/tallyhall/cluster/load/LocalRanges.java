@@ -3,6 +3,7 @@ package io.tallyhall.cluster.load;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.replication.LedRange;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 public interface LocalRanges {
   /** Null unless this node serves the range. */
   @Nullable LedRange led(long group);
+
+  /** The ranges served here whose rate of requests may be above zero. */
+  List<Long> active();
 
   long bytesWithin(Bounds bounds);
 

@@ -1,7 +1,10 @@
 package io.tallyhall.cluster.load;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.LedRange;
@@ -10,9 +13,11 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleBinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +49,14 @@ public final class NodeLoadMeter {
   /** Of the applied load. A smaller range's split hardly changes what this node seems to have. */
   private static final double LARGE_SPLIT = 0.1;
 
+  /** A lower rate is taken for none. */
+  private static final double LEAST_RATE = 0.1;
+
+  /**
+   * Leaders name only their active ranges, so one that has not been named for this long is idle.
+   */
+  private static final long UNNAMED_MILLIS = 5_000;
+
   private record Past(Load load, long atMillis) {}
 
   private static final class Gauge {
@@ -54,6 +67,7 @@ public final class NodeLoadMeter {
 
     boolean leading;
     long roleSinceMillis;
+    long heardMillis;
     @Nullable Bounds bounds;
 
     boolean isSurging() {
@@ -69,8 +83,14 @@ public final class NodeLoadMeter {
   private final LocalRanges ranges;
   private final ResourceMeter resources;
   private final Map<Long, Gauge> gauges = new LinkedHashMap<>();
+
+  /** The gauges that may show a rate. Only these are ever walked. */
+  private final Map<Long, Gauge> active = new LinkedHashMap<>();
+
   private final Map<Long, PendingChange> pending = new LinkedHashMap<>();
   private final Queue<Past> recent = new ArrayDeque<>();
+  private int leaders;
+  private int emptyReplicas;
   private long splitMillis;
   private double recentLedRate;
   private long spreadMillis = Long.MIN_VALUE;
@@ -110,6 +130,8 @@ public final class NodeLoadMeter {
       gauge.rate = change == null ? 0 : change.rate();
       gauge.roleSinceMillis = now;
       gauges.put(view.group(), gauge);
+      active.put(view.group(), gauge);
+      count(gauge, 1);
     }
     if (gauge.bounds != null && !gauge.bounds.equals(view.bounds())) {
       if (gauge.rate >= LARGE_SPLIT * actual().applied()) {
@@ -122,27 +144,39 @@ public final class NodeLoadMeter {
     if (gauge.leading != view.serving()) {
       gauge.roleSinceMillis = now;
     }
+    count(gauge, -1);
     gauge.leading = view.serving();
     gauge.bounds = view.bounds();
+    count(gauge, 1);
   }
 
   public void dropped(long group) {
-    gauges.remove(group);
+    Gauge gauge = gauges.remove(group);
+    if (gauge != null) {
+      count(gauge, -1);
+    }
+    active.remove(group);
     pending.remove(group);
+  }
+
+  private void count(Gauge gauge, int change) {
+    leaders += gauge.leading ? change : 0;
+    emptyReplicas += gauge.bounds == null ? change : 0;
   }
 
   /** Call a few times a second. */
   public void measure(double meanLed) {
     hotRate = Math.max(LEAST_HOT_RATE, HOT_TIMES_THE_MEAN * meanLed);
     long now = clock.monotonicMillis();
-    if (replicas.all().stream().anyMatch(view -> !view.learners().isEmpty()) || arriving() > 0) {
+    if (replicas.anyHasLearners() || arriving() > 0) {
       copiesOverMillis = now + COPY_AFTERMATH_MILLIS;
     }
     overloadedByRequests =
         ranges.isOverloaded() && (overloadedByRequests || now >= copiesOverMillis);
     resources.measure(overloadedByRequests);
     pending.values().removeIf(change -> change.untilMillis() < now);
-    gauges.forEach(
+    ranges.active().forEach(group -> active.computeIfAbsent(group, gauges::get));
+    active.forEach(
         (group, gauge) -> {
           LedRange led = ranges.led(group);
           boolean warmingUp = now - gauge.roleSinceMillis < WARM_UP_MILLIS;
@@ -153,12 +187,25 @@ public final class NodeLoadMeter {
                     ? Math.max(gauge.rate, measured)
                     : gauge.rate + SMOOTHING * (measured - gauge.rate);
           }
+          if (gauge.rate < LEAST_RATE || hasGoneUnnamed(group, gauge, now)) {
+            gauge.rate = 0;
+          }
           double rise = (warmingUp ? 1 : LASTING_SMOOTHING) * (gauge.rate - gauge.lasting);
           gauge.lasting = Math.min(gauge.rate, gauge.lasting + rise);
         });
+    active.values().removeIf(gauge -> gauge.rate == 0);
     recentLedRate = Math.max(actual().led(), (1 - SMOOTHING) * recentLedRate);
     recent.removeIf(past -> now - past.atMillis() > RECENT_MILLIS);
     recent.add(new Past(expected(), now));
+  }
+
+  /** A range that waits for an election keeps its rate, which repair goes by. */
+  private boolean hasGoneUnnamed(long group, Gauge gauge, long now) {
+    ReplicaView view = replicas.view(group);
+    if (gauge.leading || view == null || view.waitsFor() != ReplicaView.Wait.NOTHING) {
+      gauge.heardMillis = now;
+    }
+    return now - Math.max(gauge.heardMillis, gauge.roleSinceMillis) > UNNAMED_MILLIS;
   }
 
   /**
@@ -175,6 +222,8 @@ public final class NodeLoadMeter {
       Gauge gauge = gauges.get(load.group());
       if (gauge != null && !gauge.leading) {
         gauge.rate = load.rate();
+        gauge.heardMillis = clock.monotonicMillis();
+        active.put(load.group(), gauge);
       }
     }
   }
@@ -225,13 +274,20 @@ public final class NodeLoadMeter {
     return pending.entrySet().stream()
             .filter(entry -> entry.getValue().hosts() && !gauges.containsKey(entry.getKey()))
             .count()
-        + gauges.values().stream().filter(gauge -> gauge.bounds == null).count();
+        + emptyReplicas;
   }
 
-  /** Without the directory. */
-  public List<RangeLoad> ledRanges() {
-    return replicas.led().stream()
-        .filter(range -> range.group() != Groups.DIRECTORY)
+  /** The ranges served here that have a rate. */
+  public Stream<RangeDescriptor> activeLed() {
+    return active.keySet().stream()
+        .filter(replicas::leads)
+        .map(group -> RangeDescriptor.of(requireNonNull(replicas.view(group))))
+        .filter(Objects::nonNull);
+  }
+
+  /** Of ranges that are served here, without the directory. */
+  public List<RangeLoad> loadsOf(Stream<RangeDescriptor> led) {
+    return led.filter(range -> range.group() != Groups.DIRECTORY)
         .map(
             range ->
                 new RangeLoad(
@@ -243,20 +299,21 @@ public final class NodeLoadMeter {
 
   /** As it is now. */
   public Load actual() {
-    Load load =
-        new Load(
-            0,
-            0,
-            0,
-            0,
-            willing.getAsBoolean() && ranges.hasRoom(),
-            resources.busy(),
-            resources.fixedWorkNanos(),
-            slow);
-    for (Gauge gauge : gauges.values()) {
-      load = load.plus(gauge.rate, gauge.leading ? 1 : 0, 1);
+    double led = 0;
+    double applied = 0;
+    for (Gauge gauge : active.values()) {
+      led += gauge.leading ? gauge.rate : 0;
+      applied += gauge.rate;
     }
-    return load;
+    return new Load(
+        led,
+        applied,
+        leaders,
+        gauges.size(),
+        willing.getAsBoolean() && ranges.hasRoom(),
+        resources.busy(),
+        resources.fixedWorkNanos(),
+        slow);
   }
 
   /**
@@ -269,7 +326,7 @@ public final class NodeLoadMeter {
       return present;
     }
     double surges =
-        gauges.values().stream()
+        active.values().stream()
             .filter(Gauge::isSurging)
             .mapToDouble(gauge -> gauge.rate - gauge.lasting)
             .sum();

@@ -88,6 +88,11 @@ public final class PeerTransport implements Peers {
   }
 
   @Override
+  public boolean allRead(Topic topic) {
+    return topic != Topic.PULSE || format.inUse() >= ClusterFormat.RELEASE_0_4;
+  }
+
+  @Override
   public void listen(Topic topic, Listener listener) {
     listeners.put(topic, listener);
   }

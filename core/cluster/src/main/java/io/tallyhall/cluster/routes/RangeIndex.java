@@ -11,7 +11,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The newest descriptor seen of each range, in key order. There may be gaps and overlaps. */
@@ -46,6 +48,13 @@ public final class RangeIndex {
   public @Nullable RangeDescriptor nearest(Position position) {
     Map.Entry<Position, RangeDescriptor> entry = byFirst.floorEntry(position);
     return entry == null ? null : entry.getValue();
+  }
+
+  /** The ranges that start at or before the position, the nearest first. */
+  Stream<RangeDescriptor> before(Position position) {
+    return Stream.iterate(
+            byFirst.floorEntry(position), Objects::nonNull, at -> byFirst.lowerEntry(at.getKey()))
+        .map(Map.Entry::getValue);
   }
 
   public @Nullable RangeDescriptor owner(Position position) {

@@ -12,16 +12,19 @@ import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where ranges are, as far as this node knows: from its own replicas, from the directory and from
  * other nodes' corrections. A dropped replica's last descriptor stays as a forwarding address.
- * Beyond {@link #CAPACITY}, the hints confirmed longest ago are forgotten.
+ * Beyond {@link #CAPACITY} ranges that have no replica here, those confirmed longest ago are
+ * forgotten.
  */
 public final class RouteCache {
   static final int CAPACITY = 4_096;
@@ -36,7 +39,8 @@ public final class RouteCache {
   private final AddressBook book;
   private final LocalReplicas replicas;
   private final RangeIndex index = new RangeIndex();
-  private final LinkedHashMap<Long, Hint> hints = new LinkedHashMap<>();
+  private final Map<Long, Hint> hints = new HashMap<>();
+  private final SequencedSet<Long> forgettable = new LinkedHashSet<>();
 
   public RouteCache(Clock clock, AddressBook book, LocalReplicas replicas) {
     this.clock = clock;
@@ -52,6 +56,8 @@ public final class RouteCache {
       boolean behind =
           known != null && (known.generation() > range.generation() || known.term() > range.term());
       confirm(range, !behind || range.isNewerThan(known));
+    } else if (hints.containsKey(view.group())) {
+      queueForForgetting(view.group());
     }
   }
 
@@ -70,8 +76,20 @@ public final class RouteCache {
     return index.owner(position);
   }
 
+  /**
+   * The position's owner, or else a range before it whose nodes may know the owner. Those with a
+   * replica here are passed over, since their nodes may lack the same routes as this one.
+   */
   public @Nullable RangeDescriptor nearest(Position position) {
-    return index.nearest(position);
+    RangeDescriptor owner = index.owner(position);
+    return owner != null
+        ? owner
+        : index
+            .before(position)
+            .limit(Groups.MAX_SPLIT_CHILDREN)
+            .filter(range -> replicas.view(range.group()) == null)
+            .findFirst()
+            .orElseGet(() -> index.nearest(position));
   }
 
   public List<RangeDescriptor> within(Bounds bounds, int max) {
@@ -133,18 +151,23 @@ public final class RouteCache {
   }
 
   private void confirm(RangeDescriptor range, boolean replace) {
-    Hint hint = Objects.requireNonNullElseGet(hints.remove(range.group()), Hint::new);
-    hints.put(range.group(), hint);
+    Hint hint = hints.computeIfAbsent(range.group(), _ -> new Hint());
     hint.confirmedMillis = clock.monotonicMillis();
     if (replace) {
       index.put(range);
       hint.route = null;
     }
-    if (hints.size() > CAPACITY) {
-      hints.keySet().stream()
-          .filter(group -> group != Groups.DIRECTORY && replicas.view(group) == null)
-          .findFirst()
-          .ifPresent(this::forget);
+    queueForForgetting(range.group());
+  }
+
+  private void queueForForgetting(long group) {
+    if (group == Groups.DIRECTORY || replicas.view(group) != null) {
+      forgettable.remove(group);
+    } else {
+      forgettable.addLast(group);
+    }
+    if (forgettable.size() > CAPACITY) {
+      forget(forgettable.removeFirst());
     }
   }
 

@@ -85,11 +85,13 @@ public final class Holder {
 
   /** Decides the command here if that turns out possible, and otherwise by a claim on home. */
   public void claim(Command.OnKey command, Claimant claimant) {
+    pipeline.keepTicking();
     requests.claim(command, claimant);
   }
 
   /** Tells the claimant {@code MOVED} once the pending claim on that key is copied. */
   public void awaitCopy(Position key, Claimant claimant) {
+    pipeline.keepTicking();
     requests.awaitCopy(key, claimant);
   }
 

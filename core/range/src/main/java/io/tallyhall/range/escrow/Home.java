@@ -79,6 +79,7 @@ public final class Home {
   }
 
   public void await(CensusWaiter reader) {
+    pipeline.keepTicking();
     if (census.enqueue(reader) && !census.isUnderWay()) {
       stepSoon();
     }

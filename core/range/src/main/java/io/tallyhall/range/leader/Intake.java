@@ -53,6 +53,7 @@ public final class Intake {
       gather(attempt);
     } else {
       backlog.add(attempt, node.nanos());
+      pipeline.keepTicking();
       drainSoon();
     }
   }

@@ -58,6 +58,9 @@ public interface LeaderContext {
   /** Starts the call again with whoever owns its position by then, here or elsewhere. */
   void redispatch(RangeAttempt attempt);
 
+  /** That range has begun to wait for something, so it needs ticks, even if it has been idle. */
+  void keepTicking(long range);
+
   /** Asks for a flush of that range before the node sleeps. */
   void wake(ProposalPipeline pipeline);
 }

@@ -25,7 +25,7 @@ public final class Rate {
   public void tick(long nowNanos) {
     double elapsed = (double) (nowNanos - tickedAtNanos);
     perSecond = (perSecond * SMOOTHING_NANOS + sinceTick * 1e9) / (SMOOTHING_NANOS + elapsed);
-    peak = Math.max(perSecond, peak * PEAK_MEMORY_NANOS / (PEAK_MEMORY_NANOS + elapsed));
+    peak = Math.max(perSecond, peak * Math.exp(-elapsed / PEAK_MEMORY_NANOS));
     sinceTick = 0;
     tickedAtNanos = nowNanos;
   }

@@ -37,7 +37,7 @@ public final class LeaderlessLog {
   public void run() {
     Map<Long, Integer> stillLeaderless = new HashMap<>();
     Map<String, List<Long>> byReason = new TreeMap<>();
-    for (LocalReplica replica : replicas.all()) {
+    for (LocalReplica replica : replicas.ticks().notAsleep()) {
       Raft raft = replica.raft();
       if (raft.leader() == Raft.NOBODY && raft.membership().isVoter(host.self())) {
         int rounds = roundsByGroup.getOrDefault(replica.group(), 0) + 1;

@@ -8,6 +8,7 @@ import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
+import io.tallyhall.raft.Pulse;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.RaftClock;
 import io.tallyhall.raft.VouchOutcome;
@@ -40,6 +41,7 @@ import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -48,8 +50,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs all of a node's Raft groups on one log. Decision thread only.
  *
- * <p>Messages, proposals and finished syncs wake replicas; {@link #flush} steps those that are
- * awake and starts one sync for all of them, so a turn costs nothing for idle groups.
+ * <p>{@link #flush} steps the replicas that have had a message, a proposal, a tick or a finished
+ * sync, and starts one sync for all of them. An idle group sleeps, and gets none of these.
  */
 public final class ReplicaHost {
   /** After damage, the leaders of groups that the disk has forgotten have this long to call. */
@@ -68,7 +70,6 @@ public final class ReplicaHost {
   private final ReplicaMaintenance maintenance;
   private final StateMemory memory;
   private final VouchHandler vouches;
-  private long ticks;
   private long clockTicks;
   private boolean stopping;
   private long ticksToHearLeaders;
@@ -119,6 +120,9 @@ public final class ReplicaHost {
     host.replicaLog().write(new ReplicaLogRecord.StoreSaved(host.records().version()));
     replicas.applyCommitted();
     listenUnlessLogHasGap(Peers.Topic.RAFT, new RaftInbox(host, replicas));
+    listenUnlessLogHasGap(
+        Peers.Topic.PULSE,
+        (from, bytes) -> replicas.ticks().pulses().hear(from, Pulse.decode(bytes)));
     listenUnlessLogHasGap(Peers.Topic.SNAPSHOT, this::receiveSnapshot);
     host.records()
         .onDamage(
@@ -149,8 +153,7 @@ public final class ReplicaHost {
     // The timer skips what it has missed, which would stretch every timeout on a starved node.
     long now = Math.floorDiv(host.nanos(), TICK_NANOS);
     for (int due = Math.clamp(now - clockTicks, 1, Raft.MAX_TICKS_PER_TURN); due > 0; due--) {
-      ticks++;
-      replicas.all().forEach(replica -> replica.drive().tick(ticks));
+      replicas.ticks().tick();
     }
     clockTicks = now;
     if (ticksToHearLeaders > 0 && !checkpointer.logHasGap()) {
@@ -176,7 +179,7 @@ public final class ReplicaHost {
   /** Also reports every existing replica, in the next flush. */
   public void listen(ReplicaListener listener) {
     views.listen(listener);
-    replicas.all().forEach(replicas::wake);
+    replicas.reportAll();
   }
 
   /**
@@ -192,18 +195,13 @@ public final class ReplicaHost {
 
   /** Ends a turn: steps, and starts the log's sync. */
   public void flush() {
-    step(true);
+    replicas.step(true);
     startSync();
   }
 
   /** Applies what is committed and tells the listener. A {@link #flush} must follow. */
   public void applyCommitted() {
-    step(false);
-  }
-
-  private void step(boolean endsTurn) {
-    replicas.step(endsTurn);
-    memory.replicasStepped();
+    replicas.step(false);
   }
 
   public void startSync() {
@@ -221,12 +219,17 @@ public final class ReplicaHost {
 
   /** The connection to that node was reset or refused, so its followers may elect at once. */
   public void peerLost(long node) {
-    replicas.all().forEach(replica -> replica.drive().peerLost(node));
+    replicas.ticks().peerLost(node);
   }
 
   public @Nullable ReplicaView view(long group) {
     LocalReplica replica = replicas.get(group);
     return replica == null ? null : views.of(replica);
+  }
+
+  /** How many replicas here sleep. */
+  public int sleeping() {
+    return replicas.ticks().sleeping();
   }
 
   public List<ReplicaView> views() {
@@ -238,6 +241,11 @@ public final class ReplicaHost {
     LocalReplica replica = replicas.get(group);
     AppliedState state = replica == null ? null : replica.state();
     return state == null ? null : state.machine().unwrapped();
+  }
+
+  /** The same for every group. */
+  public List<StateMachine> machines() {
+    return replicas.all().stream().map(r -> machine(r.group())).filter(Objects::nonNull).toList();
   }
 
   /** Only for a group that has a replica here. */
@@ -350,7 +358,7 @@ public final class ReplicaHost {
    */
   public boolean isCaughtUp() {
     return ticksToHearLeaders == 0
-        && replicas.all().stream()
+        && maintenance.tended().stream()
             .filter(
                 replica ->
                     replica.raft().membership().isVoter(host.self()) || isRebuilding(replica))

@@ -8,8 +8,10 @@ import io.tallyhall.replication.snapshot.RecordRepair;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +40,10 @@ public final class ReplicaMaintenance {
   private final ReplicaRegistry replicas;
   private final RecordRepair repair;
   private final Map<LocalReplica, Observations> observations = new LinkedHashMap<>();
+
+  /** All but the replicas that sleep, have settled, and have no log left to trim. */
+  private final Set<LocalReplica> tended = new LinkedHashSet<>();
+
   private int roundsWithoutRoom;
 
   public ReplicaMaintenance(HostContext host, ReplicaRegistry replicas, RecordRepair repair) {
@@ -47,9 +53,11 @@ public final class ReplicaMaintenance {
   }
 
   public void run() {
-    observations.keySet().removeIf(LocalReplica::isRetired);
     boolean outOfRoom = checkRoom();
-    List<LocalReplica> all = replicas.all();
+    if (outOfRoom || repair.isNeeded()) {
+      tended.addAll(replicas.all());
+    }
+    List<LocalReplica> all = List.copyOf(tended());
     long allowance = host.settings().keptLogBytes();
     long spare = allowance - all.stream().mapToLong(replica -> replica.raft().logBytes()).sum();
     for (LocalReplica replica : all) {
@@ -60,9 +68,27 @@ public final class ReplicaMaintenance {
       replica.markRecords();
       stopLeadingIfDamaged(replica);
       dropIfStray(replica);
+      if (replicas.ticks().isAsleep(replica)
+          && replica.raft().logBytes() == 0
+          && hasSettled(replica)) {
+        tended.remove(replica);
+      }
     }
     repair.askLeaders();
     replicas.earlyMessages().expire();
+  }
+
+  /** Among them is every replica that has yet to settle. */
+  Set<LocalReplica> tended() {
+    for (LocalReplica replica : replicas.ticks().takeWoken()) {
+      if (replica.isRetired()) {
+        tended.remove(replica);
+        observations.remove(replica);
+      } else {
+        tended.add(replica);
+      }
+    }
+    return tended;
   }
 
   /** True now and then while there is no room: the next leader may have none either. */
@@ -80,8 +106,8 @@ public final class ReplicaMaintenance {
     Raft raft = replica.raft();
     Observations observed = observationsOf(replica);
     observed.hasSettled |=
-        raft.recoveryWait() == null
-            && raft.leader() != Raft.NOBODY
+        raft.leader() != Raft.NOBODY
+            && raft.recoveryWait() == null
             && !replica.hasUnapplied()
             && !(repair.isNeededBy(replica) && raft.membership().voters().size() > 1);
     return observed.hasSettled;

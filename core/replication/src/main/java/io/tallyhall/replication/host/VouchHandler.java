@@ -21,6 +21,7 @@ public final class VouchHandler {
   public VouchOutcome giveUpOn(long group, Collection<Long> gone) {
     LocalReplica replica = replicas.get(group);
     if (replica != null) {
+      replicas.ticks().tickOutOfTurn(replica);
       return replica.drive().giveUpOn(gone);
     }
     return replicas.damage().affects(group) ? VouchOutcome.DAMAGED : VouchOutcome.NOT_WAITING;
@@ -33,6 +34,7 @@ public final class VouchHandler {
     } else if (replica == null) {
       done.accept(VouchOutcome.NOT_A_PAIR);
     } else {
+      replicas.ticks().tickOutOfTurn(replica);
       replica.drive().goOnAlone();
       awaitOutcome(replica, done);
     }

@@ -8,6 +8,7 @@ import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.LogId;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Message;
+import io.tallyhall.raft.PeerNodes;
 import io.tallyhall.raft.Raft;
 import io.tallyhall.raft.RaftClock;
 import io.tallyhall.raft.RaftHost;
@@ -37,8 +38,10 @@ import org.jspecify.annotations.Nullable;
 public final class LocalReplica implements Replica, RaftHost {
   /** What a replica asks of the set that it belongs to. */
   interface Owner {
-    /** The replica needs a {@link #step} in this turn. */
+    /** The replica needs a {@link #step} in this turn, and ticks until it sleeps again. */
     void wake(LocalReplica replica);
+
+    PeerNodes peerNodes();
 
     void send(long node, RaftEnvelope envelope);
 
@@ -138,6 +141,11 @@ public final class LocalReplica implements Replica, RaftHost {
     return retired;
   }
 
+  /** See {@link Raft#isAsleep}. */
+  boolean isAsleep() {
+    return raft.isAsleep() && awaitingTime.isEmpty() && !hasUnapplied();
+  }
+
   public boolean hasUnapplied() {
     return raft.applied().index() < raft.committed();
   }
@@ -168,6 +176,11 @@ public final class LocalReplica implements Replica, RaftHost {
   @Override
   public RaftClock clock() {
     return group == Groups.DIRECTORY ? RaftClock.UNUSED : host.raftClock();
+  }
+
+  @Override
+  public PeerNodes peerNodes() {
+    return owner.peerNodes();
   }
 
   public boolean proposeSplit(List<Position> points) {

@@ -20,6 +20,7 @@ public final class RaftInbox implements Peers.Listener {
   public void receive(long from, byte[] bytes) {
     RaftEnvelope envelope = RaftEnvelope.decode(bytes);
     Message message = envelope.message();
+    replicas.ticks().pulses().hear(from, message);
     if (!host.replicaLog().hasRoom()
         && message.unwrapped() instanceof Message.Append append
         && !append.entries().isEmpty()) {
@@ -57,7 +58,7 @@ public final class RaftInbox implements Peers.Listener {
   }
 
   private boolean isCovered(@Nullable Position position) {
-    return position != null && replicas.all().stream().anyMatch(replica -> replica.owns(position));
+    return position != null && replicas.hasOwner(position, _ -> true);
   }
 
   private void deliver(LocalReplica replica, long from, RaftEnvelope envelope) {

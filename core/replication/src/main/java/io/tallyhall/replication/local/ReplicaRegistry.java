@@ -6,6 +6,7 @@ import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Entry;
 import io.tallyhall.raft.Membership;
+import io.tallyhall.raft.PeerNodes;
 import io.tallyhall.raft.RaftStart;
 import io.tallyhall.raft.Seal;
 import io.tallyhall.raft.Vote;
@@ -29,8 +30,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,12 +57,15 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   private final ReplicaViews views;
   private final Long2ObjectMap<LocalReplica> byGroup = new Long2ObjectLinkedOpenHashMap<>();
   private final Map<Long, Membership> tombstones;
-  private final LinkedHashSet<LocalReplica> awake = new LinkedHashSet<>();
+  private final LinkedHashSet<LocalReplica> toStep = new LinkedHashSet<>();
+  private Set<LocalReplica> changed = new LinkedHashSet<>();
+  private final ReplicaTicks ticks;
   private final Queue<Bounds> takenByNewSplits = new ArrayDeque<>();
   private final EarlyMessages earlyMessages;
   private final ByteWriter scratch = new ByteWriter();
   private final SnapshotRequests snapshotRequests;
   private final DamagedGroups damage;
+  private long lastOwner;
 
   public ReplicaRegistry(
       HostContext host,
@@ -67,6 +75,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     this.host = host;
     this.views = views;
     this.snapshotRequests = snapshotRequests;
+    this.ticks = new ReplicaTicks(host);
     this.earlyMessages = new EarlyMessages(host);
     this.tombstones = replay.tombstones();
     this.damage = replay.damage();
@@ -88,6 +97,33 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     return List.copyOf(byGroup.values());
   }
 
+  /** Whether such a replica here has that position. */
+  boolean hasOwner(Position position, Predicate<LocalReplica> suits) {
+    Predicate<LocalReplica> owns = replica -> replica.owns(position) && suits.test(replica);
+    // The messages for one split's children come together.
+    LocalReplica last = byGroup.get(lastOwner);
+    if (last != null && owns.test(last)) {
+      return true;
+    }
+    Optional<LocalReplica> found = byGroup.values().stream().filter(owns).findFirst();
+    found.ifPresent(owner -> lastOwner = owner.group());
+    return found.isPresent();
+  }
+
+  public ReplicaTicks ticks() {
+    return ticks;
+  }
+
+  /**
+   * Hands over, once, each replica that has been started, stepped or retired since the last call.
+   */
+  void drainChanged(Consumer<LocalReplica> action) {
+    if (!changed.isEmpty()) {
+      changed.forEach(action);
+      changed = new LinkedHashSet<>();
+    }
+  }
+
   public EarlyMessages earlyMessages() {
     return earlyMessages;
   }
@@ -102,7 +138,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   }
 
   public boolean hasWork() {
-    return !awake.isEmpty();
+    return !toStep.isEmpty();
   }
 
   /** At start-up, before anything is heard: applies all that the log shows to be committed. */
@@ -113,28 +149,39 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
       }
       replica.previewUnapplied();
     }
+    ticks.queueSearches();
+  }
+
+  /** Has every replica's view reported in the next step. */
+  public void reportAll() {
+    toStep.addAll(byGroup.values());
   }
 
   /**
-   * Steps each replica that has work. One with more than a step's share stays awake. Before the
+   * Steps each replica that has work. One with more than a step's share keeps its place. Before the
    * turn's end all do, and send nothing of their own accord, since more may come to say at once.
    */
   public void step(boolean endsTurn) {
     List<LocalReplica> unfinished = new ArrayList<>();
-    while (!awake.isEmpty()) {
-      LocalReplica replica = awake.removeFirst();
+    while (!toStep.isEmpty()) {
+      LocalReplica replica = toStep.removeFirst();
       if (!replica.isRetired() && step(replica, endsTurn)) {
         unfinished.add(replica);
       }
     }
-    awake.addAll(unfinished);
+    toStep.addAll(unfinished);
+    if (endsTurn) {
+      ticks.endTurn();
+    }
   }
 
   private boolean step(LocalReplica replica, boolean endsTurn) {
     boolean split = replica.step();
-    if (endsTurn) {
+    changed.add(replica);
+    if (endsTurn && !ticks.holdsBack(replica)) {
       replica.raft().flush();
     }
+    ticks.stepped(replica);
     Membership removedBy = replica.raft().removedBy();
     if (endsTurn && removedBy != null && (replica.state() == null || !replica.hasUnapplied())) {
       drop(replica, removedBy);
@@ -147,7 +194,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     views.report(replica);
     if (split) {
       // Behind its children, so that their routes are known when it turns their requests away.
-      awake.addLast(replica);
+      toStep.addLast(replica);
     }
     return !split && (!endsTurn || replica.hasUnapplied());
   }
@@ -178,7 +225,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
 
   public void drop(LocalReplica replica, Membership removedBy) {
     LOG.info("Dropping the replica of group {}", replica.group());
-    replica.retire();
+    retire(replica);
     byGroup.remove(replica.group());
     tombstones.put(replica.group(), removedBy);
     host.replicaLog().write(new Dropped(replica.group(), removedBy));
@@ -219,8 +266,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   boolean isNew(long group, Position first) {
     return !tombstones.containsKey(group)
         && (takenByNewSplits.stream().anyMatch(bounds -> bounds.contains(first))
-            || byGroup.values().stream()
-                .anyMatch(parent -> parent.owns(first) && parent.hasAppliedAllOlderSplits()));
+            || hasOwner(first, LocalReplica::hasAppliedAllOlderSplits));
   }
 
   @Override
@@ -241,15 +287,22 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     LocalReplica replica = new LocalReplica(group, marked, state, host, this);
     LocalReplica replaced = byGroup.put(group, replica);
     if (replaced != null) {
-      replaced.retire();
+      retire(replaced);
     }
     if (state != null) {
       tombstones.remove(group);
     }
     replica.markRecords();
+    changed.add(replica);
     wake(replica);
     earlyMessages.take(group).forEach(m -> replica.raft().receive(m.from(), m.message()));
     return replica;
+  }
+
+  private void retire(LocalReplica replica) {
+    replica.retire();
+    ticks.forget(replica);
+    changed.add(replica);
   }
 
   private boolean isInitialized(long group) {
@@ -275,7 +328,13 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
 
   @Override
   public void wake(LocalReplica replica) {
-    awake.add(replica);
+    toStep.add(replica);
+    ticks.wake(replica);
+  }
+
+  @Override
+  public PeerNodes peerNodes() {
+    return ticks.pulses();
   }
 
   @Override

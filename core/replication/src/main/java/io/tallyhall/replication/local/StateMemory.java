@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The heap that the replicas on this node and on its peers take, against each node's budget. Only
@@ -33,13 +34,16 @@ public final class StateMemory implements StateBudget {
 
   private record Heard(Use use, Map<Long, Long> slices, long ownUsedBytes) {}
 
+  /** A replica's part in the sums. {@code slice} is the workspace that it lies wholly inside. */
+  private record Counted(long bytes, @Nullable Long slice) {}
+
   private final ReplicaRegistry replicas;
+  private final Map<LocalReplica, Counted> counted = new HashMap<>();
   private final WorkspaceRanges workspaces;
   private final Map<Long, Heard> peers = new HashMap<>();
   private final Map<Long, Long> slicesByWorkspace = new HashMap<>();
   private long budgetBytes = UNBOUNDED;
   private long usedBytes;
-  private boolean measured;
 
   public StateMemory(ReplicaRegistry replicas) {
     this.replicas = replicas;
@@ -152,11 +156,6 @@ public final class StateMemory implements StateBudget {
     return growth <= 0 || fitsReplica(growth, true);
   }
 
-  /** Replicas change only in a step, so one measure serves until the next. */
-  public void replicasStepped() {
-    measured = false;
-  }
-
   /** A peer is taken to have grown as this node has since its report, since they share ranges. */
   private long leastFree(List<Long> nodes, double share) {
     long least = UNBOUNDED;
@@ -182,19 +181,27 @@ public final class StateMemory implements StateBudget {
   }
 
   private void measure() {
-    if (measured) {
-      return;
+    replicas.drainChanged(this::recount);
+  }
+
+  private void recount(LocalReplica replica) {
+    Counted before = counted.remove(replica);
+    if (before != null) {
+      add(-before.bytes(), before.slice());
     }
-    measured = true;
-    usedBytes = 0;
-    slicesByWorkspace.clear();
-    for (LocalReplica replica : replicas.all()) {
-      long bytes = bytesOf(replica);
-      usedBytes += bytes;
+    if (!replica.isRetired()) {
       Bounds bounds = replica.positions();
-      if (bounds != null && isSlice(bounds)) {
-        slicesByWorkspace.merge(bounds.first().workspace(), bytes, Long::sum);
-      }
+      Long slice = bounds != null && isSlice(bounds) ? bounds.first().workspace() : null;
+      long bytes = bytesOf(replica);
+      counted.put(replica, new Counted(bytes, slice));
+      add(bytes, slice);
+    }
+  }
+
+  private void add(long bytes, @Nullable Long slice) {
+    usedBytes += bytes;
+    if (slice != null && slicesByWorkspace.merge(slice, bytes, Long::sum) == 0) {
+      slicesByWorkspace.remove(slice);
     }
   }
 

@@ -39,7 +39,15 @@ public final class RecordRepair {
         && index >= lostThrough.getOrDefault(replica.group(), Long.MAX_VALUE);
   }
 
+  public boolean isNeeded() {
+    return host.records().isDamaged(Bounds.ALL);
+  }
+
   public void askLeaders() {
+    if (!isNeeded()) {
+      lostThrough.clear();
+      return;
+    }
     for (LocalReplica replica : replicas.all()) {
       long leader = replica.raft().leader();
       if (!isNeededBy(replica)) {

@@ -12,5 +12,7 @@ public enum FaultPoint {
   GATHER_OR_SCATTER,
   PENDING_CLAIM,
   VERDICT,
-  RESTART
+  RESTART,
+  FALLING_ASLEEP,
+  WAKING
 }

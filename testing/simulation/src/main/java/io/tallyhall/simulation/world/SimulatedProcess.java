@@ -50,6 +50,7 @@ public final class SimulatedProcess implements Workers, Clock {
   private long asleepSince = NEVER;
   private boolean wallClockSleeps;
   private long turnAt = NEVER;
+  private int sleepingReplicas;
 
   SimulatedProcess(World world, Machine machine) {
     this.world = world;
@@ -90,6 +91,11 @@ public final class SimulatedProcess implements Workers, Clock {
 
   public boolean isAlive() {
     return alive;
+  }
+
+  /** As of the last turn. */
+  public int sleepingReplicas() {
+    return sleepingReplicas;
   }
 
   public FlowController flow() {
@@ -272,10 +278,19 @@ public final class SimulatedProcess implements Workers, Clock {
     }
   }
 
+  private void noteSleep() {
+    int before = sleepingReplicas;
+    sleepingReplicas = node().sleepingReplicas();
+    if (sleepingReplicas != before) {
+      machine.reached(sleepingReplicas > before ? FaultPoint.FALLING_ASLEEP : FaultPoint.WAKING);
+    }
+  }
+
   private void turnIfStillDue(long due) {
     if (turnAt == due) {
       turnAt = NEVER;
       long next = node().turn();
+      noteSleep();
       if (next != NEVER) {
         turnAfter(Math.max(next, nanos() + 10 * MICRO) - nanos());
       }

@@ -1,0 +1,80 @@
+package io.tallyhall.raft;
+
+/**
+ * Whether a leader still has a follower: by its answers or, while it sleeps, by its node's pulses.
+ */
+final class FollowerPresence {
+  private enum Phase {
+    AWAKE,
+    ASLEEP,
+    /** Pulses count for one more round trip, which on a slow link would pass for silence. */
+    WAKING
+  }
+
+  private final long node;
+  private final PeerNodes nodes;
+  private Phase phase = Phase.AWAKE;
+  private long sleptInRun;
+  private long wokenAtTick;
+  private int ticksSinceAnswer;
+
+  FollowerPresence(long node, PeerNodes nodes) {
+    this.node = node;
+    this.nodes = nodes;
+  }
+
+  int silentTicks() {
+    return reliesOnPulses() ? nodes.unansweredTicks(node) : ticksSinceAnswer;
+  }
+
+  boolean reliesOnPulses() {
+    return phase != Phase.AWAKE;
+  }
+
+  boolean isAsleep() {
+    return phase == Phase.ASLEEP;
+  }
+
+  /** Whether only a pulse, or the lack of one, can bring news of it. */
+  boolean isSettled() {
+    return nodes.isUnreachable(node)
+        ? silentTicks() >= Timeouts.CHECK_QUORUM
+        : isAsleep() && !hasRestarted();
+  }
+
+  void answered() {
+    phase = Phase.AWAKE;
+    ticksSinceAnswer = 0;
+  }
+
+  void fellAsleep(long run) {
+    phase = Phase.ASLEEP;
+    sleptInRun = run;
+  }
+
+  void wake() {
+    if (isAsleep()) {
+      phase = Phase.WAKING;
+      wokenAtTick = nodes.tick();
+    }
+  }
+
+  void lost() {
+    ticksSinceAnswer = Math.max(silentTicks(), Timeouts.LIVE);
+    phase = Phase.AWAKE;
+  }
+
+  void tick() {
+    ticksSinceAnswer = Math.min(ticksSinceAnswer + 1, Timeouts.LONGEST);
+    if (hasRestarted()) {
+      lost();
+    } else if (phase == Phase.WAKING && nodes.echoedTick(node) > wokenAtTick) {
+      ticksSinceAnswer = silentTicks();
+      phase = Phase.AWAKE;
+    }
+  }
+
+  private boolean hasRestarted() {
+    return reliesOnPulses() && nodes.runOf(node) != sleptInRun;
+  }
+}

@@ -1,0 +1,183 @@
+package io.tallyhall.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Exchanges a {@link Pulse} with each node that sleeping replicas rely on, as often as a leader
+ * sends heartbeats. It wakes those replicas when the node falls silent, returns, has restarted or
+ * is no longer slow.
+ *
+ * @param <R> the host's name for a replica
+ */
+public final class Pulses<R> implements PeerNodes {
+  /** What the pulses need of their node. */
+  public interface Host<R> {
+    /** See {@link PeerNodes#allowSleep}. */
+    boolean peersReadPulses();
+
+    void send(long node, Pulse pulse);
+
+    /** The replica must be ticked until it {@link Raft#isAsleep} again. */
+    void wake(R replica);
+  }
+
+  private static final class Link<R> {
+    final Set<R> relying = new LinkedHashSet<>();
+    long run;
+    long heardTick;
+    long echoedTick;
+    int silentTicks;
+    int unansweredTicks;
+    int wantedTicksLeft;
+    boolean slow;
+  }
+
+  private final long ownRun;
+  private final Host<R> host;
+  private final Map<Long, Link<R>> links = new LinkedHashMap<>();
+  private final Map<R, List<Long>> reliedOn = new HashMap<>();
+  private long tick;
+
+  public Pulses(long ownRun, Host<R> host) {
+    this.ownRun = ownRun;
+    this.host = host;
+  }
+
+  @Override
+  public boolean allowSleep() {
+    return host.peersReadPulses();
+  }
+
+  @Override
+  public long ownRun() {
+    return ownRun;
+  }
+
+  @Override
+  public long runOf(long node) {
+    Link<R> link = links.get(node);
+    return link == null ? 0 : link.run;
+  }
+
+  @Override
+  public int silentTicks(long node) {
+    Link<R> link = links.get(node);
+    return link == null ? 0 : link.silentTicks;
+  }
+
+  @Override
+  public int unansweredTicks(long node) {
+    Link<R> link = links.get(node);
+    return link == null ? 0 : link.unansweredTicks;
+  }
+
+  @Override
+  public long tick() {
+    return tick;
+  }
+
+  @Override
+  public long echoedTick(long node) {
+    Link<R> link = links.get(node);
+    return link == null ? 0 : link.echoedTick;
+  }
+
+  @Override
+  public boolean isSlow(long node) {
+    Link<R> link = links.get(node);
+    return link != null && link.slow;
+  }
+
+  /** Before the replicas get the same tick. */
+  public void tick(long number) {
+    tick = number;
+    links.values().removeIf(link -> link.relying.isEmpty() && --link.wantedTicksLeft <= 0);
+    links.forEach(
+        (node, link) -> {
+          link.silentTicks = Math.min(link.silentTicks + 1, Timeouts.LONGEST);
+          link.unansweredTicks = Math.min(link.unansweredTicks + 1, Timeouts.LONGEST);
+          if (link.silentTicks == Timeouts.ELECTION || link.unansweredTicks == Timeouts.ELECTION) {
+            link.relying.forEach(host::wake);
+          }
+          if (number % Timeouts.HEARTBEAT == 0) {
+            host.send(node, new Pulse(ownRun, !link.relying.isEmpty(), tick, link.heardTick));
+          }
+        });
+  }
+
+  public void hear(long from, Pulse pulse) {
+    Link<R> link = pulse.wantsPulses() ? linkTo(from) : links.get(from);
+    if (link != null) {
+      // A higher echo is of this node's earlier run.
+      boolean answers = pulse.echo() > link.echoedTick && pulse.echo() <= tick;
+      if (answers) {
+        echoed(link, pulse.echo());
+      }
+      link.heardTick = pulse.tick();
+      heard(link, pulse.run(), pulse.wantsPulses(), answers);
+    }
+  }
+
+  /** For every message, before its replica gets it. Those about sleep are pulses too. */
+  public void hear(long from, Message message) {
+    if (message instanceof Message.AboutSleep sleep) {
+      heard(linkTo(from), sleep.run(), true, sleep instanceof Message.Asleep);
+    }
+  }
+
+  /** The connection was reset or refused. That is no news of a node that is silent already. */
+  public void peerLost(long node) {
+    Link<R> link = links.get(node);
+    if (link != null && !isSilent(node)) {
+      link.relying.forEach(host::wake);
+    }
+  }
+
+  /** After each tick and flush, with {@link Raft#reliesOn}; with none for a dropped replica. */
+  public void rely(R replica, List<Long> nodes) {
+    List<Long> before = nodes.isEmpty() ? reliedOn.remove(replica) : reliedOn.put(replica, nodes);
+    if (!nodes.equals(before)) {
+      if (before != null) {
+        before.forEach(node -> requireNonNull(links.get(node)).relying.remove(replica));
+      }
+      nodes.forEach(node -> linkTo(node).relying.add(replica));
+    }
+  }
+
+  /** An echo may have waited a heartbeat for its pulse. */
+  private void echoed(Link<R> link, long echo) {
+    link.echoedTick = echo;
+    boolean wasSlow = link.slow;
+    link.slow = tick - echo > Timeouts.QUICK_WITNESS + (wasSlow ? 0 : Timeouts.HEARTBEAT);
+    if (wasSlow && !link.slow) {
+      link.relying.forEach(host::wake);
+    }
+  }
+
+  private void heard(Link<R> link, long run, boolean wantsPulses, boolean answers) {
+    if (link.run != run
+        || link.silentTicks >= Timeouts.ELECTION
+        || (answers && link.unansweredTicks >= Timeouts.ELECTION)) {
+      link.relying.forEach(host::wake);
+    }
+    link.run = run;
+    link.silentTicks = 0;
+    if (answers) {
+      link.unansweredTicks = 0;
+    }
+    if (wantsPulses) {
+      link.wantedTicksLeft = Timeouts.CHECK_QUORUM;
+    }
+  }
+
+  private Link<R> linkTo(long node) {
+    return links.computeIfAbsent(node, _ -> new Link<>());
+  }
+}

@@ -1,0 +1,170 @@
+package io.tallyhall.replication.local;
+
+import io.tallyhall.platform.Peers;
+import io.tallyhall.raft.Pulse;
+import io.tallyhall.raft.Pulses;
+import io.tallyhall.raft.Raft;
+import io.tallyhall.replication.Groups;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Ticks the replicas that are awake. Those that sleep cost only one pulse for each peer. */
+public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
+  /** A replica that has slept this long is woken to check on its leader, the oldest first. */
+  private static final long ROLL_CALL_AFTER_TICKS = 30_000 / Raft.TICK_MILLIS;
+
+  /** However many sleep, only one is woken for that in so many ticks. */
+  private static final int TICKS_PER_ROLL_CALL = 4;
+
+  private final HostContext host;
+  private final Pulses<LocalReplica> pulses;
+  private final LeaderSearches searches;
+  private final Set<LocalReplica> awake = new LinkedHashSet<>();
+  private final SequencedMap<LocalReplica, Long> asleepSinceTick = new LinkedHashMap<>();
+  private long ticks;
+  private long clockLeaps;
+  private boolean tickedInTurn;
+  private Set<LocalReplica> woken = new LinkedHashSet<>();
+
+  ReplicaTicks(HostContext host) {
+    this.host = host;
+    pulses = new Pulses<>(host.environment().random().nextLong(), this);
+    searches = new LeaderSearches(host.settings().leaderSearchesAtOnce());
+  }
+
+  public Pulses<LocalReplica> pulses() {
+    return pulses;
+  }
+
+  /** A copy, which has every replica that is leaderless, recovering, or has lately had work. */
+  public List<LocalReplica> notAsleep() {
+    return Stream.concat(awake.stream(), searches.waiting().stream()).toList();
+  }
+
+  /** The replicas that have been started, woken or retired since the last call. */
+  public Set<LocalReplica> takeWoken() {
+    Set<LocalReplica> taken = woken;
+    woken = new LinkedHashSet<>();
+    return taken;
+  }
+
+  public boolean isAsleep(LocalReplica replica) {
+    return asleepSinceTick.containsKey(replica);
+  }
+
+  public int sleeping() {
+    return asleepSinceTick.size();
+  }
+
+  public void tick() {
+    pulses.tick(++ticks);
+    wakeAllIfClockLeapt();
+    callRoll();
+    searches.fillPlaces(this::wake);
+    List.copyOf(awake).forEach(replica -> replica.drive().tick(ticks));
+    tickedInTurn = true;
+  }
+
+  /** After the replicas' flush. */
+  void endTurn() {
+    if (!tickedInTurn) {
+      return;
+    }
+    tickedInTurn = false;
+    for (LocalReplica replica : List.copyOf(awake)) {
+      pulses.rely(replica, replica.raft().reliesOn());
+      if (replica.isAsleep()) {
+        awake.remove(replica);
+        asleepSinceTick.put(replica, ticks);
+      } else if (replica.raft().leader() == Raft.NOBODY && searches.endsTurn(replica, ticks)) {
+        awake.remove(replica);
+      }
+    }
+  }
+
+  /** At start-up, when none has a leader. The directory goes first, then the ranges led here. */
+  void queueSearches() {
+    if (awake.size() > host.settings().leaderSearchesAtOnce()) {
+      awake.stream()
+          .sorted(
+              Comparator.<LocalReplica, Boolean>comparing(one -> one.group() != Groups.DIRECTORY)
+                  .thenComparing(one -> one.raft().vote().votedFor() != host.self()))
+          .forEach(searches::enqueue);
+      awake.clear();
+    }
+  }
+
+  /** Whether the replica must keep even its first questions until its turn. */
+  boolean holdsBack(LocalReplica replica) {
+    return searches.isUntried(replica);
+  }
+
+  void stepped(LocalReplica replica) {
+    if (replica.raft().leader() != Raft.NOBODY) {
+      tickOutOfTurn(replica);
+    }
+  }
+
+  /** Ends any wait for a turn to search for a leader. */
+  public void tickOutOfTurn(LocalReplica replica) {
+    if (searches.remove(replica)) {
+      wake(replica);
+    }
+  }
+
+  /** The connection to that node was reset or refused. */
+  public void peerLost(long node) {
+    pulses.peerLost(node);
+    List.copyOf(awake).forEach(replica -> replica.drive().peerLost(node));
+  }
+
+  void forget(LocalReplica replica) {
+    awake.remove(replica);
+    asleepSinceTick.remove(replica);
+    searches.remove(replica);
+    pulses.rely(replica, List.of());
+    woken.add(replica);
+  }
+
+  @Override
+  public void wake(LocalReplica replica) {
+    if (!replica.isRetired() && searches.mayTick(replica, ticks) && awake.add(replica)) {
+      asleepSinceTick.remove(replica);
+      woken.add(replica);
+    }
+  }
+
+  @Override
+  public boolean peersReadPulses() {
+    return host.peers().allRead(Peers.Topic.PULSE);
+  }
+
+  @Override
+  public void send(long node, Pulse pulse) {
+    host.peers().send(node, Peers.Topic.PULSE, pulse.encode());
+  }
+
+  /** A leap ends a leader's term, which should not be left to its next request. */
+  private void wakeAllIfClockLeapt() {
+    long leaps = host.raftClock().leaps();
+    if (leaps != clockLeaps) {
+      clockLeaps = leaps;
+      List.copyOf(asleepSinceTick.keySet()).forEach(this::wake);
+    }
+  }
+
+  private void callRoll() {
+    Map.Entry<LocalReplica, Long> oldest = asleepSinceTick.firstEntry();
+    if (ticks % TICKS_PER_ROLL_CALL == 0
+        && oldest != null
+        && ticks - oldest.getValue() >= ROLL_CALL_AFTER_TICKS) {
+      oldest.getKey().drive().doubtLeader();
+    }
+  }
+}
