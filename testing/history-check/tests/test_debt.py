@@ -4,7 +4,7 @@ import unittest
 
 from history_check.check import check
 
-from .doctors import Doctor, amend, ask, both, fault
+from .doctors import Doctor, amend, ask, both
 from .honest import Script, answer, at, denied, found, tokens, usage
 
 
@@ -60,9 +60,3 @@ class DebtTest(unittest.TestCase):
                 doctor(script)
                 report = check(script.history())
                 assert promise in report.broken, report
-
-    def test_room_may_be_spent_twice_until_an_upgrade_ends(self) -> None:
-        script = Debt()
-        both(SPENT_TWICE, fault("upgraded", 50))(script)
-        report = check(script.history())
-        assert not report.broken, report

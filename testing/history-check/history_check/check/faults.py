@@ -27,8 +27,6 @@ class Timeline:
         }
         self._skews = [(f.began, f.ended) for f in faults if f.fault in _SKEWS]
         self._retentions = [f for f in faults if f.fault == "retention" and not f.problem]
-        self.upgraded = max((f.ended for f in faults if f.fault == "upgraded"), default=0.0)
-        """Until then, an answer may follow the rules of 0.2.0."""
 
     def between(self, kinds: tuple[str, ...], first: float, last: float) -> bool:
         starts = self._starts[kinds]

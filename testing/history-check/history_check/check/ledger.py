@@ -49,7 +49,6 @@ class Ledger:
         self.start, self.end = period
         self.keys = set(evidence.keys)
         self._all_keys = evidence.keys + evidence.doubtful
-        self._upgraded = timeline.upgraded
         least = Spending(evidence.keys, limit.meter, timeline)
         most = Spending(self._all_keys, limit.meter, timeline) if evidence.doubtful else least
         self._most = most
@@ -68,12 +67,7 @@ class Ledger:
 
     def least_owed(self, span: Span) -> int:
         """The work and the holds that surely stood against the limit all through the span."""
-        debt = self._least_shortfall(span.earliest) if self.has_debts(span) else 0
-        return self.least_taken(span) + debt
-
-    def has_debts(self, span: Span) -> bool:
-        """Under 0.2.0, overage was neither repaid nor in the way of anything."""
-        return span.earliest >= self._upgraded
+        return self.least_taken(span) + self._least_shortfall(span.earliest)
 
     def most_left_out(self, work: Work) -> int:
         """How much of that work can have failed to fit this limit."""

@@ -44,10 +44,9 @@ def judge(ledgers: Ledgers, keys: list[Key], attempts: list[Attempt], report: Re
                 continue
             read = Read(attempt, row, ledger, report)
             by_ledger[read.ledger].append(read)
-            _judge_period(read, attempt.sent < ledgers.timeline.upgraded)
+            _judge_period(read)
             _judge_figures(read)
-            if ledger.has_debts(read.span):
-                _judge_debt(read)
+            _judge_debt(read)
             _judge_limit(read)
             _judge_final(read)
             if key := by_name.get(attempt.request.get("key")):
@@ -124,9 +123,9 @@ def _moments(attempt: Attempt) -> tuple[float, float]:
     return attempt.sent - CLOCK_SECONDS, attempt.ended + CLOCK_SECONDS
 
 
-def _judge_period(read: Read, by_old_rules: bool) -> None:
+def _judge_period(read: Read) -> None:
     ledger, attempt = read.ledger, read.attempt
-    made = by_old_rules or ledger.limit.changes[0].span.earliest - CLOCK_SECONDS < ledger.end
+    made = ledger.limit.changes[0].span.earliest - CLOCK_SECONDS < ledger.end
     read.report.expect("periods", made, f"{ledger.limit.name} was not made yet", attempt)
     if ledger.end < FOREVER and "ended_from" not in attempt.request:
         zone = ledger.limit.calendar.zone.key
@@ -151,8 +150,7 @@ def _judge_figures(read: Read) -> None:
     read.within("expiry", "held", held, 0, ledger.most_held(span))
     read.within("P5", "used + held", used + held, 0, row["limit"])
     remaining = max(0, row["limit"] - work - held)
-    most = remaining if ledger.has_debts(span) else row["limit"] - used - held
-    read.within("P7", "remaining", row["remaining"], remaining, most)
+    read.within("P7", "remaining", row["remaining"], remaining, remaining)
 
 
 def _judge_debt(read: Read) -> None:

@@ -14,6 +14,7 @@ from .faults import Faults
 
 # A node with so little heap writes a checkpoint within seconds, which the other release must read.
 _SMALL_HEAP = "TALLYHALL_JAVA_OPTS=-Xmx128m"
+_NEW_FORMAT = "Every node reads format 4"
 
 
 class Upgrade:
@@ -84,10 +85,10 @@ class Upgrade:
 
     def _await_new_format(self) -> str:
         _await(
-            lambda: all("in use from now on" in node.log.read_text() for node in self._nodes),
+            lambda: all(_NEW_FORMAT in node.log.read_text() for node in self._nodes),
             "the new format did not come into use",
         )
-        time.sleep(2)  # Each range then logs the change, and a census finds the stored overage.
+        time.sleep(2)  # So that calls are judged while ranges take it up.
         return "every node"
 
     def _back_up(self, release: str) -> str:
