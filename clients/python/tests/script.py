@@ -21,6 +21,10 @@ def refusal(status: str) -> dict[str, str]:
     return {"status": status, "message": "no"}
 
 
+def echo_of(call: dict[str, Any]) -> dict[str, Any]:
+    return {name: call[name] for name in ("workspace", "key") if name in call}
+
+
 class Script(httpx.MockTransport):
     """Gives these outcomes in order, and the last one from then on.
 
@@ -30,6 +34,7 @@ class Script(httpx.MockTransport):
     def __init__(self, *outcomes: object) -> None:
         super().__init__(self._answer)
         self.outcomes = outcomes
+        self.echoes = True
         self.requests: list[httpx.Request] = []
 
     def _answer(self, request: httpx.Request) -> httpx.Response:
@@ -40,6 +45,13 @@ class Script(httpx.MockTransport):
         if isinstance(outcome, Exception):
             raise outcome
         code, body = outcome if isinstance(outcome, tuple) else (200, outcome)
+        if self.echoes and isinstance(body, dict) and request.method == "POST":
+            in_path = (
+                {"workspace": request.url.path.split("/")[3]}
+                if "/limits/" in request.url.path
+                else {}
+            )
+            body = body if echo_of(body) else in_path | echo_of(json.loads(request.content)) | body
         return httpx.Response(code, json=body)
 
     def client(self, timeout: float = 60) -> Client:

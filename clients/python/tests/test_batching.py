@@ -242,11 +242,6 @@ def charge_together(script: Script, timeout: float = 60) -> list[str]:
     return asyncio.run(both())
 
 
-def test_a_node_that_does_not_stream_is_understood() -> None:
-    script = Script({"status": "ok", "answers": [ALLOWED, VOIDED]})
-    assert charge_together(script) == ["allowed", "voided"]
-
-
 @pytest.mark.parametrize(
     ("reply", "status"),
     [
@@ -254,7 +249,7 @@ def test_a_node_that_does_not_stream_is_understood() -> None:
         ((503, BUSY | {"retry_after_ms": 60_000}), "busy"),
         (ALLOWED, "unknown"),
         ((404, refusal("no_limit")), "unknown"),
-        ({"status": "ok", "answers": [ALLOWED]}, "unknown"),
+        ({"status": "ok", "answers": [ALLOWED, VOIDED]}, "unknown"),
     ],
 )
 def test_only_a_refusal_can_speak_for_a_whole_batch(reply: object, status: str) -> None:

@@ -13,7 +13,7 @@ from typing import Any
 
 import httpx
 import pytest
-from script import ALLOWED, COMMITTED, ONE
+from script import ALLOWED, COMMITTED, ONE, echo_of
 from tallyhall import Answer, AsyncClient, Client
 from tallyhall._batching import batch
 
@@ -45,9 +45,14 @@ class Handler(BaseHTTPRequestHandler):
             (f"/v1/{c['op']}", c["workspace"], self.client_address[1]) for c in calls
         ]
         self.server.requests.append((self.path, self.headers["authorization"]))
-        answers = [COMMITTED if call["op"] == "commit" else ALLOWED for call in calls]
-        body = json.dumps({"answers": answers} if "requests" in request else answers[0]).encode()
+        answers = [
+            (COMMITTED if call["op"] == "commit" else ALLOWED) | echo_of(call) | {"index": index}
+            for index, call in enumerate(calls)
+        ]
+        body = "".join(json.dumps(answer) + "\n" for answer in answers).encode()
         self.send_response(200)
+        if "requests" in request:
+            self.send_header("Content-Type", "application/x-ndjson")
         self.send_header("Content-Length", str(len(body)))
         self.end_headers()
         self.wfile.write(body)

@@ -138,3 +138,12 @@ def test_arguments_are_not_converted() -> None:
     for name in (None, b"w", 7, "", ".", ".."):
         assert client.usage(name).status == client.delete_limit("w", name).status == "invalid"
     assert script.requests == []
+
+
+@pytest.mark.parametrize(
+    ("reply", "status"), [(ALLOWED, "unknown"), ((401, refusal("unauthorized")), "unauthorized")]
+)
+def test_only_a_call_turned_away_unread_may_lack_its_echo(reply: object, status: str) -> None:
+    script = Script(reply)
+    script.echoes = False
+    assert script.client(timeout=0.3).charge("w", ONE).status == status

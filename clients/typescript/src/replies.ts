@@ -59,6 +59,14 @@ const COMMON_STATUSES: Status[] = [
   "unauthorized",
   "forbidden",
 ];
+export const REFUSALS_UNREAD = [
+  "moving",
+  "busy",
+  "unknown",
+  "invalid",
+  "unauthorized",
+  "forbidden",
+];
 const STATUSES_BY_OP: Record<Op, Status[]> = {
   charge: ["allowed", "denied", "voided"],
   reserve: ["allowed", "denied", "voided", "conflict"],
@@ -83,7 +91,7 @@ export function readBody(
   call: Call,
   text: string,
 ): AnyAnswer {
-  if (!echoes(body, call)) {
+  if (isAnswer(body, code, call) && !echoes(body, call)) {
     return undecided("unknown", `${url} gave the answer to another request`);
   }
   return isAnswer(body, code, call)
@@ -117,9 +125,12 @@ export function parse(text: string): Body {
   }
 }
 
-/** Nodes of 0.1.0 echo nothing, and `invalid` echoes only what it could read. */
+/** A call may be turned away unread, and `invalid` echoes only what it could read. */
 function echoes({ status, workspace, key }: Body, call: Call): boolean {
-  const isPartial = status === "invalid" || (workspace === undefined && key === undefined);
+  if (workspace === undefined && key === undefined) {
+    return call.method !== "POST" || REFUSALS_UNREAD.includes(status as string);
+  }
+  const isPartial = status === "invalid";
   const same = (echo: unknown, sent: unknown) => echo === sent || (isPartial && echo === undefined);
   return same(workspace, workspaceOf(call)) && same(key, call.body?.key);
 }

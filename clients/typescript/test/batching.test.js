@@ -160,18 +160,13 @@ async function chargeTogether({ client }) {
   return answers.map(({ status }) => status).join();
 }
 
-test("a node that does not stream is understood", async () => {
-  const script = scripted(60_000, { status: "ok", answers: [ALLOWED, VOIDED] });
-  assert.equal(await chargeTogether(script), "allowed,voided");
-});
-
 test("only a refusal can speak for a whole batch", async () => {
   for (const [reply, status] of [
     [withCode(401, refusal("unauthorized")), "unauthorized"],
     [withCode(503, { ...BUSY, retry_after_ms: 60_000 }), "busy"],
     [ALLOWED, "unknown"],
     [withCode(404, refusal("no_limit")), "unknown"],
-    [{ status: "ok", answers: [ALLOWED] }, "unknown"],
+    [{ status: "ok", answers: [ALLOWED, VOIDED] }, "unknown"],
   ]) {
     assert.equal(await chargeTogether(scripted(300, reply, BUSY)), `${status},${status}`);
   }

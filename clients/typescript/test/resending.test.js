@@ -128,3 +128,13 @@ test("a request gets longer only while no node responds, as behind a slow look-u
   const allowedMs = timeouts.calls.map((call) => call.arguments[0]);
   assert.deepEqual(allowedMs, [2_250, 2_250, 6_750, 6_750, 20_000, 20_000, 2_250]);
 });
+
+test("only a call turned away unread may lack its echo", async () => {
+  for (const [code, body, status] of [
+    [200, ALLOWED, "unknown"],
+    [401, refusal("unauthorized"), "unauthorized"],
+  ]) {
+    const { client } = scripted(300, () => Response.json(body, { status: code }));
+    assert.equal((await client.charge("w", ONE)).status, status);
+  }
+});

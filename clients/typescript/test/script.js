@@ -8,7 +8,13 @@ export const BUSY = { status: "busy", message: "busy", retry_after_ms: 1 };
 export const LOST = new TypeError("fetch failed", { cause: { code: "ECONNRESET" } });
 
 export const refusal = (status) => ({ status, message: "no" });
-export const withCode = (status, body) => () => Response.json(body, { status });
+export const withCode = (status, body) => (call) =>
+  Response.json(echoing(call?.key ? { workspace: "w", ...call } : {}, body), { status });
+
+/** As a node answers, unless the body has an echo of its own. */
+function echoing({ workspace, key }, body) {
+  return body?.status && !body.workspace && !body.key ? { workspace, key, ...body } : body;
+}
 
 /**
  * A client that meets these outcomes in order, and the last one from then on. An outcome is an
@@ -24,7 +30,10 @@ export function scripted(timeoutMs, ...outcomes) {
     if (outcome instanceof Error) {
       throw outcome;
     }
-    return outcome instanceof Response ? outcome : Response.json(outcome);
+    const [, inPath] = url.match(/workspaces\/([^/]+)/) ?? [];
+    return outcome instanceof Response
+      ? outcome
+      : Response.json(echoing({ workspace: inPath, ...request.body }, outcome));
   };
   return {
     sent,

@@ -54,6 +54,7 @@ _STATUSES_BY_OP = {
     "put_limit": {"ok", "conflict"},
     "delete_limit": {"ok", "conflict", "not_found"},
 }
+REFUSALS_UNREAD = ("moving", "busy", "unknown", "invalid", "unauthorized", "forbidden")
 _RESULT_FIELDS = {"put_limit": "version", "delete_limit": "version"}
 
 
@@ -66,9 +67,9 @@ def read_failure(error: Exception, url: str, call: Call) -> Answer:
 def read_body(body: Any, code: int, url: str, call: Call) -> Answer:
     """A reply that is not this call's answer gives `unknown`: the node may have acted."""
     try:
-        if not _echoes(body, call):
-            return Answer("unknown", call.key, f"{url} gave the answer to another request")
         if _is_answer(body, code, call):
+            if not _echoes(body, call):
+                return Answer("unknown", call.key, f"{url} gave the answer to another request")
             return parse_answer(body, call.key)
     except (ValueError, TypeError, KeyError):
         pass
@@ -76,9 +77,9 @@ def read_body(body: Any, code: int, url: str, call: Call) -> Answer:
 
 
 def _echoes(body: Any, call: Call) -> bool:
-    """Nodes of 0.1.0 echo nothing, and `invalid` echoes only what it could read."""
+    """A call may be turned away unread, and `invalid` echoes only what it could read."""
     if "workspace" not in body and "key" not in body:
-        return True
+        return call.method != "POST" or body["status"] in REFUSALS_UNREAD
     if body["status"] == "invalid":
         return all(body[name] == getattr(call, name) for name in body.keys() & {"workspace", "key"})
     return (body["workspace"], body.get("key")) == (call.workspace, call.key)

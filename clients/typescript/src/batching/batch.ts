@@ -1,9 +1,8 @@
-import { type AnyAnswer, parse, readBody, readFailure } from "../replies.js";
+import { type AnyAnswer, parse, REFUSALS_UNREAD, readBody, readFailure } from "../replies.js";
 import { pathOf } from "../request.js";
 import type { Entry } from "./entry.js";
 
 const NDJSON = "application/x-ndjson";
-const REFUSALS_OF_A_BATCH = ["moving", "busy", "unknown", "invalid", "unauthorized", "forbidden"];
 
 export interface Http {
   fetch: typeof fetch;
@@ -105,25 +104,22 @@ export class Batch {
     const body = parse(text);
     const read = (answer: unknown, entry: Entry) =>
       readBody({ ...Object(answer) }, code, this.#node, entry.first.call, text);
-    const { answers, status } = body;
+    const { status } = body;
     if (this.#entries.length === 1) {
       this.#answerRest((entry) => read(body, entry));
-    } else if (Array.isArray(answers) && answers.length === this.#entries.length) {
-      // Nodes of 0.1.0 do not stream.
-      this.#answerRest((entry, index) => read(answers[index], entry));
     } else {
       this.#answerRest((entry) => {
-        const answer = read(REFUSALS_OF_A_BATCH.includes(status as string) ? body : {}, entry);
+        const answer = read(REFUSALS_UNREAD.includes(status as string) ? body : {}, entry);
         return answer.status === "invalid" ? undefined : answer;
       });
     }
   }
 
-  #answerRest(answerTo: (entry: Entry, index: number) => AnyAnswer | undefined): void {
+  #answerRest(answerTo: (entry: Entry) => AnyAnswer | undefined): void {
     this.unanswered.forEach((entry, index) => {
       if (entry) {
         this.unanswered[index] = undefined;
-        this.#listener(entry, answerTo(entry, index));
+        this.#listener(entry, answerTo(entry));
       }
     });
   }

@@ -8,12 +8,11 @@ from typing import Any
 from tallyhall._answers import Answer
 from tallyhall._batching.entry import Entry
 from tallyhall._batching.window import Window
-from tallyhall._replies import read_body, read_failure
+from tallyhall._replies import REFUSALS_UNREAD, read_body, read_failure
 
 _NDJSON = "application/x-ndjson"
 # A little more than the 2 s after which a node answers that it could not decide.
 _MAX_SECONDS = 2.25
-_REFUSALS_OF_A_BATCH = ("moving", "busy", "unknown", "invalid", "unauthorized", "forbidden")
 
 Answers = Iterator[tuple[Entry, Answer]]
 
@@ -59,26 +58,14 @@ class Batch:
             error = error or EOFError("the response ended early")
             return [(each, read_failure(error, self.node, each.call)) for each in rest], False
         body = _parse(self._unread)
-        if body is None or (len(rest) > 1 and not _applies_to(body, len(rest))):
+        if body is None or (len(rest) > 1 and not _refuses_batch(body)):
             body = self._unread[:200].decode(errors="replace")
-        # Nodes of 0.1.0 do not stream.
-        is_list = len(rest) > 1 and isinstance(body, dict) and "answers" in body
-        answers = [
-            (entry, read_body(item, self._code, self.node, entry.call))
-            for entry, item in zip(
-                rest, body["answers"] if is_list else [body] * len(rest), strict=True
-            )
-        ]
-        return answers, len(rest) > 1 and not is_list and answers[0][1].status == "invalid"
+        answers = [(each, read_body(body, self._code, self.node, each.call)) for each in rest]
+        return answers, len(rest) > 1 and answers[0][1].status == "invalid"
 
 
-def _applies_to(body: Any, count: int) -> bool:
-    """Whether a plain JSON body has an answer for each of that many calls, or refuses them all."""
-    if not isinstance(body, dict):
-        return False
-    if "answers" in body:
-        return isinstance(body["answers"], list) and len(body["answers"]) == count
-    return body.get("status") in _REFUSALS_OF_A_BATCH
+def _refuses_batch(body: Any) -> bool:
+    return isinstance(body, dict) and body.get("status") in REFUSALS_UNREAD
 
 
 def _parse(text: bytes | bytearray) -> Any:
