@@ -16,20 +16,21 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * A folder that 0.2.0 backed up into twice, once after each workspace's calls. Never write it
- * again. The server's {@code FormatTwoDataTest} lists those calls.
+ * Folders that 0.2.0 and 0.3.0 backed up into twice, once after each workspace's calls. Never write
+ * them again. The server's {@code ReleasedDataTest} lists those calls.
  */
-class FormatOneBackupTest {
-  private static final Path STORED = Path.of("src/test/resources/backup-format-1");
-  private static final long AN_HOUR_LATER = Instant.parse("2027-01-05T19:28:46Z").toEpochMilli();
-
-  @Test
-  void itRestoresWhole() throws IOException {
-    MemoryAccess copy = new MemoryAccess(3, 1, AN_HOUR_LATER - new ManualClock().wallMillis());
-    try (FolderDisk folder = FolderDisk.readOnly(STORED)) {
+class ReleasedBackupTest {
+  @ParameterizedTest
+  @CsvSource({"1, 2027-01-05T19:28:46Z", "2, 2027-01-06T12:09:00Z"})
+  void itRestoresWhole(int format, Instant anHourLater) throws IOException {
+    Path stored = Path.of("src/test/resources/backup-format-" + format);
+    MemoryAccess copy =
+        new MemoryAccess(3, 1, anHourLater.toEpochMilli() - new ManualClock().wallMillis());
+    try (FolderDisk folder = FolderDisk.readOnly(stored)) {
       Restore.run(copy, folder, _ -> {});
     }
     for (String workspace : List.of("restarted", "killed")) {
@@ -56,6 +57,15 @@ class FormatOneBackupTest {
               tuple("daily", 1_190L, 0L, 0L),
               tuple("monthly", 1_100L, 0L, 90L),
               tuple("seats", 3L, 0L, 0L));
+      if (format == 2) {
+        assertThat(((Answer.Found) copy.ask(Decide.lookup(workspace, "owed"))).limit())
+            .isEqualTo("monthly");
+        assertThat(
+                ((Answer.Usage) copy.ask(new Request.ReadUsage(workspace + "-paused", null)))
+                    .limits())
+            .extracting(LimitUsage::limit, LimitUsage::used)
+            .containsExactly(tuple(100L, 15L));
+      }
     }
   }
 

@@ -21,12 +21,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * Folders that a real node of 0.2.0 left after {@code kill -9} and after a clean stop. Never write
- * them again. The workspace {@code restarted} is in the checkpoint, and {@code killed} only in the
- * log. In each, the node:
+ * Folders that real nodes of 0.2.0 and 0.3.0 left after {@code kill -9} and after a clean stop.
+ * Never write them again. The workspace {@code restarted} is in the checkpoint, and {@code killed}
+ * only in the log. In each, the node:
  *
  * <ol>
  *   <li>Put 1,000 tokens a month and 5,000 a day, and granted the month 100.
@@ -34,22 +34,34 @@ import org.junit.jupiter.params.provider.ValueSource;
  *   <li>Reserved 100, and charged 2 a hundred times across a split in four.
  *   <li>Reserved 700 and 50, which took claims.
  *   <li>Committed 200 on the 50 and recorded 150, which left the month 250 of overage.
- *   <li>Denied 1, released the 700, and charged 600, which fitted only because overage was no debt.
+ *   <li>Denied 1 and released the 700.
+ *   <li>Under 0.2.0, charged 600, which fitted only because overage was no debt. Under 0.3.0,
+ *       charged the 450 that repayment left, and recorded 150 more.
+ *   <li>Under 0.3.0, in a second workspace, put 100, charged 10, deleted the limit, put it again
+ *       and charged 5.
  * </ol>
  */
 @ParameterizedClass
-@ValueSource(strings = {"killed", "stopped"})
-class FormatTwoDataTest {
-  private static final Instant WRITTEN = Instant.parse("2027-01-05T18:28:46Z");
+@CsvSource({
+  "2, killed, 2027-01-05T18:28:46Z",
+  "2, stopped, 2027-01-05T18:28:46Z",
+  "3, killed, 2027-01-06T11:09:00Z",
+  "3, stopped, 2027-01-06T11:09:00Z"
+})
+class ReleasedDataTest {
   private static final long MONTH_START = Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
   private static final List<String> WORKSPACES = List.of("restarted", "killed");
 
+  private final int format;
   private final Path stored;
+  private final Instant written;
 
   @TempDir Path dir;
 
-  FormatTwoDataTest(String ending) {
-    stored = Path.of("src/test/resources/data-format-2-" + ending + ".zip");
+  ReleasedDataTest(int format, String ending, Instant written) {
+    this.format = format;
+    this.written = written;
+    stored = Path.of("src/test/resources/data-format-" + format + "-" + ending + ".zip");
   }
 
   @BeforeEach
@@ -96,11 +108,15 @@ class FormatTwoDataTest {
     }
   }
 
-  private static void checkReplays(LoneNode node, String workspace) {
+  private void checkReplays(LoneNode node, String workspace) {
     for (int i = 0; i < 100; i++) {
       checkAllowedBefore(node.ask(Decide.charge(workspace, "key-" + i, tokens(2))));
     }
-    checkAllowedBefore(node.ask(Decide.charge(workspace, "after", tokens(600))));
+    checkAllowedBefore(
+        node.ask(Decide.charge(workspace, "after", tokens(format == 2 ? 600 : 450))));
+    if (format == 3) {
+      checkWhatFormatThreeAdded(node, workspace);
+    }
     assertThat(node.ask(Decide.commit(workspace, "over", tokens(200))))
         .isEqualTo(new Answer.Committed(tokens(100), tokens(100), true));
     assertThat(node.ask(Decide.charge(workspace, "denied", tokens(1))))
@@ -113,6 +129,17 @@ class FormatTwoDataTest {
         .isEqualTo(Status.CONFLICT);
     assertThat(node.ask(new Request.Grant(workspace, "monthly", "top-up", 100)))
         .isEqualTo(new Answer.Granted(100, MONTH_START, true));
+  }
+
+  private static void checkWhatFormatThreeAdded(LoneNode node, String workspace) {
+    var owed = (Answer.Found) node.ask(Decide.lookup(workspace, "owed"));
+    assertThat(owed.shortfall()).isEqualTo(tokens(150));
+    assertThat(owed.limit()).isEqualTo("monthly");
+    String paused = workspace + "-paused";
+    checkAllowedBefore(node.ask(Decide.charge(paused, "before", tokens(10))));
+    assertThat(((Answer.Usage) node.ask(new Request.ReadUsage(paused, null))).limits())
+        .extracting(LimitUsage::limit, LimitUsage::used)
+        .containsExactly(tuple(100L, 15L));
   }
 
   private static void checkAllowedBefore(Answer answer) {
@@ -131,7 +158,7 @@ class FormatTwoDataTest {
   }
 
   private LoneNode open(int hoursLater) throws IOException {
-    var node = new LoneNode(dir, WRITTEN.plusSeconds(3_600L * hoursLater), Tuning.DEFAULTS);
+    var node = new LoneNode(dir, written.plusSeconds(3_600L * hoursLater), Tuning.DEFAULTS);
     // The new format, and with it the debt, begins once the directory has heard from the node.
     node.run(Duration.ofSeconds(3));
     return node;
