@@ -15,7 +15,7 @@ import java.util.function.Supplier;
 public final class LedgerImage {
   private static final int FORMAT = 3;
 
-  /** Written until the range is upgraded, since older nodes may have to read it. */
+  /** Marks a ledger that has yet to apply {@link Command.Upgrade}, as when an old log replays. */
   private static final int FORMAT_WITHOUT_DEBTS = 2;
 
   private static final int PIECE_BYTES = 128 << 10;

@@ -18,14 +18,6 @@ public sealed interface RestoreItem {
   /** It goes to the range that owns this. */
   Position position();
 
-  /** Whether nodes of cluster format 2 cannot read it. */
-  default boolean needsFormat3() {
-    return this instanceof OfLostKeys
-        || (this instanceof OfAccount account
-            && account.limitSet.limits().stream().anyMatch(limit -> !limit.pauses().isEmpty()))
-        || (this instanceof OfRecord item && !item.record.equals(item.record.asFormat2()));
-  }
-
   /** A workspace's limits, for each range that has some of its positions. */
   record OfAccount(Position position, String workspace, LimitSet limitSet, List<PastChange> changes)
       implements RestoreItem {
@@ -76,7 +68,7 @@ public sealed interface RestoreItem {
     }
   }
 
-  /** For each range that has some of those positions. Needs cluster format 3. */
+  /** For each range that has some of those positions. */
   record OfLostKeys(LostKeys keys) implements RestoreItem {
     @Override
     public Position position() {

@@ -70,7 +70,7 @@ class BillingTest {
   }
 
   @Test
-  void noRecordNamesALimitWhileNodesOfFormat2MayRun() {
+  void noRecordNamesALimitInALogOfFormat2() {
     Rig old = new Rig(2);
     old.put("tokens", 10);
     if (ways > 1) {

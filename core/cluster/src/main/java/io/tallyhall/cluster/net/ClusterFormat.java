@@ -2,6 +2,7 @@ package io.tallyhall.cluster.net;
 
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,8 +18,10 @@ public final class ClusterFormat {
   /** The newest version that this release reads. */
   public static final int NEWEST = RELEASE_0_4;
 
-  /** Nodes of version 1 cannot run beside later ones. */
-  static final int OLDEST = 2;
+  /**
+   * Release 0.3.0's. Earlier releases' data is read, but their nodes cannot run beside this one.
+   */
+  static final int OLDEST = 3;
 
   private static final Logger LOG = LoggerFactory.getLogger(ClusterFormat.class);
   private static final int MAX_REFUSED = 4_096;
@@ -49,25 +52,32 @@ public final class ClusterFormat {
 
   /** Whether this node can work with the sender of a frame. The log names each one refused. */
   boolean admits(Member sender, int frameVersion) {
-    boolean senderTooOld = sender.format() < inUse;
-    if (!senderTooOld && canRead(frameVersion)) {
+    String objection = objectionTo(sender, frameVersion);
+    if (objection == null) {
       refused.remove(sender.id());
       return true;
     }
     if (refused.add(sender.id())) {
-      LOG.error(
-          "Refusing the node {} at {}: {}",
-          sender.name(),
-          sender.peer(),
-          senderTooOld
-              ? "it reads format %d and the cluster uses %d; upgrade it"
-                  .formatted(sender.format(), inUse)
-              : "it uses format %d and this release reads %d; upgrade this node"
-                  .formatted(frameVersion, newest));
+      LOG.error("Refusing the node {} at {}: {}", sender.name(), sender.peer(), objection);
       if (refused.size() > MAX_REFUSED) {
         refused.removeFirst();
       }
     }
     return false;
+  }
+
+  /** An older frame is no objection: a node uses an older version until it hears of this one. */
+  @Nullable String objectionTo(Member sender, int frameVersion) {
+    if (sender.format() < OLDEST) {
+      return "it runs release 0.2.0 or older, which cannot run beside this one. Stop every node and"
+          + " start them all on this release. Only 0.3.0 can replace 0.2.0 one node at a time";
+    } else if (sender.format() < inUse) {
+      return "it reads format %d and the cluster uses %d; upgrade it"
+          .formatted(sender.format(), inUse);
+    } else if (frameVersion > newest) {
+      return "it uses format %d and this release reads %d; upgrade this node"
+          .formatted(frameVersion, newest);
+    }
+    return null;
   }
 }

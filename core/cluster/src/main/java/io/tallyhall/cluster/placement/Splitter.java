@@ -1,6 +1,5 @@
 package io.tallyhall.cluster.placement;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.load.LocalRanges;
@@ -25,13 +24,7 @@ public final class Splitter {
   /**
    * Asks a range's leader to split it. The reply says what that node knows of the range's bounds.
    */
-  public record SplitRequest(long group, Bounds bounds, List<Position> points) {
-    /** Nodes of cluster format 2 refuse a request without this field. */
-    @JsonProperty("stalled")
-    Position format2Field() {
-      return Position.MIN;
-    }
-  }
+  public record SplitRequest(long group, Bounds bounds, List<Position> points) {}
 
   /** The answer to an order; {@code noMemory} if the new ranges would not fit. */
   public record SplitReply(RangePage page, boolean noMemory) {}

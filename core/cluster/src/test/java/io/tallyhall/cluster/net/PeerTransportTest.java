@@ -47,9 +47,13 @@ class PeerTransportTest {
     for (int length = 0; length < frame.length; length++) {
       receiver.receive(Arrays.copyOf(frame, length));
     }
+    frame[0] = (byte) (ClusterFormat.NEWEST + 1);
+    receiver.receive(frame);
+    // Only a greeting can show that an older frame comes from a release that reads a later one.
+    byte[] ungreeted = frame();
     for (int version : List.of(ClusterFormat.OLDEST - 1, ClusterFormat.NEWEST + 1)) {
-      frame[0] = (byte) version;
-      receiver.receive(frame);
+      ungreeted[0] = (byte) version;
+      receiver.receive(ungreeted);
     }
 
     assertThat(received).isEmpty();
@@ -83,7 +87,7 @@ class PeerTransportTest {
   private byte[] frame() {
     sender.send(2, Peers.Topic.RAFT, new byte[] {1});
     sender.flush();
-    return frames.getFirst();
+    return frames.getLast();
   }
 
   private PeerTransport links(long id, long cluster) {

@@ -234,9 +234,6 @@ public final class BackupService {
       reply.accept(
           new BackupReply.Failed(
               Status.CONFLICT, "the cluster's time is before the backup's; put the clocks right"));
-    } else if (cluster.transport().format().inUse() < 3
-        && command.items().stream().anyMatch(RestoreItem::needsFormat3)) {
-      reply.accept(busy("this restore needs every node to run release 0.3.0 or later"));
     } else if (!command.items().isEmpty() && !records.hasRoom()) {
       reply.accept(
           busy("no room for more key records; the cluster needs more disk or index memory"));
