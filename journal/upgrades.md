@@ -45,3 +45,22 @@ We use the first and the last. The history check already judges every answer, so
 
 The way back was a side effect at first: "a release writes its newest version at once" allowed a new node to write a checkpoint that the old one cannot
 read. Now a range writes images of version 2 until the cluster's format is 3, and the test takes a node back after it has written a checkpoint.
+
+## How far back nodes may differ
+
+Each release runs beside the one before it, and no further. Running beside 0.2.0 cost seven special cases, and no test covered
+them once the upgrade test had moved on to 0.3.0. Stored data is another matter: every released format is read for ever.
+
+| Option, for a folder of format 1 or 2 | For | Against |
+|---|---|---|
+| Refuse to start, and ask for 0.3.0 first | The earliest error | The data would not open without a second release at hand |
+| **Open it, and refuse peers older than 0.3.0** | A lone node, or a cluster stopped together, just works | A rolling upgrade learns of it only when its first node stays unready |
+
+The refusal goes by the format that a sender *reads*, from its greeting, and not by its frame's. A node of 0.3.0 with an empty disk
+sends frames of format 2 until it has joined, so refusing those would have locked it out.
+
+Tried with three real nodes of 0.2.0: the one put on 0.4.0 stayed unready and logged the steps, and the other two went on deciding.
+Started together on 0.4.0, all three reached format 4 and replayed the earlier keys.
+
+A ledger that has not applied `Command.Upgrade` still writes an image of version 2, since that number is
+what records it. The history check's allowances for 0.2.0's rules are gone, so an upgrade is judged like any other run.

@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -172,7 +171,6 @@ public final class Backup {
             options.salvage(),
             startedMs,
             partsDone,
-            ConcurrentHashMap.newKeySet(),
             out);
     int streams = Math.min(MAX_STREAMS, map.answeringNodes() * SourceSlots.PER_NODE);
     TreeMap<Position, StretchCopier> copied = new TreeMap<>();

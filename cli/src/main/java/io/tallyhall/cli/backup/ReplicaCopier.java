@@ -15,7 +15,6 @@ final class ReplicaCopier {
    *
    * @param bounds those of the image that were asked for
    * @param records all that the replica has there, in new files or earlier ones
-   * @param compared false if they were all copied, whatever the folder had
    */
   record Copy(
       Bounds bounds,
@@ -24,7 +23,6 @@ final class ReplicaCopier {
       long nextSinceMs,
       long forgottenThroughMs,
       List<Slice> records,
-      boolean compared,
       boolean sourceLacksKeys,
       boolean sourceIsDamaged) {}
 
@@ -62,6 +60,10 @@ final class ReplicaCopier {
       throws IOException {
     try {
       BackupReply.Opened opened = cluster.call(node, open, BackupReply.Opened.class);
+      if (!opened.scans() && !open.salvage()) {
+        throw new IOException(
+            node + " runs release 0.2.0; back it up with that release or with 0.3.0");
+      }
       return reading.read(
           new ExportReader(cluster, folder, pace, node, open.export(), opened.timeMs()), opened);
     } finally {
@@ -91,7 +93,6 @@ final class ReplicaCopier {
         opened.nextSinceMs(),
         export.forgottenThroughMs(),
         verified.slices(),
-        opened.scans(),
         verified.sourceLacksKeys(),
         opened.lostKeys());
   }

@@ -18,7 +18,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -39,7 +38,6 @@ final class StretchCopier {
       boolean salvage,
       long startedMs,
       AtomicInteger partsDone,
-      Set<String> oldNodes,
       Consumer<String> out) {}
 
   /** So that a lagging follower does not send the work to the leader at once. */
@@ -201,9 +199,6 @@ final class StretchCopier {
       run.out()
           .accept(
               "the range at " + first + " has lost keys since the last backup; they are dropped");
-    } else if (!copy.compared() && run.oldNodes().add(node)) {
-      run.out()
-          .accept(node + " runs release 0.2.0, so all the keys that are read from it are copied");
     }
     // A record is dropped for its age only if the replica and the range's log agree on that.
     long keptSinceMs = copy.timeMs() - map.retentionMs() - RecordStore.MARGIN_MS;

@@ -158,22 +158,16 @@ class BackupCompletenessTest {
   }
 
   @Test
-  void nodesThatCannotScanAreCopiedInFull() throws IOException {
+  void aNodeOfRelease02FailsTheRunAndIsNamed() throws IOException {
     backUp(source);
-    runLoad(200);
-    source.onCall = (_, request) -> assertThat(request).isNotInstanceOf(BackupRequest.Scan.class);
-    backUp(ofRelease02());
-    assertThat(said).anyMatch(line -> line.contains("runs release 0.2.0"));
-    assertRestores();
-    source.onCall = (_, _) -> {};
-    backUp(source);
-    assertThat(keysInFolder()).doesNotHaveDuplicates();
-    assertRestores();
+    List<Position> keys = keysInFolder();
+    assertThatThrownBy(() -> backUp(ofRelease02())).hasMessageContaining("runs release 0.2.0");
+    assertThat(keysInFolder()).isEqualTo(keys);
   }
 
   @Test
   void aBackupOfFormat1RestoresAndIsReplacedByTheNextRun() throws IOException {
-    backUp(ofRelease02());
+    backUp(source);
     JsonMapper json = new JsonMapper();
     var old = (ObjectNode) json.readTree(PieceFile.readExisting(folder, "backup").getFirst());
     old.put("format", 1).remove(List.of("retention_ms", "forgotten_through_ms"));

@@ -18,9 +18,6 @@ import org.jspecify.annotations.Nullable;
  * Either end of a connection between peers. Each sends a greeting, and then frames, each after its
  * 32-bit length. A frame that begins with the greeting is a note to the other end of the
  * connection.
- *
- * <p>A node of 0.2.0 reads no notes. Where it has accepted, it sends only zeros, as receipts. Where
- * it has dialled, it takes any bytes for a receipt.
  */
 abstract class PeerConnection implements DirectSocket.Listener {
   /** Ends with the version of the peer protocol. */
@@ -96,11 +93,10 @@ abstract class PeerConnection implements DirectSocket.Listener {
     heard();
     int at = offset;
     for (; !isGreeted() && at < offset + length; at++) {
-      if (bytes[at] == GREETING_BYTES[greetingBytesRead]) {
-        greetingBytesRead++;
-      } else if (bytes[at] != 0 || greetingBytesRead > 0) {
+      if (bytes[at] != GREETING_BYTES[greetingBytesRead]) {
         throw new CorruptedFrameException("not version 1 of the peer protocol");
       }
+      greetingBytesRead++;
     }
     splitter.write(bytes, at, offset + length - at);
   }

@@ -4,11 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoop;
 import io.tallyhall.platform.Network;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
@@ -115,27 +113,6 @@ class PeerNetworkTest {
     senders.close();
     assertThat(lost.poll(1, TimeUnit.MINUTES)).isIn(address, nearAddress);
     assertThat(lost.poll(1, TimeUnit.MINUTES)).isIn(address, nearAddress);
-  }
-
-  @Test
-  void aPeerThatOnlySendsZerosGetsNoNotes() throws Exception {
-    try (ServerSocket old = freePort()) {
-      network.send(addressOf(old), Network.Lane.URGENT, new byte[1]);
-      try (Socket socket = old.accept()) {
-        socket.setSoTimeout(60_000);
-        var in = new DataInputStream(socket.getInputStream());
-        assertThat(in.readNBytes(Long.BYTES)).asString().startsWith("TALLYP");
-        for (int i = 0; i < 25; i++) {
-          assertThat(in.readInt()).isOne();
-          in.readByte();
-          socket.getOutputStream().write(0);
-          Thread.sleep(100);
-          network.send(addressOf(old), Network.Lane.URGENT, new byte[1]);
-        }
-        assertThat(replies).isEmpty();
-        assertThat(lost).isEmpty();
-      }
-    }
   }
 
   private static ServerSocket freePort() throws IOException {

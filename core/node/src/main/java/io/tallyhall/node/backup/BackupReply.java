@@ -50,7 +50,7 @@ public sealed interface BackupReply {
   /**
    * Pieces of the image, then chunks of records; about 1 MB at most.
    *
-   * @param tallies of the windows that a scan has finished; null from 0.2.0
+   * @param tallies of the windows that a scan has finished
    */
   record Page(
       List<byte[]> image, List<byte[]> records, @Nullable List<RecordTally> tallies, boolean last)
