@@ -85,4 +85,26 @@ A version 1 connection whose reads keep coming back full, for about a quarter of
 
 In the last two rows the ramp ended below the capacity, so the peak fell inside the flood, which was only two to three times that peak.
 
-The rule leaves later versions alone: their sockets may be behind for good reason, by a window at most. A client that claims version 2 and ignores its window can still do this to a node.
+### Any caller beyond its window
+
+That rule left version 2 alone, whose sockets may be behind for good reason, by a window at most. So a caller that claimed version 2 and ignored its window could still starve a node.
+
+| Option | Why not |
+|---|---|
+| Refuse a connection with more unanswered requests than its window | It never fires. The node reads only as fast as it answers, so the excess is in the socket. |
+| Ask the kernel how much is unread | Most of a flood's backlog is in the sender's buffers. |
+| Apply the old rule to every connection | An obedient caller with a large window would be refused, though it would have waited if asked. |
+| **Cut the window first, and refuse if the socket stays behind as long again** | Chosen. An obedient caller stops sending; if its socket is still behind then, those requests are stale anyway. |
+
+A connection that outlasts a cut is refused at the old threshold for the next five seconds, so a lasting flood is treated as before. Only the last option was built.
+
+| `flood.json` at scale 0.25, flood of 4 times the peak; three nodes sharing one core | Goodput in the flood, as a share of the peak | Seconds 10 to 23 with nothing decided in time |
+|---|--:|--:|
+| Unpaced in version 1, 0.3.0 | 73% of 76,588/s | 2 |
+| Unpaced in version 2, 0.3.0 (no guard) | 0% of 60,714/s | 12 |
+| Unpaced in version 2, with the cut | 36% of 39,248/s | 1 |
+| Java client, 0.3.0 | 78% of 85,995/s | 3 |
+| Java client, with the cut | 87% of 75,607/s | 1 |
+
+These are single runs on a busy shared VM, and the nodes were still compiling, so the peaks differ twofold. They show that the lasting starvation is gone.
+They do not show whether the cut does as well as the old rule did, or what it costs obedient callers. A first try with a whole core for one node showed nothing: the generator gave out first.

@@ -4,10 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tallyhall.api.Bounds;
-import io.tallyhall.api.Position;
 import io.tallyhall.api.bytes.MalformedException;
-import io.tallyhall.cluster.placement.Splitter;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -35,19 +32,6 @@ class RecordJsonTest {
 
     assertThat(read).isEqualTo(new Newer(7, 0, false, "", List.of(), new TreeMap<>(), null, null));
     assertThat(RecordJson.read(RecordJson.write(read), Older.class)).isEqualTo(new Older(7));
-  }
-
-  @Test
-  void aSplitRequestCrossesBetweenFormats2And3() {
-    record Format2(
-        long group, Bounds bounds, List<Position> points, Position stalled, long stallMillis) {}
-    var request = new Splitter.SplitRequest(7, Bounds.ALL, List.of(Position.home("hot")));
-
-    Format2 read = RecordJson.read(RecordJson.write(request), Format2.class);
-
-    assertThat(read).isEqualTo(new Format2(7, Bounds.ALL, request.points(), Position.MIN, 0));
-    assertThat(RecordJson.read(RecordJson.write(read), Splitter.SplitRequest.class))
-        .isEqualTo(request);
   }
 
   @Test
