@@ -16,11 +16,12 @@ Five faults of 0.3.0 lay below the simulation, whose network carries whole frame
 
 `DirectSocketSplitsTest` puts the JDK's `SSLSocket` at the other end, over a socket that gathers its bytes and cuts them. Each piece is read before
 the next is sent, or the kernel would join them again. It cuts a whole connection at each single byte, at all bytes, and at seeded places in
-streams with key updates, for both libraries and four roles. 300 seeds for each of the eight passed.
+streams with key updates, for both libraries, four roles and a resumed session. 150 seeds for each of the ten passed.
 
 It also holds two smaller faults. BoringSSL answers a bad record with an alert, and reports the failure only on the next `wrap`, so the socket
-stayed open. And text behind a handshake was dropped if the sender left while the tasks ran. With either put back, the test fails. The first
-40 random seeds did not find the 34 KB fault when that was put back, because a log-uniform size is seldom large. A third of the seeds now have only large writes and pieces.
+stayed open. And text behind a handshake was dropped if the sender left while the tasks ran. With either put back, the test fails. At first
+the random streams did not find the 34 KB fault when that was put back. Larger writes did not help, nor did holding up the reader. The JDK was resuming its
+sessions, which skips the certificates and so the tasks. With a new host name for each connection, the third seed finds it.
 
 | For what waits behind a handshake | Verdict |
 |---|---|

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.Socket;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
 import java.util.function.IntUnaryOperator;
 
@@ -13,6 +15,10 @@ import java.util.function.IntUnaryOperator;
  * until the socket must wait for an answer, so that text can arrive in one piece with a handshake.
  */
 final class ChoppedSocket extends Socket {
+  /** What the kernel takes while nobody reads. */
+  private static final int BUFFERED_BYTES = 60_000;
+
+  private final Executor reader;
   private final ByteArrayOutputStream gathered = new ByteArrayOutputStream();
   private final IntUnaryOperator nextCut;
   private final IntConsumer awaitRead;
@@ -20,10 +26,12 @@ final class ChoppedSocket extends Socket {
   private int sent;
 
   /**
+   * @param reader the thread of the other end
    * @param nextCut where the piece that begins at this offset of the stream ends
    * @param awaitRead returns once the other end has read so many bytes
    */
-  ChoppedSocket(IntUnaryOperator nextCut, IntConsumer awaitRead) {
+  ChoppedSocket(Executor reader, IntUnaryOperator nextCut, IntConsumer awaitRead) {
+    this.reader = reader;
     this.nextCut = nextCut;
     this.awaitRead = awaitRead;
   }
@@ -47,12 +55,33 @@ final class ChoppedSocket extends Socket {
     }
     while (sent < end) {
       int cut = Math.min(end, nextCut.applyAsInt(sent));
-      super.getOutputStream().write(bytes, sent - first, cut - sent);
+      send(bytes, sent - first, cut - sent);
       sent = cut;
       if (cut < end) {
         awaitRead.accept(cut);
       }
     }
+  }
+
+  /** Holds up the reader, which would otherwise take a large piece packet by packet. */
+  private void send(byte[] bytes, int offset, int length) throws IOException {
+    var held = new CompletableFuture<Boolean>();
+    var written = new CompletableFuture<Boolean>();
+    int atOnce = Math.min(length, BUFFERED_BYTES);
+    if (length > 16 << 10) {
+      reader.execute(
+          () -> {
+            held.complete(true);
+            written.join();
+          });
+      held.join();
+    }
+    try {
+      super.getOutputStream().write(bytes, offset, atOnce);
+    } finally {
+      written.complete(true);
+    }
+    super.getOutputStream().write(bytes, offset + atOnce, length - atOnce);
   }
 
   @Override

@@ -76,7 +76,7 @@ class DirectSocketSplitsTest {
     }
   }
 
-  private record Setup(Role role, SslProvider provider) {}
+  private record Setup(Role role, SslProvider provider, boolean resumes) {}
 
   @TempDir static Path folder;
   private static Sockets sockets;
@@ -84,12 +84,15 @@ class DirectSocketSplitsTest {
   private static Credentials best;
   private static InetSocketAddress address;
   private static volatile Link accepting;
+  private static int hosts;
 
   static List<Setup> setups() {
     List<Setup> all = new ArrayList<>();
-    for (Role role : Role.values()) {
-      all.add(new Setup(role, SslProvider.JDK));
-      all.add(new Setup(role, SslContext.defaultServerProvider()));
+    for (SslProvider provider : List.of(SslProvider.JDK, SslContext.defaultServerProvider())) {
+      for (Role role : Role.values()) {
+        all.add(new Setup(role, provider, false));
+      }
+      all.add(new Setup(Role.ACCEPTS_CALLER, provider, true));
     }
     return all;
   }
@@ -236,20 +239,20 @@ class DirectSocketSplitsTest {
       this.readBytes = readBytes;
       tls = setup.role().own.apply(setup.provider() == SslProvider.JDK ? jdk : best);
       accepting = this;
-      wire = new ChoppedSocket(cuts, this::awaitRead);
+      wire = new ChoppedSocket(sockets.loops().getFirst(), cuts, this::awaitRead);
       wire.setTcpNoDelay(true);
       wire.setSoTimeout(PATIENCE_SECONDS * 1_000);
       wire.connect(address);
       var context = ((JdkSslContext) setup.role().other.apply(jdk)).context();
-      other = (SSLSocket) context.getSocketFactory().createSocket(wire, "localhost", 0, true);
+      // The JDK resumes the session of a host that it knows, which skips the certificates.
+      String host = setup.resumes() ? "known" : "host" + ++hosts;
+      other = (SSLSocket) context.getSocketFactory().createSocket(wire, host, 0, true);
       other.setUseClientMode(tls.isServer());
       if (tls.isClient()) {
         other.setNeedClientAuth(true);
       }
       other.setEnabledProtocols(new String[] {setup.role().version});
       other.startHandshake();
-      // A resumed session would skip the certificates.
-      other.getSession().invalidate();
     }
 
     void attach(Channel channel) {
