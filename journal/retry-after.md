@@ -31,6 +31,7 @@ A hold may be committed, and others may spend, so the header is a forecast. It a
 ## What it costs
 
 A single HTTP denial waits for one more read, and for the holds if they matter; a replay first makes a check, which gives the cluster's time.
-Each I/O thread reads a workspace at most 8 times a second, one read at a time. Further denials share the last finished reading, up to 2 s old, so a storm on a
-spent limit adds almost nothing. A read that takes 400 ms is given up, and the header is then 5 s: an absent header would say that no wait helps.
-Batches and the binary protocol have no header, and pay nothing. The added wait was not measured.
+Beyond 8 denials a second of one workspace on one I/O thread, none waits: they share a reading that is renewed behind them twice a second.
+At first the denial that began a read always waited for it. On `last-drop` over HTTP at 800 calls a second, on a crowded machine, a second's p99 was then
+125 to 170 ms, beside 18 to 47 ms with no reads. Now, side by side in one such run, the median of eight such seconds is 75 ms against 53 ms, and the p50 is the same within noise. A read that takes 400 ms is given up, and the header is then 5 s: an absent header would say that no wait helps.
+Batches and the binary protocol have no header, and pay nothing.

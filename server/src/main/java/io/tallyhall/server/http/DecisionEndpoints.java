@@ -105,7 +105,7 @@ final class DecisionEndpoints {
   @SuppressWarnings("FutureReturnValueIgnored")
   private static DenialWaits.Reader reader(HttpCall call) {
     return new DenialWaits.Reader(
-        (request, answer) -> call.forwarded().send(request, 0, answer),
+        call.forwarded()::sendShared,
         (delayMs, task) -> call.thread().schedule(task, delayMs, TimeUnit.MILLISECONDS));
   }
 

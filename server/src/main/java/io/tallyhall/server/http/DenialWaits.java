@@ -23,8 +23,13 @@ import org.jspecify.annotations.Nullable;
  * at one past moment, so this reads the workspace as it is now: see journal/retry-after.md.
  */
 final class DenialWaits {
-  /** Further denials of a workspace in the same second share the last reading. */
-  static final int READINGS_PER_SECOND = 8;
+  /**
+   * A workspace with more denials than this in a second is in a storm, whose denials do not wait.
+   */
+  static final int CALM_DENIALS = 8;
+
+  /** How often a storm's figures are read again. */
+  static final long REFRESH_MS = 500;
 
   /** For each read. A denial is final, and must not wait long for a range that is down. */
   static final long PATIENCE_MS = 400;
@@ -44,25 +49,21 @@ final class DenialWaits {
     }
   }
 
-  private static final class Reading {
-    final CompletableFuture<@Nullable Answer> usage;
-    @Nullable CompletableFuture<List<Answer.OpenHold>> holds;
+  /** {@code usage} is whatever the read was answered, if it was. */
+  private record Reading(@Nullable Answer usage, List<Answer.OpenHold> holds) {}
 
-    Reading(CompletableFuture<@Nullable Answer> usage) {
-      this.usage = usage;
-    }
-
-    boolean isDone() {
-      return usage.isDone() && (holds == null || holds.isDone());
-    }
+  /** A workspace that was denied in this second or the last. */
+  private static final class Denials {
+    int count;
+    boolean storm;
+    long clusterAheadMs;
+    long readAtMs;
+    @Nullable CompletableFuture<Reading> reading;
   }
 
-  /** A workspace's last two readings, and how many it has had in the second of the latest. */
-  private record Readings(Reading latest, Reading before, int count) {}
-
   private final LongSupplier nanos;
-  private Map<String, Readings> thisSecond = new HashMap<>();
-  private Map<String, Readings> lastSecond = Map.of();
+  private Map<String, Denials> thisSecond = new HashMap<>();
+  private Map<String, Denials> lastSecond = Map.of();
   private long second;
 
   DenialWaits(LongSupplier nanos) {
@@ -72,8 +73,11 @@ final class DenialWaits {
   /** In milliseconds; empty if no wait helps. */
   CompletableFuture<OptionalLong> find(
       Request.Decide request, Answer.Denied denied, Reader reader) {
+    Denials denials = count(request.workspace());
     if (!denied.replayed()) {
-      return from(denied.decidedAtMs(), request, reader);
+      return from(denied.decidedAtMs(), denials, request, reader);
+    } else if (denials.storm && denials.reading != null) {
+      return from(localMs() + denials.clusterAheadMs, denials, request, reader);
     }
     // A check tells the cluster's time, which this machine's clock may not.
     return reader
@@ -81,47 +85,69 @@ final class DenialWaits {
         .thenCompose(
             checked ->
                 checked instanceof Answer.Denied still
-                    ? from(still.decidedAtMs(), request, reader)
+                    ? from(still.decidedAtMs(), denials, request, reader)
                     : completedFuture(withoutFigures(checked)));
   }
 
-  private CompletableFuture<OptionalLong> from(long nowMs, Request.Decide request, Reader reader) {
-    Reading reading = reading(request.workspace(), reader);
-    return reading.usage.thenCompose(
-        answer -> {
-          if (!(answer instanceof Answer.Usage usage)) {
-            return completedFuture(withoutFigures(answer));
-          }
-          RoomForecast forecast = new RoomForecast(usage.limits(), request.amounts());
-          if (!forecast.needsHolds()) {
-            return completedFuture(until(forecast.fitsAtMs(List.of(), nowMs), nowMs));
-          }
-          if (reading.holds == null) {
-            reading.holds = holds(request.workspace(), reader);
-          }
-          return reading.holds.thenApply(holds -> until(forecast.fitsAtMs(holds, nowMs), nowMs));
-        });
-  }
-
-  private Reading reading(String workspace, Reader reader) {
-    long now = TimeUnit.NANOSECONDS.toSeconds(nanos.getAsLong());
+  private Denials count(String workspace) {
+    long now = Math.floorDiv(localMs(), 1_000);
     if (now != second) {
       lastSecond = now == second + 1 ? thisSecond : Map.of();
       thisSecond = new HashMap<>();
       second = now;
     }
-    Readings current = thisSecond.get(workspace);
-    Readings known = current != null ? current : lastSecond.get(workspace);
-    int count = current == null ? 0 : current.count;
-    if (known != null && !known.latest.isDone()) {
-      // Denials that come this fast do not queue behind the read.
-      return known.before;
-    } else if (known != null && count >= READINGS_PER_SECOND) {
-      return known.latest;
+    Denials denials = thisSecond.get(workspace);
+    if (denials == null) {
+      Denials earlier = lastSecond.get(workspace);
+      denials = earlier != null && earlier.count > CALM_DENIALS ? earlier : new Denials();
+      denials.count = 0;
+      thisSecond.put(workspace, denials);
     }
-    Reading next = new Reading(reader.read(new Request.ReadUsage(workspace, null)));
-    thisSecond.put(workspace, new Readings(next, known == null ? next : known.latest, count + 1));
-    return next;
+    denials.storm |= ++denials.count > CALM_DENIALS;
+    return denials;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private CompletableFuture<OptionalLong> from(
+      long nowMs, Denials denials, Request.Decide request, Reader reader) {
+    denials.clusterAheadMs = nowMs - localMs();
+    if (!denials.storm || denials.reading == null) {
+      denials.readAtMs = localMs();
+      denials.reading = read(request, denials.storm, reader);
+    } else if (localMs() - denials.readAtMs >= REFRESH_MS) {
+      denials.readAtMs = localMs();
+      CompletableFuture<Reading> next = read(request, true, reader);
+      next.thenRun(() -> denials.reading = next);
+    }
+    return denials.reading.thenApply(reading -> waitFor(request, reading, nowMs));
+  }
+
+  /** A reading that is {@code shared} has the holds whatever this request needs. */
+  private static CompletableFuture<Reading> read(
+      Request.Decide request, boolean shared, Reader reader) {
+    return reader
+        .read(new Request.ReadUsage(request.workspace(), null))
+        .thenCompose(
+            answer ->
+                answer instanceof Answer.Usage usage
+                        && (shared
+                            ? usage.limits().stream().anyMatch(limit -> limit.held() > 0)
+                            : new RoomForecast(usage.limits(), request.amounts()).needsHolds())
+                    ? holds(request.workspace(), reader)
+                        .thenApply(holds -> new Reading(answer, holds))
+                    : completedFuture(new Reading(answer, List.of())));
+  }
+
+  private static OptionalLong waitFor(Request.Decide request, Reading reading, long nowMs) {
+    if (!(reading.usage instanceof Answer.Usage usage)) {
+      return withoutFigures(reading.usage);
+    }
+    long atMs = new RoomForecast(usage.limits(), request.amounts()).fitsAtMs(reading.holds, nowMs);
+    return atMs == Answer.NEVER ? OptionalLong.empty() : OptionalLong.of(atMs - nowMs);
+  }
+
+  private long localMs() {
+    return TimeUnit.NANOSECONDS.toMillis(nanos.getAsLong());
   }
 
   /** As many as can be read in time, range by range. */
@@ -159,10 +185,6 @@ final class DenialWaits {
           }
           done.complete(found);
         });
-  }
-
-  private static OptionalLong until(long atMs, long nowMs) {
-    return atMs == Answer.NEVER ? OptionalLong.empty() : OptionalLong.of(atMs - nowMs);
   }
 
   private static OptionalLong withoutFigures(@Nullable Answer answer) {

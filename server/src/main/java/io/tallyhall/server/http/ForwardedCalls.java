@@ -77,6 +77,15 @@ final class ForwardedCalls {
     waiting.add(new Waiting(request, item, listener));
   }
 
+  /** A read whose answer other requests share, and which therefore outlives this one. */
+  void sendShared(Request request, Consumer<Answer> listener) {
+    if (forwarder.hasRoomFor(request)) {
+      forwarder.send(request, 0, (answer, _) -> listener.accept(answer));
+    } else {
+      listener.accept(NO_ROOM);
+    }
+  }
+
   private void forward(Request request, long waitedMs, int item, Consumer<Answer> listener) {
     int index = listeners.size();
     listeners.add(listener);

@@ -84,22 +84,24 @@ class DenialWaitsTest {
     for (int i = 0; i < 1_000; i++) {
       assertThat(waitFor(1)).hasValue(MINUTE);
     }
-    assertThat(asked).hasSize(DenialWaits.READINGS_PER_SECOND);
+    assertThat(asked).hasSize(DenialWaits.CALM_DENIALS);
     nanos += 1_000_000_000;
     usage = List.of(limit(10, 10, 0, 10, MONTH));
     assertThat(waitFor(1)).hasValue(MONTH);
   }
 
   @Test
-  void denialsThatComeDuringAReadUseTheOneBefore() {
+  void aStormAndItsReplaysDoNotWaitForTheNextRead() {
     usage = List.of(limit(10, 10, 0, 10, MINUTE));
-    assertThat(waitFor(1)).hasValue(MINUTE);
+    for (int i = 0; i <= DenialWaits.CALM_DENIALS; i++) {
+      assertThat(waitFor(1)).hasValue(MINUTE);
+    }
     nanos += 1_000_000_000;
     usage = null;
 
-    assertThat(find(1, false)).isNotDone();
+    assertThat(find(1, true)).isCompletedWithValue(OptionalLong.of(MINUTE - 1_000));
     assertThat(waitFor(1)).hasValue(MINUTE);
-    assertThat(asked).hasSize(2);
+    assertThat(asked).hasSize(DenialWaits.CALM_DENIALS + 1);
   }
 
   @Test
