@@ -111,6 +111,9 @@ final class Simulation {
     complete("asking for every key again", workload::askForEveryKey);
     nemesis.restartEverything();
     complete("asking for every key after a restart", workload::askForEveryKey);
+    if (random.chance(0.25)) {
+      letHoldsExpireInAFreeze();
+    }
     if (backups.endsInSalvage()) {
       loseAMajorityUnderLoad();
     } else {
@@ -120,9 +123,6 @@ final class Simulation {
   }
 
   private void spendTheRestAndStop() {
-    if (random.chance(0.25)) {
-      letHoldsExpireInAFreeze();
-    }
     complete("spending the rest", workload::spendTheRest);
     progress.demand("answering every attempt", workload::nothingIsUnanswered);
     cluster.machines().forEach(Machine::kill);
@@ -131,6 +131,7 @@ final class Simulation {
 
   /** The history is judged first, since the last calls can never be followed to their outcome. */
   private void loseAMajorityUnderLoad() {
+    complete("borrowing the rest", workload::borrowTheRest);
     progress.demand("answering every attempt", workload::nothingIsUnanswered);
     history.check();
     long duration = random.between(SECOND, 4 * SECOND);

@@ -73,7 +73,7 @@ final class Key {
   }
 
   /** A release also closes the key of a record that never arrived. */
-  private void releaseAndLookUp() {
+  void releaseAndLookUp() {
     callers.askUntilDecided(
         call(Op.RELEASE, Amounts.NONE, 0), _ -> callers.askUntilDecided(lookup(), _ -> {}));
   }

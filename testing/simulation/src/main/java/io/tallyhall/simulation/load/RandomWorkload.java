@@ -151,6 +151,18 @@ public final class RandomWorkload {
     }
   }
 
+  /** Asks as much as {@link #spendTheRest}, but in a hold that it releases for later load. */
+  public void borrowTheRest() {
+    for (Workspace workspace : workspaces) {
+      workspace.spendTheRest(
+          (amounts, done) -> {
+            Request.Decide reserve = admission(workspace, Op.RESERVE, amounts, Rules.MAX_TTL_MS);
+            Key key = new Key(callers, random, reserve, Amounts.NONE);
+            callers.askUntilDecided(reserve, done.andThen(_ -> key.releaseAndLookUp()));
+          });
+    }
+  }
+
   /**
    * Reserves all that remains of each workspace, in many holds that nobody settles.
    *
