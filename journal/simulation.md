@@ -119,7 +119,10 @@ A model that had not written them checked each against the promises, and planted
 | Not every clock jumps before a range has a time | Within them: they cover a minority of wrong clocks, and the manual says that an unused cluster believes any time. **It was wider than needed:** a jump that ends before the first use was left out of founding, and is now in. | With the fault only in the restored cluster, believing any jump failed 19 of 120 seeds. Without the exemption, 1 of 120 could not finish its restore. |
 | Seeds that end in a salvage do not spend the rest | **Was too wide:** P8 has no such exception. They now reserve all that remains and release it, and have the freeze in which holds expire. | A range that denies the last unit of a large amount failed 1 of 40 seeds before, and 29 now. Nearly all were made to end in a salvage, and none was restored. |
 
-None of the narrower checks found a fault in the system. A salvage's last load is still judged only by its limits and by the restored cluster.
+The jump during founding found a fault at once. A leader noted its next sweep of holds by the false time, so after the clocks were set
+right it swept nothing for a year, and reads got `busy`. A rest now also ends when the time goes back.
+
+A salvage's last load is still judged only by its limits and by the restored cluster.
 
 ## 100,000 seeds
 

@@ -11,6 +11,7 @@ import io.tallyhall.api.Op;
 import io.tallyhall.api.PeriodKind;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.Status;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -99,6 +100,19 @@ class ExpiredHoldsTest {
     Rig rig = afterMassExpiry(HOLDS, 1);
     rig.charge("any", 0);
     assertThat(((RangeMachine) rig.ranges.getFirst().machine).openHolds()).isZero();
+  }
+
+  @Test
+  void holdsExpireOnAClusterWhoseClocksWereSetBackBeforeItsFirstUse() {
+    Rig rig = new Rig();
+    rig.skipTo(Rig.START_MS + Duration.ofDays(365).toMillis());
+    rig.pass(100);
+    rig.skipTo(Rig.START_MS);
+    rig.ask(new Request.PutLimit(SHOP, "tokens", MONTHLY, 10, null, 0));
+    rig.reserve("abandoned", 10, 100);
+    rig.pass(1_100);
+
+    assertThat(rig.charge("whole", 10).status()).isEqualTo(Status.ALLOWED);
   }
 
   private static Rig afterMassExpiry(long limit, int ways) {

@@ -49,7 +49,7 @@ public final class HoldSweeper {
 
   public void sweep() {
     long nowMs = pipeline.nowMs();
-    if (behind || nowMs < nextSweepMs || !pipeline.owns(ledger.bounds().first())) {
+    if (behind || isResting(nowMs) || !pipeline.owns(ledger.bounds().first())) {
       return;
     }
     ledger.holds().scanDue(nowMs, this::expire);
@@ -59,6 +59,11 @@ public final class HoldSweeper {
 
   public boolean isBusy() {
     return !expiring.isEmpty();
+  }
+
+  /** The time goes back when an unused cluster's clocks are set right, which ends a rest too. */
+  private boolean isResting(long nowMs) {
+    return nowMs < nextSweepMs && nextSweepMs - nowMs <= SWEEP_EVERY_MS + LONGEST_REST_MS;
   }
 
   /** False once the log has as many as it may. */
