@@ -36,12 +36,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Restores a backup into a new cluster under faults, and judges that by the old one's history. It
- * has a world of its own, which begins soon after the backup, however long the old cluster went on.
+ * has a world of its own, which begins soon after the loss, however long the old cluster went on.
  */
 final class Restoration {
   private static final Pattern RETENTION_ADVICE = Pattern.compile("retention-hours (\\d+)");
   private static final double BACKED_UP_CHANCE = 0.3;
-  private static final double WORK_CHANCE = 0.6;
+  private static final double WORK_CHANCE = 0.5;
+  private static final double LATER_CHANGE_CHANCE = 0.7;
   private static final double ONLY_CHANGES_CHANCE = 0.3;
   private static final int EARLY_RESENDS = 20;
 
@@ -101,12 +102,22 @@ final class Restoration {
     job = backedUp ? new BackupJob(world, cluster) : null;
   }
 
-  /** The old cluster is taken to have been lost some seconds after the backup. */
+  /**
+   * The old cluster is taken to have been lost some seconds after the backup, or a later change.
+   */
   static void run(World old, Scenario scenario, History history, SavedBackup backup) {
     SeededRandom random = old.newRandom();
-    var log = new CallersLog(backup.copiedAt() + random.between(0, 10 * SECOND));
+    List<Long> changedAt =
+        history.workspaces().stream()
+            .flatMap(workspace -> workspace.changes().stream())
+            .filter(change -> change.acknowledged() != null && change.doneAt() > backup.copiedAt())
+            .map(WorkspaceHistory.Change::doneAt)
+            .toList();
+    boolean changed = !changedAt.isEmpty() && random.chance(LATER_CHANGE_CHANCE);
+    long lastSeen = changed ? random.pick(changedAt) : backup.copiedAt();
+    var log = new CallersLog(lastSeen + random.between(0, 10 * SECOND));
     var origin = new Origin(history.workspaces(), history.periods(), backup, log);
-    boolean withWork = random.chance(WORK_CHANCE);
+    boolean withWork = changed || random.chance(WORK_CHANCE);
     if (withWork) {
       origin.workspaces().forEach(log::addWork);
     }
