@@ -47,7 +47,13 @@ public final class BackupJob {
     for (long left = random.between(1, MOST_RUNS_IN_A_ROUND); left > 0; left--) {
       new Alarm(world, random.between(0, nanos / left)).await(end::hasRung);
       if (!end.hasRung()) {
-        runUnreliably(new SimulatedAccess(world, cluster).killedAt(end));
+        SimulatedAccess access = new SimulatedAccess(world, cluster).killedAt(end);
+        if (random.chance(0.3)) {
+          // As with many keys to copy, the ranges' images then lie seconds apart.
+          Runnable stall = () -> new Alarm(world, random.between(0, nanos / 2)).await(end::hasRung);
+          access.interruptedBy(stall, random.scaleBetween(10, 200));
+        }
+        runUnreliably(access);
         save().ifPresent(afterEach);
       }
     }
