@@ -93,3 +93,9 @@ copy of "begun" cannot undo "finished". Restoring the tokens first would have le
 
 A new leader gives no barrier until it has the verdicts of the claims that it inherited, which a lost home never sends. A salvage now copies such a range as it
 does a survivor. Callers are answered before a verdict is copied, so the merge also copies the verdicts that home's image has.
+
+## What the simulation catches
+
+Of 200 seeds that all back up, with splits as the only fault, 44 caught `logged-grant-counts-twice`, and 13 each `work-meets-the-backups-limits` and `record-key-is-the-same-work`.
+While the old cluster was always lost within 10 s of the backup, only a fifth of the seeds had a change to replay, so the loss now often follows a later change.
+None caught `changes-come-before-the-work` or `backup-misses-a-spent-grant`. The oracle cannot know where a cut stopped, and a grant is seldom spent within one backup. Java tests catch both.
