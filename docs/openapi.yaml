@@ -1291,7 +1291,7 @@ components:
     Health:
       type: object
       additionalProperties: false
-      required: [status, state, stale, partial, nodes, nodes_up, ranges, under_replicated, directory_under_replicated, moving, unavailable_ranges, directory_leader, unavailable, recovering, slow]
+      required: [status, state, stale, partial, nodes, nodes_up, ranges, under_replicated, directory_under_replicated, moving, unavailable_ranges, directory_leader, unavailable, recovering, slow, full]
       properties:
         status: { enum: [ok] }
         state: { enum: [healthy, degraded, restoring, partly_unavailable, unavailable] }
@@ -1310,6 +1310,16 @@ components:
           type: array
           description: Up to 100 ranges that decide, but have a replica waiting for a node that is down.
           items: { $ref: "#/components/schemas/Wait" }
+        full:
+          type: array
+          description: Up to 100 nodes that have no room for new keys.
+          items:
+            type: object
+            additionalProperties: false
+            required: [node, lacks]
+            properties:
+              node: { type: string }
+              lacks: { enum: [disk, index_memory] }
         slow:
           type: array
           description: Up to 100 nodes that are much slower than their peers, and so hand over their leadership.

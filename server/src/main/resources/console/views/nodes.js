@@ -51,6 +51,9 @@ export const nodesView = () => {
         unavailable: atLeast + count(status.unavailable_ranges),
       }),
       ...(status.directory_under_replicated ? [note("The directory is short of replicas.")] : []),
+      ...status.full.map((/** @type {{node: string, lacks: string}} */ full) =>
+        note(`${full.node} has no room for new keys (${full.lacks.replace("_", " ")}).`),
+      ),
       ...status.slow.map((/** @type {{node: string, cause: string}} */ slow) =>
         note(`${slow.node} is slow (${slow.cause}), and hands over its leadership.`),
       ),

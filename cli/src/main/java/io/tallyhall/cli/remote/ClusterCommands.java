@@ -50,6 +50,11 @@ public final class ClusterCommands {
             "slow:       %s (%s), which hands over its leadership%n",
             slow.path("node").asText(), slow.path("cause").asText());
       }
+      for (JsonNode full : health.path("full")) {
+        out.printf(
+            "full:       %s (%s), which has no room for new keys%n",
+            full.path("node").asText(), full.path("lacks").asText());
+      }
       out.printf(
           "ranges:     %s (%s unavailable, %s short of replicas, %s moving)%n",
           health.path("ranges"),

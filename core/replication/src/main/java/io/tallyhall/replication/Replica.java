@@ -9,11 +9,6 @@ public interface Replica {
   /** False while leadership is being handed over, or the log has no room. */
   boolean canPropose();
 
-  /** False while so many of the range's nodes lack room that new keys must be refused. */
-  default boolean followersTakeNewKeys() {
-    return true;
-  }
-
   /**
    * Whether a new request must wait for {@link #afterTimeIsConfirmed}. Usually it need not, because
    * the followers check this node's time as they take the entry.

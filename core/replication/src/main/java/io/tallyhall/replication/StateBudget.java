@@ -2,7 +2,9 @@ package io.tallyhall.replication;
 
 import io.tallyhall.api.Position;
 
-/** What a range's leader may know of the heap that its replicas' nodes have for their state. */
+/**
+ * What a range's leader may know of the room that its replicas' nodes have, mainly in their heaps.
+ */
 public interface StateBudget {
   /**
    * How much the group's state may grow before one of its nodes has used that share of its budget.
@@ -26,6 +28,11 @@ public interface StateBudget {
 
   /** The ranges of the position's workspace, of which the group is one. It visits each replica. */
   Spread spread(long group, Position position);
+
+  /** False while so many of the group's nodes lack room for records that new keys must wait. */
+  default boolean followersTakeNewKeys(long group) {
+    return true;
+  }
 
   /** A workspace may grow for as long as it then takes no more than is then free. */
   static boolean fitsShare(long takenBytes, long addedBytes, long freeBytes) {

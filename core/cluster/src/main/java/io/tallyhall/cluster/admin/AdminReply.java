@@ -2,6 +2,7 @@ package io.tallyhall.cluster.admin;
 
 import io.tallyhall.api.Status;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to an {@link AdminRequest}. In snake case, each record is its own JSON body. */
@@ -45,6 +46,7 @@ public sealed interface AdminReply {
    * @param recovering up to a hundred ranges that decide, but have a replica waiting for a dead
    *     node
    * @param slow up to a hundred nodes that are much slower than their peers
+   * @param full up to a hundred nodes that have no room for new keys
    */
   record Health(
       String state,
@@ -60,8 +62,14 @@ public sealed interface AdminReply {
       @Nullable String directoryLeader,
       List<Wait> unavailable,
       List<Wait> recovering,
-      List<SlowNode> slow)
+      List<SlowNode> slow,
+      List<FullNode> full)
       implements AdminReply {
+    public Health {
+      // A directory of 0.3.0 leaves it out.
+      full = Objects.requireNonNullElse(full, List.of());
+    }
+
     public Health(
         int nodes,
         int nodesUp,
@@ -94,7 +102,29 @@ public sealed interface AdminReply {
           directoryLeader,
           unavailable,
           recovering,
-          slow);
+          slow,
+          List.of());
+    }
+
+    /** With these nodes, and all the ranges that now wait. */
+    public Health withoutRoom(List<FullNode> full, int unavailableRanges, List<Wait> unavailable) {
+      boolean degraded = !full.isEmpty() || state.equals("degraded");
+      return new Health(
+          stateOf(unavailableRanges == ranges, !unavailable.isEmpty(), degraded),
+          stale,
+          partial,
+          nodes,
+          nodesUp,
+          ranges,
+          underReplicated,
+          directoryUnderReplicated,
+          moving,
+          unavailableRanges,
+          directoryLeader,
+          unavailable,
+          recovering,
+          slow,
+          full);
     }
 
     /** While a restore is unfinished. A range that waits is the graver news, and stays. */
@@ -121,7 +151,8 @@ public sealed interface AdminReply {
           directoryLeader,
           unavailable,
           recovering,
-          slow);
+          slow,
+          full);
     }
 
     private static String stateOf(boolean allWait, boolean someWait, boolean degraded) {
@@ -184,6 +215,9 @@ public sealed interface AdminReply {
 
   /** {@code cause} is {@code network}, {@code cpu} or {@code disk}. */
   record SlowNode(String node, String cause) {}
+
+  /** {@code lacks} is {@code disk} or {@code index_memory}. */
+  record FullNode(String node, String lacks) {}
 
   /** The node to vouch for. */
   record Advice(String node, boolean alone) {}

@@ -10,6 +10,7 @@ import io.tallyhall.cluster.net.RpcMethod;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.replication.ReplicaView;
+import io.tallyhall.storage.Shortage;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,7 @@ public final class DirectoryProtocol {
    * @param stuck its replicas that know no leader or may not vote
    * @param stuckAlike those beyond a few hundred, in brief, unless it was asked to report
    * @param silent peers that it does not hear
+   * @param shortage null while it has room for key records
    */
   public record Report(
       Member member,
@@ -60,7 +62,8 @@ public final class DirectoryProtocol {
       List<StuckReplica> stuck,
       List<StuckAlike> stuckAlike,
       List<Long> silent,
-      boolean knowsTime) {
+      boolean knowsTime,
+      @Nullable Shortage shortage) {
 
     /** The same, with every stuck replica in {@code stuck}. */
     Report spelledOut() {
@@ -68,7 +71,7 @@ public final class DirectoryProtocol {
       for (StuckAlike alike : stuckAlike) {
         alike.groups().forEach(group -> all.add(alike.pattern().inBriefAs(group)));
       }
-      return new Report(member, load, led, all, List.of(), silent, knowsTime);
+      return new Report(member, load, led, all, List.of(), silent, knowsTime, shortage);
     }
   }
 

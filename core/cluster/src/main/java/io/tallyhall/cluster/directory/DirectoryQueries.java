@@ -82,11 +82,13 @@ record DirectoryQueries(
 
   AdminReply.Health health(int configuredReplicas) {
     HealthCheck healthCheck = new HealthCheck(this::name);
+    RoomCheck roomCheck = new RoomCheck();
     for (Listed listed : state.members()) {
       long node = listed.member().id();
       Report report = liveness.report(node);
       if (liveness.isUp(node)) {
         healthCheck.up(node, report);
+        roomCheck.up(node, report);
       }
     }
     List<RangeDescriptor> ranges = new ArrayList<>(Stream.ofNullable(directory).toList());
@@ -97,6 +99,7 @@ record DirectoryQueries(
             healthCheck.withReported(ranges),
             ReplicationPolicy.wanted(state.members().size(), configuredReplicas),
             leaderName());
+    health = roomCheck.addTo(health, ranges);
     return isStale() ? health.unconfirmed(false) : health;
   }
 

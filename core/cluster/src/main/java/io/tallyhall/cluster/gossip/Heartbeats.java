@@ -16,7 +16,9 @@ import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.replication.Groups;
+import io.tallyhall.replication.local.NodeRoom;
 import io.tallyhall.replication.local.StateMemory;
+import io.tallyhall.storage.Shortage;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -24,9 +26,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A call and reply with each peer once a second, carrying time of day, load, memory and the
+ * A call and reply with each peer once a second, carrying time of day, load, memory, room and the
  * settings' version. This is all that the clock and leader balancing need, directory or not.
  */
 public final class Heartbeats {
@@ -38,6 +41,7 @@ public final class Heartbeats {
       Load load,
       StateMemory.Use memory,
       Map<Long, Long> largestSlices,
+      @Nullable Shortage shortage,
       List<RangeLoad> led,
       long settingsVersion) {}
 
@@ -57,6 +61,7 @@ public final class Heartbeats {
   private final SharedSettingsCache sharedSettings;
   private final NodeLoadMeter meter;
   private final StateMemory memory;
+  private final NodeRoom room;
   private final PeerLoads peerLoads;
   private final Set<Long> spares = new TreeSet<>();
 
@@ -82,6 +87,7 @@ public final class Heartbeats {
     this.sharedSettings = sharedSettings;
     this.meter = meter;
     this.memory = memory;
+    this.room = memory.recordRoom();
     this.peerLoads = peerLoads;
     rpc.serve(
         HEARTBEAT,
@@ -170,6 +176,7 @@ public final class Heartbeats {
         meter.expected(),
         memory.use(),
         memory.largestSlices(),
+        room.shortage(),
         shared,
         sharedSettings.current().version());
   }
@@ -177,6 +184,7 @@ public final class Heartbeats {
   private void hear(long from, Heartbeat heartbeat) {
     peerLoads.hear(from, heartbeat.load());
     memory.hear(from, heartbeat.memory(), heartbeat.largestSlices());
+    room.hear(from, heartbeat.shortage());
     meter.hear(heartbeat.led());
     agreedClock.hearStamp(heartbeat.latestStampMillis());
     if (heartbeat.clockTrusted()) {

@@ -187,7 +187,8 @@ public final class NodeReporter {
             .map(each -> new StuckAlike(each.getKey(), each.getValue()))
             .toList(),
         silent,
-        agreedClock.isKnown());
+        agreedClock.isKnown(),
+        host.room().reportedShortage());
   }
 
   private void receive(@Nullable ReportReply reply) {

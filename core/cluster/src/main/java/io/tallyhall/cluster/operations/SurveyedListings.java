@@ -5,6 +5,7 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ListedNode;
 import io.tallyhall.cluster.directory.DirectoryProtocol.NodeListing;
 import io.tallyhall.cluster.directory.HealthCheck;
+import io.tallyhall.cluster.directory.RoomCheck;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
@@ -139,21 +140,26 @@ public final class SurveyedListings {
         survey -> {
           HealthCheck healthCheck = new HealthCheck(book::nameOf);
           survey.reports().forEach(healthCheck::up);
+          RoomCheck roomCheck = new RoomCheck();
+          survey.reports().forEach(roomCheck::up);
           List<RangeDescriptor> known = healthCheck.withReported(knownGroups());
           int nodes = Math.max(members.size(), survey.reports().size());
           boolean whole =
               routes.isWhole()
                   && members.stream().allMatch(member -> survey.asked(member.id()))
                   && (listed == null || listed.nodes() <= nodes);
+          List<RangeDescriptor> judged =
+              known.stream()
+                  .filter(group -> whole || group.voters().stream().allMatch(survey::asked))
+                  .toList();
           AdminReply.Health found =
               healthCheck.health(
                   whole ? nodes : survey.size(),
-                  known.stream()
-                      .filter(group -> whole || group.voters().stream().allMatch(survey::asked))
-                      .toList(),
+                  judged,
                   ReplicationPolicy.wanted(nodes, configuredReplicas),
                   listed == null ? null : listed.directoryLeader());
-          reply.accept((whole ? found : worseOf(found, listed)).unconfirmed(!whole));
+          reply.accept(
+              roomCheck.addTo(whole ? found : worseOf(found, listed), judged).unconfirmed(!whole));
         });
   }
 

@@ -87,7 +87,8 @@ class DiagnosisTest {
   private void up(long node, StuckReplica stuck) {
     var member = new Member(node, 1, "n" + node, "", "", "", "", "", 0, 0);
     healthCheck.up(
-        node, new Report(member, Load.NONE, List.of(), List.of(stuck), List.of(), List.of(), true));
+        node,
+        new Report(member, Load.NONE, List.of(), List.of(stuck), List.of(), List.of(), true, null));
   }
 
   private Health health(List<Long> voters, List<Long> learners) {

@@ -234,7 +234,8 @@ public final class BackupService {
       reply.accept(
           new BackupReply.Failed(
               Status.CONFLICT, "the cluster's time is before the backup's; put the clocks right"));
-    } else if (!command.items().isEmpty() && !records.hasRoom()) {
+    } else if (!command.items().isEmpty()
+        && !(records.hasRoom() && host.memory().followersTakeNewKeys(leader.range()))) {
       reply.accept(
           busy("no room for more key records; the cluster needs more disk or index memory"));
     } else if (growsState(command) && host.memory().freeBytes(leader.range(), 1) <= 0) {

@@ -6,7 +6,7 @@ import io.tallyhall.replication.Replica;
 
 /** The parts that all of a leader's work shares, for one range and one Raft term. */
 public record LeaderTerm(
-    Replica replica,
+    long range,
     Ledger ledger,
     LeaderContext node,
     ProposalPipeline pipeline,
@@ -15,15 +15,12 @@ public record LeaderTerm(
   public static LeaderTerm begin(Ledger ledger, Replica replica, LeaderContext node) {
     ProposalPipeline pipeline = new ProposalPipeline(ledger, replica, node);
     PeriodOpener periods = new PeriodOpener(pipeline, node.calendar());
-    return new LeaderTerm(replica, ledger, node, pipeline, periods, new RangeRefusals(node));
-  }
-
-  public long range() {
-    return replica.group();
+    return new LeaderTerm(
+        replica.group(), ledger, node, pipeline, periods, new RangeRefusals(node));
   }
 
   /** Whether a new key's record would fit here, and on enough of the followers. */
   public boolean hasRoomFor(Position position) {
-    return node.records().hasRoomFor(position) && replica.followersTakeNewKeys();
+    return node.records().hasRoomFor(position) && node.memory().followersTakeNewKeys(range);
   }
 }

@@ -20,6 +20,7 @@ import io.tallyhall.replication.ReplicationSettings;
 import io.tallyhall.replication.StateMachine;
 import io.tallyhall.replication.local.HostContext;
 import io.tallyhall.replication.local.LocalReplica;
+import io.tallyhall.replication.local.NodeRoom;
 import io.tallyhall.replication.local.RaftInbox;
 import io.tallyhall.replication.local.ReplicaRegistry;
 import io.tallyhall.replication.local.ReplicaViews;
@@ -82,7 +83,7 @@ public final class ReplicaHost {
     SnapshotRequests requests = new SnapshotRequests();
     views = new ReplicaViews(replay.damage());
     replicas = new ReplicaRegistry(host, views, requests, replay);
-    memory = new StateMemory(replicas);
+    memory = new StateMemory(replicas, host.room());
     checkpointer = new Checkpointer(host, log, replicas, memory, snapshotFiles, replay);
     ticksToHearLeaders = replay.lostState() ? HEAR_LEADERS_MILLIS / Raft.TICK_MILLIS : 0;
     repair = new RecordRepair(host, replicas);
@@ -108,9 +109,11 @@ public final class ReplicaHost {
     SnapshotFiles snapshotFiles = new SnapshotFiles(environment);
     StartupReplay replay = new StartupReplay(machines, snapshotFiles);
     SharedLog log = replay.run(environment, storage, peers.self(), past, records.check());
+    ReplicaLog replicaLog = new ReplicaLog(log);
+    NodeRoom room = new NodeRoom(peers.self(), environment.clock(), replicaLog, records);
     HostContext host =
         new HostContext(
-            environment, peers, records, new ReplicaLog(log), machines, settings, raftClock);
+            environment, peers, records, replicaLog, room, machines, settings, raftClock);
     ReplicaHost replicaHost = new ReplicaHost(host, log, replay, snapshotFiles);
     replicaHost.start();
     return replicaHost;
@@ -269,6 +272,10 @@ public final class ReplicaHost {
   /** Sends snapshots at that share of {@link ReplicationSettings#snapshotBytesPerSecond}. */
   public void paceSnapshots(double share) {
     sender.setPace(share);
+  }
+
+  public NodeRoom room() {
+    return host.room();
   }
 
   public StateMemory memory() {

@@ -5,6 +5,7 @@ import io.tallyhall.replication.local.HostContext;
 import io.tallyhall.replication.local.LocalReplica;
 import io.tallyhall.replication.local.ReplicaRegistry;
 import io.tallyhall.replication.snapshot.RecordRepair;
+import io.tallyhall.storage.Shortage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -12,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,8 +22,9 @@ public final class ReplicaMaintenance {
   public static final long INTERVAL_MILLIS = 500;
 
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaMaintenance.class);
+
+  /** A shorter want of room may be only a slow write. */
   private static final int NO_ROOM_ROUNDS = 3;
-  private static final int NO_ROOM_REPEAT_ROUNDS = 10;
 
   /** A leader with damaged records tries prompt successors first, and then slow ones too. */
   private static final int QUICK_HANDOVER_ROUNDS = 4;
@@ -44,7 +47,7 @@ public final class ReplicaMaintenance {
   /** All but the replicas that sleep, have settled, and have no log left to trim. */
   private final Set<LocalReplica> tended = new LinkedHashSet<>();
 
-  private int roundsWithoutRoom;
+  private long roundsWithoutRoom;
 
   public ReplicaMaintenance(HostContext host, ReplicaRegistry replicas, RecordRepair repair) {
     this.host = host;
@@ -53,6 +56,7 @@ public final class ReplicaMaintenance {
   }
 
   public void run() {
+    host.room().forgetOldNews();
     boolean outOfRoom = checkRoom();
     if (outOfRoom || repair.isNeeded()) {
       tended.addAll(replicas.all());
@@ -63,7 +67,7 @@ public final class ReplicaMaintenance {
     for (LocalReplica replica : all) {
       trimLog(replica, Math.max(allowance / all.size(), replica.raft().logBytes() + spare));
       if (outOfRoom) {
-        handOver(replica, false);
+        handOver(replica, host.room()::hasMoreRoom, false);
       }
       replica.markRecords();
       stopLeadingIfDamaged(replica);
@@ -91,14 +95,18 @@ public final class ReplicaMaintenance {
     return tended;
   }
 
-  /** True now and then while there is no room: the next leader may have none either. */
+  /** True once this node has lacked room for long enough to hand over its leadership. */
   private boolean checkRoom() {
-    boolean hasRoom = host.replicaLog().hasRoom() && host.records().hasRoom();
-    roundsWithoutRoom = hasRoom ? 0 : roundsWithoutRoom + 1;
-    if (roundsWithoutRoom == NO_ROOM_ROUNDS) {
-      LOG.warn("No room on the disk or in memory for new decisions; handing over leadership");
+    Shortage shortage = host.room().shortage();
+    if (shortage == null) {
+      if (roundsWithoutRoom >= NO_ROOM_ROUNDS) {
+        LOG.info("There is room for new keys again");
+      }
+      roundsWithoutRoom = 0;
+    } else if (++roundsWithoutRoom == NO_ROOM_ROUNDS) {
+      LOG.warn("No room for new keys ({}); handing over leadership", shortage.resource().label());
     }
-    return roundsWithoutRoom % NO_ROOM_REPEAT_ROUNDS == NO_ROOM_ROUNDS;
+    return roundsWithoutRoom >= NO_ROOM_ROUNDS;
   }
 
   /** Whether the replica has, at some time since it started, been a full and current member. */
@@ -133,16 +141,17 @@ public final class ReplicaMaintenance {
       // It cannot give them.
       replica.drive().resign();
     } else {
-      handOver(replica, ++observed.roundsLedDamaged > QUICK_HANDOVER_ROUNDS);
+      handOver(replica, _ -> true, ++observed.roundsLedDamaged > QUICK_HANDOVER_ROUNDS);
     }
   }
 
-  private void handOver(LocalReplica replica, boolean patiently) {
+  private void handOver(LocalReplica replica, LongPredicate suits, boolean patiently) {
     List<Long> voters = new ArrayList<>(replica.raft().membership().voters());
     Collections.shuffle(voters, host.environment().random());
     for (long voter : voters) {
       if (voter != host.self()
           && replica.isServing()
+          && suits.test(voter)
           && (patiently
               ? replica.drive().transferPatientlyTo(voter)
               : replica.drive().transferTo(voter))) {

@@ -15,6 +15,7 @@ public record HostContext(
     Peers peers,
     RecordStore records,
     ReplicaLog replicaLog,
+    NodeRoom room,
     StateMachineFactories machines,
     ReplicationSettings settings,
     RaftClock raftClock) {

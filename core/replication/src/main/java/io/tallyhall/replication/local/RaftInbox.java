@@ -21,12 +21,12 @@ public final class RaftInbox implements Peers.Listener {
     RaftEnvelope envelope = RaftEnvelope.decode(bytes);
     Message message = envelope.message();
     replicas.ticks().pulses().hear(from, message);
-    if (!host.replicaLog().hasRoom()
-        && message.unwrapped() instanceof Message.Append append
-        && !append.entries().isEmpty()) {
+    LocalReplica replica = replicas.get(envelope.group());
+    if (message.unwrapped() instanceof Message.Append append
+        && !append.entries().isEmpty()
+        && !host.room().takesEntries(replica)) {
       return;
     }
-    LocalReplica replica = replicas.get(envelope.group());
     if (replica != null) {
       deliver(replica, from, envelope);
     } else {

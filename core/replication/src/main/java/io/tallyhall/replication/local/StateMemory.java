@@ -38,6 +38,7 @@ public final class StateMemory implements StateBudget {
   private record Counted(long bytes, @Nullable Long slice) {}
 
   private final ReplicaRegistry replicas;
+  private final NodeRoom recordRoom;
   private final Map<LocalReplica, Counted> counted = new HashMap<>();
   private final WorkspaceRanges workspaces;
   private final Map<Long, Heard> peers = new HashMap<>();
@@ -45,9 +46,24 @@ public final class StateMemory implements StateBudget {
   private long budgetBytes = UNBOUNDED;
   private long usedBytes;
 
-  public StateMemory(ReplicaRegistry replicas) {
+  public StateMemory(ReplicaRegistry replicas, NodeRoom recordRoom) {
+    this.recordRoom = recordRoom;
     this.replicas = replicas;
     workspaces = new WorkspaceRanges(replicas, this);
+  }
+
+  /** The room for key records, which peers hear of together with the heap. */
+  public NodeRoom recordRoom() {
+    return recordRoom;
+  }
+
+  @Override
+  public boolean followersTakeNewKeys(long group) {
+    if (!recordRoom.somePeerIsShort()) {
+      return true;
+    }
+    LocalReplica replica = replicas.get(group);
+    return replica == null || !recordRoom.isStarved(replica);
   }
 
   public void setBudget(long bytes) {

@@ -2,6 +2,7 @@ package io.tallyhall.replication.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tallyhall.platform.Disk;
 import io.tallyhall.platform.Workers;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.local.HostContext;
@@ -11,6 +12,7 @@ import io.tallyhall.replication.state.GroupConfig;
 import io.tallyhall.replication.state.SnapshotHeader;
 import io.tallyhall.storage.DamagedException;
 import io.tallyhall.storage.DiskFailures;
+import io.tallyhall.storage.Shortage;
 import io.tallyhall.storage.records.RecordImport;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -32,6 +34,8 @@ final class IncomingSnapshot {
     boolean wants(long group, SnapshotHeader header);
 
     void recordsImported(long group, SnapshotHeader header);
+
+    void lacksRoom(long group, Shortage.Resource resource);
 
     boolean install(long group, long snapshot, SnapshotHeader header, AppliedState state);
   }
@@ -183,6 +187,11 @@ final class IncomingSnapshot {
   private void failed(IOException failure) {
     if (!(failure instanceof DamagedException)) {
       DiskFailures.stopUnlessFull(failure);
+    }
+    if (failure instanceof RecordImport.NoRoomException refusal) {
+      destination.lacksRoom(offer.group(), refusal.resource());
+    } else if (failure instanceof Disk.FullException) {
+      destination.lacksRoom(offer.group(), Shortage.Resource.DISK);
     }
     LOG.warn("Cannot take a snapshot of group {}: {}", offer.group(), failure.getMessage());
     close();

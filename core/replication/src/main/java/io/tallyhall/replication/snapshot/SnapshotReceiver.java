@@ -13,6 +13,7 @@ import io.tallyhall.replication.snapshot.SnapshotMessage.Kind;
 import io.tallyhall.replication.state.AppliedState;
 import io.tallyhall.replication.state.GroupConfig;
 import io.tallyhall.replication.state.SnapshotHeader;
+import io.tallyhall.storage.Shortage;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -101,7 +102,7 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
     // A leader makes one attempt at a time, so it has given up the one before.
     closeIf((group, _) -> group == offer.group());
     if (byGroup.size() >= host.settings().snapshotPlaces(offer.isUrgent())
-        || !host.replicaLog().hasRoom()) {
+        || !host.room().takesCopy(requireNonNull(replicas.get(offer.group())))) {
       return null;
     }
     IncomingSnapshot snapshot = new IncomingSnapshot(host, files, this, from, offer);
@@ -136,6 +137,14 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
   @Override
   public void recordsImported(long group, SnapshotHeader header) {
     importedThrough.merge(group, header.last().index(), Math::max);
+  }
+
+  @Override
+  public void lacksRoom(long group, Shortage.Resource resource) {
+    LocalReplica replica = replicas.get(group);
+    if (replica != null) {
+      host.room().copyRefused(replica, resource);
+    }
   }
 
   @Override

@@ -1,0 +1,127 @@
+package io.tallyhall.replication.local;
+
+import io.tallyhall.platform.Clock;
+import io.tallyhall.replication.Groups;
+import io.tallyhall.replication.RangeRoom;
+import io.tallyhall.replication.persistence.ReplicaLog;
+import io.tallyhall.storage.Shortage;
+import io.tallyhall.storage.Shortage.Level;
+import io.tallyhall.storage.Shortage.Resource;
+import io.tallyhall.storage.records.RecordStore;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** This node's room for key records, what its peers say of theirs, and what follows for a range. */
+public final class NodeRoom {
+  private static final Shortage UNWRITABLE = new Shortage(Resource.DISK, Level.UNWRITABLE);
+
+  /** Three heartbeats. */
+  private static final long SILENT_MILLIS = 3_000;
+
+  private static final long COPY_PAUSE_MILLIS = 5_000;
+
+  private record Word(@Nullable Shortage shortage, long atMillis) {}
+
+  private record RefusedCopy(Resource resource, long applied, long atMillis) {}
+
+  private final long self;
+  private final Clock clock;
+  private final ReplicaLog log;
+  private final RecordStore records;
+  private final long startMillis;
+  private final Map<Long, Word> peers = new HashMap<>();
+  private final Map<LocalReplica, RefusedCopy> refusedCopies = new LinkedHashMap<>();
+  private boolean somePeerIsShort;
+
+  public NodeRoom(long self, Clock clock, ReplicaLog log, RecordStore records) {
+    this.self = self;
+    this.clock = clock;
+    this.log = log;
+    this.records = records;
+    this.startMillis = clock.monotonicMillis();
+  }
+
+  public @Nullable Shortage shortage() {
+    return log.hasRoom() ? records.shortage() : UNWRITABLE;
+  }
+
+  /** For operators: also while a replica stays behind because its records would not fit. */
+  public @Nullable Shortage reportedShortage() {
+    Shortage own = shortage();
+    return own != null || refusedCopies.isEmpty()
+        ? own
+        : new Shortage(refusedCopies.values().iterator().next().resource(), Level.SHORT);
+  }
+
+  public void hear(long peer, @Nullable Shortage shortage) {
+    peers.put(peer, new Word(shortage, clock.monotonicMillis()));
+    somePeerIsShort |= shortage != null;
+  }
+
+  /** Call now and then. */
+  public void forgetOldNews() {
+    peers.values().removeIf(word -> clock.monotonicMillis() - word.atMillis() > SILENT_MILLIS);
+    somePeerIsShort = peers.values().stream().anyMatch(word -> word.shortage() != null);
+    refusedCopies
+        .entrySet()
+        .removeIf(
+            each ->
+                each.getKey().isRetired()
+                    || each.getKey().raft().applied().index() > each.getValue().applied());
+  }
+
+  boolean somePeerIsShort() {
+    return somePeerIsShort;
+  }
+
+  /**
+   * A full node is left behind, unless the range cannot do without it. Its leader then decides no
+   * new keys, and the entries are for resends, reads and settlements.
+   */
+  boolean takesEntries(@Nullable LocalReplica replica) {
+    return log.hasRoom()
+        && (replica == null || replica.positions() == null || !isFull() || isStarved(replica));
+  }
+
+  public boolean takesCopy(LocalReplica replica) {
+    RefusedCopy refused = refusedCopies.get(replica);
+    return log.hasRoom()
+        && (replica.group() == Groups.DIRECTORY || !isFull())
+        && (refused == null || clock.monotonicMillis() - refused.atMillis() >= COPY_PAUSE_MILLIS);
+  }
+
+  public void copyRefused(LocalReplica replica, Resource resource) {
+    long applied = replica.raft().applied().index();
+    refusedCopies.put(replica, new RefusedCopy(resource, applied, clock.monotonicMillis()));
+  }
+
+  /** Whether that peer is less short than this node, as far as it has said. */
+  public boolean hasMoreRoom(long peer) {
+    Shortage own = shortage();
+    Shortage theirs = shortageOf(peer);
+    return own != null && (theirs == null || theirs.level().compareTo(own.level()) < 0);
+  }
+
+  private boolean isFull() {
+    Shortage own = shortage();
+    return own != null && own.isFull();
+  }
+
+  boolean isStarved(LocalReplica replica) {
+    return RangeRoom.isStarved(
+        replica.raft().membership().voters(), this::shortageOf, this::isSilent);
+  }
+
+  private @Nullable Shortage shortageOf(long node) {
+    Word word = peers.get(node);
+    return node == self ? shortage() : word == null ? null : word.shortage();
+  }
+
+  private boolean isSilent(long node) {
+    return node != self
+        && !peers.containsKey(node)
+        && clock.monotonicMillis() - startMillis > SILENT_MILLIS;
+  }
+}

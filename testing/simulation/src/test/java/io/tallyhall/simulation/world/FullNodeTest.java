@@ -1,0 +1,195 @@
+package io.tallyhall.simulation.world;
+
+import static io.tallyhall.simulation.world.World.MILLI;
+import static io.tallyhall.simulation.world.World.SECOND;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.LimitSpec;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.PeriodKind;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.node.Tuning;
+import io.tallyhall.replication.ReplicationSettings;
+import io.tallyhall.simulation.history.History;
+import io.tallyhall.simulation.load.SimulatedCaller;
+import io.tallyhall.storage.StorageSettings;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clusters in which key records use up some nodes' disk or index memory. */
+class FullNodeTest {
+  private static final String SHOP = "shop";
+  private static final long INDEX_BYTES = 8_000;
+  private static final long DISK_BYTES = 150_000;
+  private static final int MORE_THAN_FIT = 8_000;
+  private static final StorageSettings STORAGE =
+      new StorageSettings(2 << 10, 8 << 10, 128, 8 << 10, Long.MAX_VALUE, 64 << 10);
+
+  private final World world =
+      new World(1, Instant.parse("2030-01-01T00:00:00Z").toEpochMilli(), 50_000_000, null);
+  private SimulatedCluster cluster;
+  private SimulatedCaller caller;
+  private final List<Machine> withLittleMemory = new ArrayList<>();
+  private int keys;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"disk", "index_memory"})
+  void aFullFollowerIsLeftBehindAndReportedUntilItsKeysExpire(String resource) {
+    start();
+    Machine small = shrink(2, resource);
+
+    assertThat(charge(MORE_THAN_FIT)).isEqualTo(MORE_THAN_FIT);
+    assertWithinItsRoom(small);
+    for (int i = 0; i < 20; i++) {
+      world.runFor(SECOND);
+      assertThat(status().state()).isEqualTo("degraded");
+      assertThat(status().full()).containsExactly(new AdminReply.FullNode(small.name(), resource));
+      assertWithinItsRoom(small);
+    }
+
+    cluster.skipTime(30 * 3_600 * SECOND);
+    world.runFor(30 * SECOND);
+    assertThat(status().state()).isEqualTo("healthy");
+    cluster.machines().get(1).kill();
+    world.runFor(5 * SECOND);
+    assertThat(charge(100)).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"disk", "index_memory"})
+  void withAFullMajorityOnlyNewKeysAreRefused(String resource) {
+    start();
+    List<Machine> small = List.of(shrink(1, resource), shrink(2, resource));
+    assertThat(ask(decide(Op.RESERVE, "held")).status()).isEqualTo(Status.ALLOWED);
+
+    assertThat(charge(MORE_THAN_FIT)).isBetween(1_000, MORE_THAN_FIT - 1_000);
+
+    small.forEach(this::assertWithinItsRoom);
+    assertThat(status().state()).isEqualTo("unavailable");
+    assertThat(status().unavailable()).allMatch(wait -> wait.waitsFor().startsWith("room for"));
+    assertThat(ask(decide(Op.CHARGE, "new")).status()).isEqualTo(Status.BUSY);
+    assertThat(ask(decide(Op.CHARGE, "k0")).status()).isEqualTo(Status.ALLOWED);
+    assertThat(ask(decide(Op.COMMIT, "held")).status()).isEqualTo(Status.COMMITTED);
+
+    cluster.skipTime(30 * 3_600 * SECOND);
+    world.runFor(30 * SECOND);
+    assertThat(charge(100)).isEqualTo(100);
+  }
+
+  @Test
+  void nodesThatAllRestartWithTooLittleMemoryStillAnswerResends() {
+    start();
+    charge(MORE_THAN_FIT);
+    cluster.machines().forEach(this::restartWithLittleMemory);
+    world.runFor(10 * SECOND);
+
+    assertThat(ask(decide(Op.CHARGE, "k0")).status()).isEqualTo(Status.ALLOWED);
+    assertThat(ask(decide(Op.CHARGE, "new")).status()).isEqualTo(Status.BUSY);
+  }
+
+  @Test
+  void aNodeThatWasAwayTakesNoSnapshotBeyondItsMemoryAndIsReported() {
+    start();
+    Machine small = shrink(2, "index_memory");
+    small.kill();
+    charge(MORE_THAN_FIT);
+    small.start();
+    world.runFor(5 * SECOND);
+
+    for (int i = 0; i < 20; i++) {
+      world.runFor(SECOND);
+      assertWithinItsRoom(small);
+      assertThat(status().full()).hasSize(1);
+    }
+  }
+
+  private void start() {
+    var replication = new ReplicationSettings(16 << 10, 16 << 10, 4 << 20, 2);
+    cluster =
+        new SimulatedCluster(
+            world,
+            3,
+            3,
+            MILLI,
+            (machine, listener) ->
+                new Tuning(
+                    STORAGE.withMemoryBytes(indexBytesOf(machine)),
+                    replication,
+                    Tuning.DEFAULTS.placement(),
+                    UnaryOperator.identity(),
+                    listener));
+    cluster.machines().forEach(Machine::start);
+    assertThat(world.runUntil(cluster::isReady, 20 * SECOND)).isTrue();
+    caller = new SimulatedCaller(world, cluster, new History());
+    ask(new Request.PutLimit(SHOP, "t", LimitSpec.of("t", PeriodKind.YEAR), 1 << 30, null, 1));
+  }
+
+  private Machine shrink(int index, String resource) {
+    Machine machine = cluster.machines().get(index);
+    if (resource.equals("disk")) {
+      machine.disk().setCapacity(DISK_BYTES);
+    } else {
+      restartWithLittleMemory(machine);
+      world.runFor(5 * SECOND);
+    }
+    return machine;
+  }
+
+  private void restartWithLittleMemory(Machine machine) {
+    withLittleMemory.add(machine);
+    machine.kill();
+    machine.start();
+  }
+
+  private long indexBytesOf(Machine machine) {
+    return withLittleMemory.contains(machine) ? INDEX_BYTES : Long.MAX_VALUE;
+  }
+
+  private void assertWithinItsRoom(Machine machine) {
+    assertThat(requireNonNull(machine.process()).node().stats().records().memoryBytes())
+        .isLessThanOrEqualTo(indexBytesOf(machine));
+    assertThat(machine.disk().freeBytes()).isPositive();
+  }
+
+  /** Sends a hundred new keys a second, and returns how many were allowed. */
+  private int charge(int count) {
+    List<Answer> answers = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      caller.call(decide(Op.CHARGE, "k" + keys++), true, 5_000, answers::add);
+      world.runFor(10 * MILLI);
+    }
+    assertThat(world.runUntil(() -> answers.size() == count, 20 * SECOND)).isTrue();
+    return (int) answers.stream().filter(answer -> answer.status() == Status.ALLOWED).count();
+  }
+
+  private AdminReply.Health status() {
+    List<AdminReply> replies = new ArrayList<>();
+    Machine asked = cluster.machines().getFirst();
+    asked.input(node -> node.admin(new AdminRequest.ReadStatus(), replies::add));
+    assertThat(world.runUntil(() -> !replies.isEmpty(), 20 * SECOND)).isTrue();
+    return (AdminReply.Health) replies.getFirst();
+  }
+
+  private Request.Decide decide(Op op, String key) {
+    long ttlMs = op == Op.RESERVE ? 3_600_000 : 0;
+    return new Request.Decide(op, SHOP, key, Amounts.of("t", 1), ttlMs, false, world.epochMillis());
+  }
+
+  private Answer ask(Request request) {
+    List<Answer> answers = new ArrayList<>();
+    caller.call(request, true, 5_000, answers::add);
+    assertThat(world.runUntil(() -> !answers.isEmpty(), 20 * SECOND)).isTrue();
+    return answers.getFirst();
+  }
+}
