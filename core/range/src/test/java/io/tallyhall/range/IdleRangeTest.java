@@ -62,6 +62,19 @@ class IdleRangeTest {
   }
 
   @Test
+  void alsoIfTheTimeWasSetBackBeforeTheRangeWasFirstUsed() {
+    Rig rig = new Rig();
+    rig.skipTo(Rig.START_MS + 1_000 * REST_MS);
+    rested(rig).skipTo(Rig.START_MS);
+    rig.put("tokens", 100);
+    rig.reserve("brief", 100, 1_000);
+
+    rig.pass(1_500);
+
+    assertThat(openHolds(rig)).isZero();
+  }
+
+  @Test
   void aCallThatOutsleptItsRangeOnASlowDiskIsStillAnswered() {
     Rig rig = rested(Rig.withLimit(100, 4));
     rig.slowDisk = true;
