@@ -24,6 +24,7 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   final List<Bounds> stalls = new ArrayList<>();
   boolean full;
   boolean overloaded;
+  long lookups;
 
   /** By how much callers that time out and resend inflate what this node measures. */
   double surge = 1;
@@ -151,12 +152,16 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
 
   @Override
   public LedRange led(long group) {
+    lookups++;
     return led.get(group);
   }
 
   @Override
   public List<Long> active() {
-    return List.copyOf(led.keySet());
+    return led.values().stream()
+        .filter(range -> demand.rate(range.bounds) > 0)
+        .map(range -> range.group)
+        .toList();
   }
 
   @Override

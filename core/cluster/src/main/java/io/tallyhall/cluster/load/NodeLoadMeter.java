@@ -82,6 +82,7 @@ public final class NodeLoadMeter {
   private final LocalReplicas replicas;
   private final LocalRanges ranges;
   private final ResourceMeter resources;
+  private final Focus focus;
   private final Map<Long, Gauge> gauges = new LinkedHashMap<>();
 
   /** The gauges that may show a rate. Only these are ever walked. */
@@ -106,6 +107,7 @@ public final class NodeLoadMeter {
     this.clock = clock;
     this.replicas = replicas;
     this.ranges = ranges;
+    this.focus = new Focus(replicas);
     this.splitMillis = clock.monotonicMillis();
   }
 
@@ -275,6 +277,16 @@ public final class NodeLoadMeter {
             .filter(entry -> entry.getValue().hosts() && !gauges.containsKey(entry.getKey()))
             .count()
         + emptyReplicas;
+  }
+
+  /** What placement walks in place of all replicas, so that idle ones cost it nothing. */
+  public List<ReplicaView> inFocus() {
+    return focus.with(active.keySet());
+  }
+
+  /** Brings other idle replicas into focus. */
+  public void shiftFocus() {
+    focus.shift();
   }
 
   /** The ranges served here that have a rate. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,7 +184,7 @@ public final class RouteFinder {
   private void askNode(Lookup lookup, Bounds wanted) {
     RandomGenerator random = environment.random();
     RangeDescriptor relative = routes.nearest(lookup.position());
-    List<Long> peers = replicas.peers().stream().filter(book::isReachable).toList();
+    List<Long> peers = informants(lookup.position()).filter(book::isReachable).toList();
     long node = relative == null ? Peers.NOBODY : relative.contact(book, random);
     boolean promising = node != book.selfId() && book.isReachable(node) && random.nextBoolean();
     rpc.call(
@@ -197,6 +198,16 @@ public final class RouteFinder {
           }
           finish(lookup);
         });
+  }
+
+  /** A node's peers may share all their ranges with it, and so lack the same routes. */
+  private Stream<Long> informants(Position position) {
+    return routes.owner(position) != null
+        ? replicas.peers().stream()
+        : routes.all().stream()
+            .flatMap(range -> range.voters().stream())
+            .distinct()
+            .filter(node -> node != book.selfId());
   }
 
   private void finish(Lookup lookup) {

@@ -116,7 +116,7 @@ public final class BalancePlanner {
   /** A peer's report lags, but it applies at least the ranges that it shares with this node. */
   private Map<Long, Double> appliedWeights(Map<Long, MemberLoad> known) {
     Map<Long, Double> weights = new HashMap<>();
-    for (ReplicaView view : replicas.all()) {
+    for (ReplicaView view : meter.inFocus()) {
       view.voters().forEach(voter -> weights.merge(voter, meter.rate(view.group()), Double::sum));
     }
     weights.keySet().retainAll(known.keySet());

@@ -109,8 +109,7 @@ public final class Balancer {
   }
 
   private boolean isBeingRegrouped(long now) {
-    return now < regroupedMillis
-        && replicas.all().stream().anyMatch(view -> !view.learners().isEmpty());
+    return now < regroupedMillis && replicas.anyHasLearners();
   }
 
   private void step() {
@@ -138,7 +137,7 @@ public final class Balancer {
     }
     long now = timers.nowMillis();
     Load own = tolerance.beyondNoise(meter.expected(), false);
-    List<ReplicaView> movable = replicas.all().stream().filter(this::isMovable).toList();
+    List<ReplicaView> movable = meter.inFocus().stream().filter(this::isMovable).toList();
     Optional<Plan> handover = planner.best(Way.HANDOVER, movable, own);
     if (handover.filter(plan -> plan.ledAfter() <= tolerance.ceiling(1)).isPresent()) {
       return handover;

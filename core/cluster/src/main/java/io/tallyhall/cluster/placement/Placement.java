@@ -71,6 +71,7 @@ public final class Placement {
       return false;
     }
     lookedMillis = now;
+    meter.shiftFocus();
     boolean wanting = !stopping && repairer.tick(departure);
     if (!stopping) {
       splitPolicy.tick();

@@ -76,7 +76,7 @@ public final class QuickestLeader {
     keptUntilMillis.values().removeIf(until -> until < now);
     outpacedSinceMillis.keySet().removeIf(group -> !replicas.leads(group));
     hotSinceMillis.keySet().removeIf(group -> !replicas.leads(group) || !meter.isHot(group));
-    for (ReplicaView view : replicas.all()) {
+    for (ReplicaView view : meter.inFocus()) {
       long group = view.group();
       Optional<MemberLoad> quicker =
           view.serving() && meter.isHot(group) && isWorthAHandover(group, now)

@@ -80,7 +80,7 @@ public final class Repairer {
       nextOverlapCheckMillis = timers.nowMillis() + OVERLAP_CHECK_MILLIS;
     }
     boolean wanting = false;
-    for (ReplicaView view : replicas.all()) {
+    for (ReplicaView view : meter.inFocus()) {
       if (!view.serving() && !mayLeave) {
         continue;
       }

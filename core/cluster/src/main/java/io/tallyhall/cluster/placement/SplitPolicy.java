@@ -11,6 +11,7 @@ import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.LedRange;
+import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -123,9 +124,11 @@ public final class SplitPolicy {
     }
     calmMean = mean > RISE * calmMean ? mean : Math.min(calmMean, mean);
     hotSinceMillis.keySet().removeIf(group -> !replicas.leads(group));
-    for (RangeDescriptor range : replicas.led()) {
-      LedRange led = ranges.led(range.group());
-      if (led != null
+    for (ReplicaView view : meter.inFocus()) {
+      RangeDescriptor range = view.serving() ? RangeDescriptor.of(view) : null;
+      LedRange led = ranges.led(view.group());
+      if (range != null
+          && led != null
           && !splitter.isSplitting(range.group())
           && !sharedSettings.isPinned(range.bounds())) {
         checkLoad(range, led, own, mean);
@@ -142,6 +145,10 @@ public final class SplitPolicy {
   private void checkLoad(RangeDescriptor range, LedRange led, Load own, double mean) {
     long now = timers.nowMillis();
     double rate = Math.min(led.requestsPerSecond(), meter.rate(range.group()));
+    if (rate <= settings.minSplitRate()) {
+      hotSinceMillis.remove(range.group());
+      return;
+    }
     boolean rising = now < risingUntilMillis;
     // While load sets in, the mean lags behind; this node's other ranges are a fresher measure.
     double share = rising ? Math.max(mean, otherLoad(own, rate)) : mean;
