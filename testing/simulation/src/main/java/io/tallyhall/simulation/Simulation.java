@@ -4,6 +4,7 @@ import static io.tallyhall.simulation.world.World.MILLI;
 import static io.tallyhall.simulation.world.World.SECOND;
 
 import io.tallyhall.simulation.faults.Fault;
+import io.tallyhall.simulation.faults.FullUntilExpiry;
 import io.tallyhall.simulation.faults.LastingFault;
 import io.tallyhall.simulation.faults.Nemesis;
 import io.tallyhall.simulation.history.History;
@@ -144,6 +145,9 @@ final class Simulation {
   }
 
   private void runRound(int round) {
+    if (round > 1) {
+      FullUntilExpiry.sometimes(world, cluster, scenario.faults(), progress::demand);
+    }
     long duration = random.between(2 * SECOND, 8 * SECOND);
     nemesis.start((int) random.scaleBetween(2, 25), duration);
     if (round > 1) {
