@@ -8,6 +8,8 @@ import io.tallyhall.cluster.clock.JumpLimit;
 import io.tallyhall.cluster.clock.MajorityClock;
 import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.cluster.directory.SharedSettings;
+import io.tallyhall.cluster.identity.IdentityGuard;
+import io.tallyhall.cluster.identity.SoleReplicaCheck;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.ResourceMeter;
@@ -41,6 +43,8 @@ public final class Cluster implements ReplicaListener {
   private final ClusterSettings settings;
   private final NodeFile file;
   private final BaseServices base;
+  private final IdentityGuard identity;
+  private final SoleReplicaCheck soleReplicas;
   private final JoinService joinService;
   private final RouteAnnouncer announcer;
   private Consumer<List<Route>> routeListener = _ -> {};
@@ -51,6 +55,22 @@ public final class Cluster implements ReplicaListener {
     this.settings = settings;
     this.file = NodeFile.open(environment, settings.profile());
     this.base = new BaseServices(environment, file.content().self(), file.content().settings());
+    List<String> seeds = settings.bootstrap().seeds();
+    this.identity =
+        new IdentityGuard(
+            environment, base.book, base.transport, base.rpc, base.replicas, file, seeds);
+    this.soleReplicas =
+        new SoleReplicaCheck(
+            base.timers,
+            base.book,
+            base.rpc,
+            base.replicas,
+            base.routes,
+            base.directory,
+            file,
+            seeds,
+            identity::isMember);
+    base.transport.confirmOnlyVotersBy(soleReplicas::confirms);
     this.announcer =
         new RouteAnnouncer(
             base.timers,
@@ -119,10 +139,13 @@ public final class Cluster implements ReplicaListener {
     base.agreedClock.limitJumps(new JumpLimit(settings.maxClockJumpMs(), ranges::latestStampMs));
     joinService.start(
         joined -> {
-          member = new MemberServices(base, host, ranges, file, settings, joined);
+          identity.enter(joined.cluster());
+          member = new MemberServices(base, host, ranges, file, soleReplicas, settings, joined);
           member.start();
+          soleReplicas.start();
         },
-        () -> member == null ? null : member.joinResponse());
+        () -> member == null ? null : member.joinResponse(),
+        soleReplicas::mayAdmitNodes);
   }
 
   @Override
@@ -164,6 +187,7 @@ public final class Cluster implements ReplicaListener {
 
   /** The connection to that peer address was reset or refused. */
   public void connectionLost(ReplicaHost host, String peerAddress) {
+    identity.connectionLost(peerAddress);
     for (long peer : base.book.idsAt(peerAddress)) {
       base.book.suspect(peer);
       host.peerLost(peer);
@@ -205,7 +229,7 @@ public final class Cluster implements ReplicaListener {
   }
 
   public boolean isReady() {
-    return member != null && member.isReady() && !isRestoring();
+    return member != null && identity.isMember() && member.isReady() && !isRestoring();
   }
 
   private boolean isRestoring() {

@@ -9,6 +9,7 @@ import io.tallyhall.cluster.gossip.DescriptorPublisher;
 import io.tallyhall.cluster.gossip.Heartbeats;
 import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.health.SlowNodeDetector;
+import io.tallyhall.cluster.identity.SoleReplicaCheck;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.NodeLoadMeter;
@@ -74,6 +75,7 @@ final class MemberServices {
       ReplicaHost host,
       LocalRanges ranges,
       NodeFile file,
+      SoleReplicaCheck soleReplicas,
       ClusterSettings settings,
       JoinResponse joined) {
     this.base = base;
@@ -121,7 +123,7 @@ final class MemberServices {
             base.routes,
             base.directory,
             settings.bootstrap().seeds(),
-            file.content().self().revision() > 1);
+            file.content().hasMoved());
     publisher = new DescriptorPublisher(base.timers, base.routes, base.directory);
     reporter =
         new NodeReporter(
@@ -156,6 +158,7 @@ final class MemberServices {
             base.replicas,
             base.routes,
             base.directory,
+            directory,
             base.settings,
             file,
             reporter,
@@ -178,7 +181,7 @@ final class MemberServices {
         new ClusterListings(
             base.book, base.replicas, base.routes, base.directory, base.settings, meter, peerLoads);
     admin = adminService(base, listings, placing.moveRequester, replicas);
-    new VouchService(base.random, base.book, base.rpc, base.routes, host).serve();
+    new VouchService(base.random, base.book, base.rpc, base.routes, host, soleReplicas).serve();
   }
 
   private static AdminService adminService(
@@ -202,7 +205,6 @@ final class MemberServices {
   }
 
   void start() {
-    base.transport.enter(joined.cluster());
     base.routes.learn(joined.contacts());
     base.directory.useRelays(joined.relays());
     for (RangeDescriptor group : joined.founded()) {
@@ -338,6 +340,9 @@ final class MemberServices {
   private void heartbeat() {
     heartbeats.sendAll();
     addressDiscovery.tick();
+    if (isReady()) {
+      file.saveAsHome();
+    }
     membership.save();
   }
 }

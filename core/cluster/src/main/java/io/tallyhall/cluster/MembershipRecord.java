@@ -3,11 +3,13 @@ package io.tallyhall.cluster;
 import io.tallyhall.cluster.directory.DirectoryClient;
 import io.tallyhall.cluster.directory.DirectoryProtocol;
 import io.tallyhall.cluster.directory.DirectoryProtocol.ReportReply;
+import io.tallyhall.cluster.directory.DirectoryService;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.gossip.NodeReporter;
 import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
@@ -22,10 +24,13 @@ import org.jspecify.annotations.Nullable;
  * Keeps up to date what it takes to reach the cluster: for this node's restart, and for joiners.
  */
 final class MembershipRecord {
+  private static final int MAX_WITNESSES = 8;
+
   private final AddressBook book;
   private final LocalReplicas replicas;
   private final RouteCache routes;
   private final DirectoryClient directory;
+  private final DirectoryService listing;
   private final SharedSettingsCache sharedSettings;
   private final NodeFile file;
   private final NodeReporter reporter;
@@ -37,6 +42,7 @@ final class MembershipRecord {
       LocalReplicas replicas,
       RouteCache routes,
       DirectoryClient directory,
+      DirectoryService listing,
       SharedSettingsCache sharedSettings,
       NodeFile file,
       NodeReporter reporter,
@@ -46,6 +52,7 @@ final class MembershipRecord {
     this.replicas = replicas;
     this.routes = routes;
     this.directory = directory;
+    this.listing = listing;
     this.sharedSettings = sharedSettings;
     this.file = file;
     this.reporter = reporter;
@@ -83,13 +90,20 @@ final class MembershipRecord {
             joined.cluster(),
             joined.replicas(),
             toFound,
-            contacts(replicas.peers()),
+            contacts(alone ? peersAndWitnesses() : replicas.peers()),
             readiness.isFounded() ? 0 : joined.foundingRanges(),
             book.members(directory.relays())),
         readiness.hasStarted() || file.content().settled(),
         alone,
         sharedSettings.current(),
         () -> {});
+  }
+
+  /** An only replica has no peers to ask after a restart, so its node remembers other members. */
+  private List<Long> peersAndWitnesses() {
+    List<Long> earlier = file.content().others().stream().map(Member::id).toList();
+    Stream<Long> witnesses = listing.currentMembers(earlier).stream().limit(MAX_WITNESSES);
+    return Stream.concat(replicas.peers().stream(), witnesses).toList();
   }
 
   private RangePage contacts(Collection<Long> others) {

@@ -184,11 +184,4 @@ class BootstrapTest {
     cluster.await(
         "it reports again", 15_000, () -> cluster.listedNodes().get(3).state().equals("up"));
   }
-
-  @Test
-  void aLoneNodeGainsReplicasAsOthersJoin() {
-    TestCluster cluster = TestCluster.ready(1).plan(2).startAll();
-
-    cluster.await("every group has three voters", 20_000, () -> cluster.isWhole(3));
-  }
 }

@@ -31,6 +31,14 @@ final class TestCluster {
   final FakeDemand demand = new FakeDemand();
   final List<TestNode> nodes = new ArrayList<>();
   final Set<TestNode> cutOff = new HashSet<>();
+
+  /** Pairs of addresses between which nothing passes. */
+  final Set<List<String>> severed = new HashSet<>();
+
+  /** Addresses of machines that are gone, so that nothing refuses a connection. */
+  final Set<String> silent = new HashSet<>();
+
+  final Map<String, String> aliases = new HashMap<>();
   final Connections connections = new Connections(this);
   long latencyNanos = 500_000;
   PlacementSettings placement = PlacementSettings.DEFAULTS;
@@ -199,7 +207,12 @@ final class TestCluster {
     at(
         nanos() + latencyNanos + from.sendDelayNanos,
         () -> {
-          TestNode to = listening.get(address);
+          if (silent.contains(address)
+              || severed.contains(List.of(from.address, address))
+              || severed.contains(List.of(address, from.address))) {
+            return;
+          }
+          TestNode to = listening.get(aliases.getOrDefault(address, address));
           if (to == null) {
             from.input(() -> from.cluster.connectionLost(from.host, address));
           } else if (!to.unplugged && cutOff.contains(from) == cutOff.contains(to)) {

@@ -33,6 +33,13 @@ public interface Peers {
     return true;
   }
 
+  /**
+   * Whether other nodes have confirmed that a group of which this is the only voter has no more.
+   */
+  default boolean confirmOnlyVoter(long group) {
+    return true;
+  }
+
   void send(long node, Topic topic, byte[] message);
 
   void listen(Topic topic, Listener listener);

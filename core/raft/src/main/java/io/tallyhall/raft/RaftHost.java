@@ -16,6 +16,14 @@ public interface RaftHost {
 
   PeerNodes peerNodes();
 
+  /**
+   * Whether a restarted replica that finds itself the only voter may believe that. It has no member
+   * to ask whether the group has grown since its disk was written.
+   */
+  default boolean confirmsOnlyVoter() {
+    return true;
+  }
+
   /** Replaces any entry written earlier at this index or beyond. */
   long write(Entry entry);
 

@@ -29,7 +29,7 @@ final class RaftReplica implements Raft {
     // A crash may have come between storing a snapshot and storing its term.
     durability =
         new Durability(host, log, vote.term() < loggedTerm ? new Vote(loggedTerm, node) : vote);
-    recovery = new RestartRecovery(self, log, durability, start.mode());
+    recovery = new RestartRecovery(self, log, durability, start.mode(), host::confirmsOnlyVoter);
     election = new Election(self, log, durability, recovery, random);
     forcedReconfiguration = new ForcedReconfiguration(self, log, durability, random);
     stop = new CleanStop(self, log, durability);

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,7 @@ final class RestartRecovery {
   private final ReplicaId self;
   private final RaftLog log;
   private final Durability durability;
+  private final BooleanSupplier confirmedAlone;
   private final Map<Long, Report> reports = new TreeMap<>();
   private final Set<Long> recoveringRuns = new TreeSet<>();
 
@@ -57,7 +59,13 @@ final class RestartRecovery {
   /** No earlier run of this replica can have applied an entry beyond this. */
   private long possiblyAppliedThrough;
 
-  RestartRecovery(ReplicaId self, RaftLog log, Durability durability, Mode mode) {
+  RestartRecovery(
+      ReplicaId self,
+      RaftLog log,
+      Durability durability,
+      Mode mode,
+      BooleanSupplier confirmedAlone) {
+    this.confirmedAlone = confirmedAlone;
     this.self = self;
     this.log = log;
     this.durability = durability;
@@ -146,7 +154,7 @@ final class RestartRecovery {
 
   /** Moves on as far as what has been heard and logged allows. */
   void advance() {
-    if (isDone() || (log.isEmpty() && !mayVoteWhileEmpty())) {
+    if (isDone() || (log.isEmpty() && !mayVoteWhileEmpty()) || isAloneUnconfirmed()) {
       return;
     }
     learnSettled(log.settledMembership());
@@ -232,6 +240,10 @@ final class RestartRecovery {
     LogId sealed = seal != null && sealReturned ? seal.membership() : null;
     return memberships().allMatch(membership -> membership.since().equals(sealed))
         && newestSettled.isQuorum(node -> node == self.node() || hasRecovered(node));
+  }
+
+  private boolean isAloneUnconfirmed() {
+    return log.membership().voters().equals(List.of(self.node())) && !confirmedAlone.getAsBoolean();
   }
 
   private boolean hasRecovered(long node) {

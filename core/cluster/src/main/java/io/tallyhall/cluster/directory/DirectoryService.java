@@ -23,6 +23,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers the directory's calls, on the nodes that have one of its replicas. */
@@ -91,6 +92,17 @@ public final class DirectoryService {
       leader = view.leader();
       liveness.restart();
     }
+  }
+
+  /** Those members, brought up to date by this node's replica of the directory if it has one. */
+  public List<Long> currentMembers(List<Long> earlier) {
+    DirectoryState state = state();
+    return state == null
+        ? earlier
+        : Stream.concat(earlier.stream(), state.members().stream().map(each -> each.member().id()))
+            .filter(id -> !state.isGone(id))
+            .distinct()
+            .toList();
   }
 
   private <Q, R> void read(RpcMethod<Q, R> method, BiFunction<DirectoryQueries, Q, R> answer) {

@@ -6,6 +6,7 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.load.SlowResource;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.replication.Groups;
+import io.tallyhall.replication.ReplicaView;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -135,6 +136,11 @@ public final class HealthCheck {
     if (2 * down.size() >= group.voters().size()) {
       return waitOf(group, down, "a majority of its replicas: start %s");
     }
+    if (group.voters().size() == 1 && !nodesOf(stuck, HealthCheck::awaitsWitnesses).isEmpty()) {
+      String text =
+          "word that the disk of %2$s is not an old copy: start its seeds and the other nodes or, if lost for good, vouch for %2$s";
+      return advise(group, List.of(), text, group.voters().getFirst(), false);
+    }
     return waitForSilentNode(group, stuck)
         // A learner's vote is needed if its promotion is in the logs but not yet committed.
         .or(() -> waitForSilentNode(group, stuckAmong(group, group.learners())))
@@ -148,6 +154,11 @@ public final class HealthCheck {
                         "an election or a copy of its data, on %s")
                     : waitOf(
                         group, down, "%1$s, since another replica's disk was damaged: start %1$s"));
+  }
+
+  /** A group's only voter waits for nodes that are not members of it. */
+  private static boolean awaitsWitnesses(StuckReplica stuck) {
+    return stuck.waitsFor() == ReplicaView.Wait.PEERS && stuck.unheard().isEmpty();
   }
 
   private Optional<AdminReply.Wait> waitForSilentNode(RangeDescriptor group, List<StuckOn> stuck) {

@@ -30,6 +30,10 @@ public final class AddressDiscovery {
       new RpcMethod<>("who-is", Ids.class, RangePage.class);
   private static final long TIMEOUT_MILLIS = 500;
   private static final long EAGER_MILLIS = 20_000;
+
+  /** Long enough for a move from an address that has gone silent. */
+  private static final long EAGER_AFTER_A_MOVE_MILLIS = 60_000;
+
   private static final long EAGER_GAP_MILLIS = 1_000;
   private static final long LAZY_GAP_MILLIS = 20_000;
 
@@ -109,8 +113,7 @@ public final class AddressDiscovery {
     if (now < nextSearchMillis) {
       return;
     }
-    nextSearchMillis =
-        now + (now - startedMillis < EAGER_MILLIS ? EAGER_GAP_MILLIS : LAZY_GAP_MILLIS);
+    nextSearchMillis = now + (isStarting() ? EAGER_GAP_MILLIS : LAZY_GAP_MILLIS);
     Set<Long> wanted = new TreeSet<>(replicas.peers());
     RangeDescriptor directoryGroup = routes.get(Groups.DIRECTORY);
     wanted.addAll(directoryGroup == null ? List.of() : directoryGroup.voters());
@@ -128,7 +131,7 @@ public final class AddressDiscovery {
         page -> {
           learn(page);
           boolean alone = replicas.peers().stream().noneMatch(book::isReachable);
-          boolean starting = timers.nowMillis() - startedMillis < EAGER_MILLIS;
+          boolean starting = isStarting();
           // In a large cluster, one partition would send every node to the seeds.
           boolean needsSeed =
               directory.relays().isEmpty()
@@ -139,6 +142,11 @@ public final class AddressDiscovery {
             rpc.callAddress(seed, WHO_IS, ids, TIMEOUT_MILLIS, this::learn);
           }
         });
+  }
+
+  private boolean isStarting() {
+    return timers.nowMillis() - startedMillis
+        < (mayHaveMoved ? EAGER_AFTER_A_MOVE_MILLIS : EAGER_MILLIS);
   }
 
   private void learn(@Nullable RangePage page) {

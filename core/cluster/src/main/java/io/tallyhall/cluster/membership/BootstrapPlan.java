@@ -76,7 +76,9 @@ record BootstrapPlan(
     founded.forEach(group -> named.addAll(group.voters()));
     int blockEnd = at - at % DirectoryProtocol.NODES_PER_RELAY + DirectoryProtocol.NODES_PER_RELAY;
     Member relay = ring.get(Math.min(blockEnd, ring.size()) - 1);
-    List<Member> members = ring.stream().filter(member -> named.contains(member.id())).toList();
+    // Two founders share no range, but each must ask the other after a restart.
+    List<Member> members =
+        ring.stream().filter(member -> ring.size() == 2 || named.contains(member.id())).toList();
     return new JoinResponse(
         cluster,
         replicas,

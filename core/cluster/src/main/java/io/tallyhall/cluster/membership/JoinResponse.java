@@ -4,6 +4,7 @@ import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * What lets a node into a cluster.
@@ -19,4 +20,13 @@ public record JoinResponse(
     List<RangeDescriptor> founded,
     RangePage contacts,
     int foundingRanges,
-    List<Member> relays) {}
+    List<Member> relays) {
+
+  JoinResponse withContact(Member member) {
+    UnaryOperator<List<Member>> replace =
+        members -> members.stream().map(old -> old.id() == member.id() ? member : old).toList();
+    RangePage page = new RangePage(contacts.ranges(), replace.apply(contacts.members()));
+    return new JoinResponse(
+        cluster, replicas, founded, page, foundingRanges, replace.apply(relays));
+  }
+}

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +38,12 @@ public final class JoinService {
 
   private record Application(Member applicant, Role receiver) {}
 
-  /** {@code empty} is true from a node that belongs to no cluster. */
-  private record ApplicationReply(boolean empty, @Nullable JoinResponse admission) {}
+  /**
+   * @param empty it comes from a node that belongs to no cluster
+   * @param needsSeeds it comes from a lone node whose settings must name another before it can grow
+   */
+  private record ApplicationReply(
+      boolean empty, @Nullable JoinResponse admission, boolean needsSeeds) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(JoinService.class);
   private static final RpcMethod<Application, ApplicationReply> APPLY =
@@ -63,7 +68,9 @@ public final class JoinService {
   private final Set<String> answered = new HashSet<>();
   private Consumer<JoinResponse> admitted = _ -> {};
   private Supplier<@Nullable JoinResponse> joinResponse = () -> null;
+  private BooleanSupplier mayAdmit = () -> true;
   private @Nullable String sighted;
+  private @Nullable String needsSeeds;
   private boolean isSeed;
 
   /** Blocks to read the bootstrap plan. */
@@ -98,9 +105,13 @@ public final class JoinService {
    *
    * @param responseForJoiners the response for a later node, or null while the founding is
    *     incomplete
+   * @param mayAdmitNodes false while this is a lone node that no seed could tell of growth
    */
   public void start(
-      Consumer<JoinResponse> onAdmitted, Supplier<@Nullable JoinResponse> responseForJoiners) {
+      Consumer<JoinResponse> onAdmitted,
+      Supplier<@Nullable JoinResponse> responseForJoiners,
+      BooleanSupplier mayAdmitNodes) {
+    mayAdmit = mayAdmitNodes;
     admitted = onAdmitted;
     joinResponse = responseForJoiners;
     JoinResponse saved = file.content().admission();
@@ -149,6 +160,10 @@ public final class JoinService {
             return;
           }
           answered.add(address);
+          if (response.needsSeeds() && !address.equals(needsSeeds)) {
+            needsSeeds = address;
+            warnOfLoneNode(address);
+          }
           seedSelector.answered(address, environment.clock().monotonicMillis());
           bootstrapper.seedAnswered(address, response.empty());
           JoinResponse admission = response.admission();
@@ -190,14 +205,29 @@ public final class JoinService {
       if (application.receiver() == Role.BOOTSTRAPPER) {
         bootstrapper.apply(application.applicant(), self);
       }
-      return new ApplicationReply(true, null);
+      return new ApplicationReply(true, null, false);
     }
     JoinResponse asFounder = bootstrapper.responseFor(application.applicant().id());
-    return new ApplicationReply(false, asFounder != null ? asFounder : joinResponse.get());
+    if (asFounder != null) {
+      return new ApplicationReply(false, asFounder, false);
+    }
+    return mayAdmit.getAsBoolean()
+        ? new ApplicationReply(false, joinResponse.get(), false)
+        : new ApplicationReply(false, null, seeds.size() == 1);
+  }
+
+  private void warnOfLoneNode(String address) {
+    LOG.error(
+        "The node at {} is a cluster of one, and admits nobody until its seeds name another node."
+            + " Restart it with seeds={},{}",
+        address,
+        address,
+        self.peer());
   }
 
   private void warnUnlessJoined() {
     if (!isMember()) {
+      needsSeeds = null;
       LOG.warn(
           "Not in a cluster yet. Silent seeds: {}. {} of {} founders have applied here",
           seeds.stream().filter(seed -> asked.contains(seed) && !answered.contains(seed)).toList(),

@@ -33,6 +33,7 @@ public final class NodeFile {
    * @param admission null until the node is admitted; its contacts are kept up to date
    * @param settled whether the node has ever been ready
    * @param alone whether it has the only replica of some group
+   * @param home the peer address at which it was last ready, if it has another now; else empty
    */
   public record Content(
       int format,
@@ -40,7 +41,27 @@ public final class NodeFile {
       @Nullable JoinResponse admission,
       boolean settled,
       boolean alone,
-      SharedSettings settings) {
+      SharedSettings settings,
+      String home) {
+    public boolean hasMoved() {
+      return !home.isEmpty();
+    }
+
+    /** The other members that it must be able to reach. */
+    public List<Member> others() {
+      return admission == null
+          ? List.of()
+          : admission.contacts().members().stream().filter(m -> m.id() != self.id()).toList();
+    }
+
+    public boolean remembers(long node) {
+      return others().stream().anyMatch(other -> other.id() == node);
+    }
+
+    private Content with(Member newSelf, @Nullable JoinResponse newAdmission, String newHome) {
+      return new Content(format, newSelf, newAdmission, settled, alone, settings, newHome);
+    }
+
     public PastRuns pastRuns() {
       boolean foundedAlone =
           admission != null && admission.founded().stream().anyMatch(g -> g.voters().size() == 1);
@@ -69,7 +90,7 @@ public final class NodeFile {
     if (found == null
         || (found.admission() == null && !found.self().name().equals(profile.name()))) {
       Member self = profile.as(environment.random().nextLong(1, Long.MAX_VALUE), 1);
-      Content fresh = new Content(FORMAT, self, null, false, false, SharedSettings.EMPTY);
+      Content fresh = new Content(FORMAT, self, null, false, false, SharedSettings.EMPTY, "");
       write(environment.disk(), fresh);
       return new NodeFile(environment, fresh, true);
     }
@@ -83,10 +104,11 @@ public final class NodeFile {
     }
     Member before = found.self();
     boolean same = profile.as(before.id(), before.revision()).equals(before);
-    Member self = same ? before : profile.as(before.id(), before.revision() + 1);
-    Content now =
-        new Content(
-            FORMAT, self, found.admission(), found.settled(), found.alone(), found.settings());
+    long step = before.peer().equals(profile.peer()) ? 1 : Member.REVISIONS_PER_MOVE;
+    Member self = same ? before : profile.as(before.id(), before.revision() + step);
+    String home = found.hasMoved() ? found.home() : before.peer();
+    boolean moved = found.admission() != null && !home.equals(self.peer());
+    Content now = found.with(self, found.admission(), moved ? home : "");
     if (Collections.frequency(copies, now) < COPIES.size()) {
       write(environment.disk(), now);
     }
@@ -110,8 +132,37 @@ public final class NodeFile {
       boolean alone,
       SharedSettings settings,
       Runnable done) {
-    Content next = new Content(FORMAT, content.self(), admission, settled, alone, settings);
-    if (writing || (next.equals(content) && !vanished)) {
+    Content next =
+        new Content(FORMAT, content.self(), admission, settled, alone, settings, content.home());
+    if (!next.equals(content) || vanished) {
+      save(next, done);
+    }
+  }
+
+  /** Notes that the node is ready at its present address. Call it again, as with the next two. */
+  public void saveAsHome() {
+    if (content.hasMoved()) {
+      save(content.with(content.self(), content.admission(), ""), () -> {});
+    }
+  }
+
+  public void saveRevision(long revision, Runnable done) {
+    Member self = content.self().as(content.self().id(), revision);
+    save(content.with(self, content.admission(), content.home()), done);
+  }
+
+  /** Replaces a member's details, if the file has them. */
+  public void saveContact(Member member, Runnable done) {
+    JoinResponse admission = content.admission();
+    if (admission != null && content.remembers(member.id())) {
+      save(content.with(content.self(), admission.withContact(member), content.home()), done);
+    } else {
+      done.run();
+    }
+  }
+
+  private void save(Content next, Runnable done) {
+    if (writing) {
       return;
     }
     writing = true;

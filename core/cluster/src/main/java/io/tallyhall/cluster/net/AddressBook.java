@@ -5,20 +5,26 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The members that this node has lately heard from or about, and whether they answer. Beyond {@link
- * #CAPACITY} the least recently used are forgotten.
+ * #CAPACITY} the least recently used are forgotten. A known member's peer address changes only by
+ * {@link #relocate}.
  */
 public final class AddressBook {
   static final int CAPACITY = 2_048;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
+  /** Peers are heard at least once a second. */
+  private static final long IN_TOUCH_MILLIS = 2_000;
+
   private static final class Contact {
     Member member;
     long heardMillis = NEVER;
     long greetedMillis = NEVER;
+    long ownRevisionWhenFirstHeard;
     boolean suspect;
 
     Contact(Member member) {
@@ -27,8 +33,10 @@ public final class AddressBook {
   }
 
   private final Clock clock;
-  private final Member self;
   private final LinkedHashMap<Long, Contact> contacts = new LinkedHashMap<>(64, 0.75f, true);
+  private Member self;
+  private BiConsumer<Member, Member> claimed = (_, _) -> {};
+  private BiConsumer<Member, Member> reported = (_, _) -> {};
   private long changes;
 
   public AddressBook(Clock clock, Member self) {
@@ -38,6 +46,33 @@ public final class AddressBook {
 
   public Member self() {
     return self;
+  }
+
+  /** Takes a higher revision of this node's own details. */
+  public void revise(Member newSelf) {
+    self = newSelf;
+  }
+
+  /**
+   * Each listener is given a known member, and the same identity at another address.
+   *
+   * @param onClaim when a node at that address says so itself
+   * @param onReport when a third node does
+   */
+  public void listenToMoves(
+      BiConsumer<Member, Member> onClaim, BiConsumer<Member, Member> onReport) {
+    claimed = onClaim;
+    reported = onReport;
+  }
+
+  public void relocate(Member member) {
+    put(member);
+  }
+
+  /** The revision that this node had when that one first addressed it; 0 if it has not yet. */
+  public long revisionWhenFirstHeard(long id) {
+    Contact contact = contacts.get(id);
+    return contact == null ? 0 : contact.ownRevisionWhenFirstHeard;
   }
 
   public long selfId() {
@@ -78,8 +113,13 @@ public final class AddressBook {
   public void learn(Collection<Member> members) {
     for (Member member : members) {
       Member known = member(member.id());
-      if (known == null || known.revision() < member.revision()) {
+      if (member.id() == self.id() || (known != null && known.revision() >= member.revision())) {
+        continue;
+      }
+      if (known == null || known.peer().equals(member.peer())) {
         put(member);
+      } else {
+        reported.accept(known, member);
       }
     }
   }
@@ -111,26 +151,47 @@ public final class AddressBook {
     Contact contact = contacts.get(id);
     if (contact != null) {
       contact.heardMillis = clock.monotonicMillis();
+      if (contact.ownRevisionWhenFirstHeard == 0) {
+        contact.ownRevisionWhenFirstHeard = self.revision();
+      }
       contact.suspect = false;
     }
   }
 
-  /** True at most once in the interval, for each node. */
+  /**
+   * True once in the interval for a node that answers. One that does not may have this identity at
+   * another address, so every frame must say where it comes from.
+   */
   boolean takeGreetingTurn(long id, long intervalMillis) {
     Contact contact = contacts.get(id);
     long now = clock.monotonicMillis();
-    if (contact == null || now - contact.greetedMillis < intervalMillis) {
+    if (contact == null
+        || (now - contact.greetedMillis < intervalMillis
+            && now - contact.heardMillis < IN_TOUCH_MILLIS)) {
       return false;
     }
     contact.greetedMillis = now;
     return true;
   }
 
-  /** A node's own greeting needs no higher revision, since it may have come back on an old disk. */
-  void put(Member member) {
-    if (member.id() == self.id()) {
-      return;
+  /**
+   * Whether the greeting's sender is the one that holds its identity here. It needs no higher
+   * revision, since it may have come back on an old disk.
+   */
+  boolean admits(Member sender) {
+    if (sender.id() == self.id()) {
+      return false;
     }
+    Member known = member(sender.id());
+    if (known != null && !known.peer().equals(sender.peer())) {
+      claimed.accept(known, sender);
+      return false;
+    }
+    put(sender);
+    return true;
+  }
+
+  private void put(Member member) {
     Contact contact = contacts.computeIfAbsent(member.id(), _ -> new Contact(member));
     if (!contact.member.equals(member)) {
       contact.member = member;

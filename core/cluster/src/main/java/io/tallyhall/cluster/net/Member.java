@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One identity and where to reach it.
  *
- * @param revision rises whenever the node starts with any other field changed
+ * @param revision rises whenever the node starts with any other field changed, or returns after
+ *     another run of its identity
  * @param format the newest {@link ClusterFormat} that its release reads
  * @param retentionMs how long it was told to remember keys; 0 from a release of format 1
  */
@@ -20,6 +21,9 @@ public record Member(
     String host,
     int format,
     long retentionMs) {
+  /** What a move adds to the revision, so that other changes elsewhere never catch up with it. */
+  public static final long REVISIONS_PER_MOVE = 1 << 16;
+
   public Member {
     // Format 1 had no such field.
     format = Math.max(1, format);
@@ -28,6 +32,13 @@ public record Member(
   /** The member's name, or for an identity that no longer has one, a stand-in. */
   public static String nameOf(@Nullable Member member, long id) {
     return member == null ? "gone-" + Long.toHexString(id) : member.name();
+  }
+
+  /**
+   * Whether this is the same identity at another address, which it did not have before that one.
+   */
+  public boolean supersedes(Member other) {
+    return id == other.id && !peer.equals(other.peer) && revision >= other.revision;
   }
 
   public Member as(long newId, long newRevision) {

@@ -11,13 +11,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * {@link Peers} over a {@link Network}. A frame names its cluster and its addressee, so a new
  * identity at an old address, or a node of another cluster, never acts on it. About once a second a
- * frame also introduces its sender, which is how addresses spread and follow changes.
+ * frame also introduces its sender, which is how addresses spread. A sender at another address than
+ * the known one is only a guest.
  */
 public final class PeerTransport implements Peers {
   private static final long NO_CLUSTER = 0;
@@ -50,7 +52,6 @@ public final class PeerTransport implements Peers {
 
   private final Network network;
   private final AddressBook book;
-  private final byte[] greeting;
   private final ClusterFormat format;
   private final Map<Topic, Listener> listeners = new EnumMap<>(Topic.class);
   private final Map<Long, Outbox> urgent = new LinkedHashMap<>();
@@ -58,13 +59,16 @@ public final class PeerTransport implements Peers {
   private final Queue<Runnable> toSelf = new ArrayDeque<>();
   private GuestListener guests = (_, _) -> {};
   private Consumer<Member> sightings = _ -> {};
+  private Member introduced;
+  private byte[] greeting;
+  private LongPredicate onlyVoters = _ -> true;
   private long cluster;
   private long dropped;
 
   public PeerTransport(Network network, AddressBook book) {
     this.network = network;
     this.book = book;
-
+    this.introduced = book.self();
     this.greeting = RecordJson.write(book.self());
     this.format = new ClusterFormat(book.self().format());
   }
@@ -83,6 +87,7 @@ public final class PeerTransport implements Peers {
     return book.nameOf(node);
   }
 
+  /** With 0, it is out again: it sends and takes only guests' frames. */
   public void enter(long admittedTo) {
     cluster = admittedTo;
   }
@@ -95,6 +100,15 @@ public final class PeerTransport implements Peers {
   @Override
   public void listen(Topic topic, Listener listener) {
     listeners.put(topic, listener);
+  }
+
+  public void confirmOnlyVotersBy(LongPredicate check) {
+    onlyVoters = check;
+  }
+
+  @Override
+  public boolean confirmOnlyVoter(long group) {
+    return onlyVoters.test(group);
   }
 
   void listenToGuests(GuestListener listener) {
@@ -132,7 +146,7 @@ public final class PeerTransport implements Peers {
       network.send(
           address,
           Network.Lane.URGENT,
-          new PeerFrame(format.inUse(), cluster, self(), NOBODY, greeting, parts).encode());
+          new PeerFrame(format.inUse(), cluster, self(), NOBODY, greeting(), parts).encode());
     }
   }
 
@@ -174,16 +188,15 @@ public final class PeerTransport implements Peers {
         : !format.admits(sender, frame.version())) {
       return;
     }
-    if (ours) {
+    boolean fromAMember = ours && (sender == null || book.admits(sender));
+    if (fromAMember) {
       // The frame may carry entries of that version, which this node may have to pass on.
       format.raiseTo(frame.version());
     }
-    if (sender != null && ours) {
-      book.put(sender);
-    } else if (sender != null && frame.cluster() != NO_CLUSTER) {
+    if (sender != null && !ours && frame.cluster() != NO_CLUSTER) {
       sightings.accept(sender);
     }
-    if (ours && frame.to() == self()) {
+    if (fromAMember && frame.to() == self()) {
       book.heard(frame.from());
       for (PeerFrame.Part part : frame.parts()) {
         deliver(frame.from(), part);
@@ -191,6 +204,14 @@ public final class PeerTransport implements Peers {
     } else if (sender != null && frame.to() == NOBODY) {
       frame.parts().forEach(part -> guests.receive(sender, part.message()));
     }
+  }
+
+  private byte[] greeting() {
+    if (introduced.revision() != book.self().revision()) {
+      introduced = book.self();
+      greeting = RecordJson.write(introduced);
+    }
+    return greeting;
   }
 
   private void deliver(long from, PeerFrame.Part part) {
@@ -210,7 +231,7 @@ public final class PeerTransport implements Peers {
   private void transmit(Outbox outbox) {
     Member to = book.member(outbox.node);
     if (to != null && cluster != NO_CLUSTER && !outbox.parts.isEmpty()) {
-      byte[] hello = book.takeGreetingTurn(to.id(), GREETING_MILLIS) ? greeting : NO_GREETING;
+      byte[] hello = book.takeGreetingTurn(to.id(), GREETING_MILLIS) ? greeting() : NO_GREETING;
       network.send(
           to.peer(),
           outbox.lane,

@@ -2,6 +2,7 @@ package io.tallyhall.cluster.operations;
 
 import static java.util.stream.Collectors.joining;
 
+import io.tallyhall.cluster.identity.SoleReplicaCheck;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.net.RpcEndpoint;
@@ -52,6 +53,7 @@ public final class VouchService {
   private final RpcEndpoint rpc;
   private final RouteCache routes;
   private final ReplicaHost host;
+  private final SoleReplicaCheck soleReplicas;
   private final long run;
 
   public VouchService(
@@ -59,7 +61,9 @@ public final class VouchService {
       AddressBook book,
       RpcEndpoint rpc,
       RouteCache routes,
-      ReplicaHost host) {
+      ReplicaHost host,
+      SoleReplicaCheck soleReplicas) {
+    this.soleReplicas = soleReplicas;
     this.book = book;
     this.rpc = rpc;
     this.routes = routes;
@@ -102,6 +106,9 @@ public final class VouchService {
   }
 
   private Stream<Result> vouch(ReplicaView view, Statement statement) {
+    if (soleReplicas.waitsFor(view)) {
+      return describe(view, soleReplicas.vouch(view.group()), "no longer waits for other nodes");
+    }
     List<Long> gone = others(view).filter(statement.silent()::contains).toList();
     String change = "no longer waits for " + names(gone);
     return describe(view, host.vouch(view.group(), gone), change);

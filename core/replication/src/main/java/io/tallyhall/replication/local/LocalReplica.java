@@ -183,6 +183,11 @@ public final class LocalReplica implements Replica, RaftHost {
     return owner.peerNodes();
   }
 
+  @Override
+  public boolean confirmsOnlyVoter() {
+    return host.peers().confirmOnlyVoter(group);
+  }
+
   public boolean proposeSplit(List<Position> points) {
     Bounds bounds = positions();
     if (bounds == null

@@ -43,6 +43,12 @@ public enum Fault {
   MIXED_FILES,
   /** Files are deleted under a running node. */
   VANISHING_FILES,
+  /** Copies of data folders are started at other addresses. See {@link FolderCopies}. */
+  COPIED_FOLDERS,
+  /** Some or all nodes move to other peer addresses. */
+  NEW_ADDRESSES,
+  /** A lone founder's cluster grows, and the founder gets its first disk back. */
+  DISK_FROM_BEFORE_GROWTH,
   EMPTY_DISK,
   MACHINE_LOST,
   /** A restart on a JDK whose zone rules differ. */

@@ -54,6 +54,7 @@ public final class Nemesis {
   private final SimulatedOperator operator;
   private final Runbook runbook;
   private final DiskLoss diskLoss;
+  private final FolderCopies folderCopies;
   private final Slowness slowness;
   private final Machine wrongClock;
   private final Suspension suspension;
@@ -77,6 +78,7 @@ public final class Nemesis {
     this.operator = new SimulatedOperator(world, cluster, workspaces);
     this.runbook = new Runbook(world, operator);
     this.diskLoss = new DiskLoss(world, cluster);
+    this.folderCopies = new FolderCopies(world, cluster);
     this.slowness = new Slowness(world, cluster);
     this.wrongClock = random.pick(cluster.machines());
     this.suspension = new Suspension(world, cluster, wrongClock);
@@ -85,6 +87,7 @@ public final class Nemesis {
 
   /** Plans that many faults over the duration, apart from those at fault points. */
   public void start(int strikes, long durationNanos) {
+    folderCopies.keepLoneDisk();
     start(allFaults, strikes, durationNanos);
   }
 
@@ -133,8 +136,14 @@ public final class Nemesis {
     runbook.stop();
   }
 
-  /** Sometimes runs an {@link Outage} to its end, and says whether it did. Then {@link #heal}. */
+  /**
+   * Sometimes runs an {@link Outage} or {@link FolderCopies} to its end, and says whether it did.
+   * Then {@link #heal}.
+   */
   public boolean runOutage(LongConsumer startLoad) {
+    if (folderCopies.runOneOf(allFaults, diskLoss.victim(anyMachine()), startLoad)) {
+      return true;
+    }
     if (cluster.replicas() != 3 || !random.chance(OUTAGE_CHANCE)) {
       return false;
     }
@@ -267,6 +276,7 @@ public final class Nemesis {
       case MIXED_FILES -> until(() -> diskLoss.takeBackup(victim), () -> mixFiles(victim));
       case VANISHING_FILES ->
           until(() -> diskLoss.deleteFiles(victim), () -> restartSometimes(victim));
+      case COPIED_FOLDERS, NEW_ADDRESSES, DISK_FROM_BEFORE_GROWTH -> () -> {}; // See runOutage.
       case EMPTY_DISK -> until(() -> diskLoss.wipe(victim), victim::start);
       case MACHINE_LOST -> once(() -> diskLoss.lose(victim));
       case ZONE_UPDATE -> once(() -> target.changeJdk(true));

@@ -69,7 +69,7 @@ final class SimulatedOperator {
 
   void join() {
     if (joins++ < MAX_JOINS) {
-      cluster.addMachine().start();
+      cluster.grow();
     }
   }
 

@@ -29,6 +29,7 @@ public final class Machine {
   private final SimulatedCluster cluster;
   private final World world;
   private final SeededRandom random;
+  private final String name;
   private final long usualClockErrorMs;
   private final Map<Long, ReplicaView> replicas = new TreeMap<>();
   private final Set<Long> identities = new LinkedHashSet<>();
@@ -44,7 +45,8 @@ public final class Machine {
   private long clockJumpMs;
   private long diskSlowdown = 1;
 
-  Machine(SimulatedCluster cluster, World world, NodeSettings settings) {
+  Machine(SimulatedCluster cluster, World world, String name, NodeSettings settings) {
+    this.name = name;
     this.cluster = cluster;
     this.world = world;
     this.random = world.newRandom();
@@ -54,8 +56,9 @@ public final class Machine {
     this.zones = ZoneTable.draw(random, true);
   }
 
+  /** Its node's name, unless it runs a copy of another machine's folder. */
   public String name() {
-    return settings.name();
+    return name;
   }
 
   public NodeSettings settings() {
@@ -137,6 +140,11 @@ public final class Machine {
     world.trace(() -> name() + " is gone for good");
   }
 
+  /** It never starts again, and refuses connections if it was killed. */
+  public void dismiss() {
+    retired = true;
+  }
+
   /** Freezes the process, until the action returned is run. */
   public Runnable pause() {
     SimulatedProcess paused = process;
@@ -207,18 +215,32 @@ public final class Machine {
   /** Takes effect at the next start. */
   public void setRetention(Duration retention) {
     settings =
-        new NodeSettings(
-            settings.name(),
-            settings.http(),
-            settings.binary(),
-            settings.peer(),
-            settings.zone(),
-            settings.host(),
-            settings.seeds(),
-            settings.founders(),
-            settings.replicas(),
-            retention.toMillis(),
-            settings.testing());
+        settingsWith(settings.binary(), settings.peer(), settings.seeds(), retention.toMillis());
+  }
+
+  /** Takes effect at the next start. */
+  public void setSeeds(List<String> seeds) {
+    settings = settingsWith(settings.binary(), settings.peer(), seeds, settings.retentionMs());
+  }
+
+  void setAddresses(String binary, String peer) {
+    settings = settingsWith(binary, peer, settings.seeds(), settings.retentionMs());
+  }
+
+  private NodeSettings settingsWith(
+      String binary, String peer, List<String> seeds, long retentionMs) {
+    return new NodeSettings(
+        settings.name(),
+        settings.http(),
+        binary,
+        peer,
+        settings.zone(),
+        settings.host(),
+        seeds,
+        settings.founders(),
+        settings.replicas(),
+        retentionMs,
+        settings.testing());
   }
 
   public void setDiskSlowdown(long factor) {

@@ -67,11 +67,63 @@ public final class SimulatedCluster {
             replicas,
             NodeSettings.MIN_RETENTION_MS,
             true);
-    Machine machine = new Machine(this, world, settings);
+    Machine machine = new Machine(this, world, name, settings);
+    if (index > 0) {
+      machine.setSeeds(machines.getFirst().settings().seeds());
+    }
     machines.add(machine);
-    byAddress.put(settings.peer(), machine);
-    byAddress.put(settings.binary(), machine);
+    listen(machine);
     return machine;
+  }
+
+  /** Starts a new machine. A lone founder must first be restarted with that one as a seed. */
+  public void grow() {
+    Machine founder = machines.getFirst();
+    Machine joiner = addMachine();
+    if (founder.settings().seeds().size() == 1) {
+      founder.setSeeds(List.of(founder.settings().peer(), joiner.settings().peer()));
+      if (founder.process() != null) {
+        founder.kill();
+        founder.start();
+      }
+    }
+    joiner.start();
+  }
+
+  /** A machine outside the cluster, not yet started, with a snapshot of that one's disk. */
+  public Machine copyOf(Machine original) {
+    String name = original.name() + "-copy" + byAddress.size();
+    Machine copy = new Machine(this, world, name, original.settings());
+    copy.setAddresses(name + ":2", name + ":3");
+    copy.replaceDisk(original.disk().copy());
+    copy.disk().setCapacity(Long.MAX_VALUE);
+    listen(copy);
+    return copy;
+  }
+
+  /** Gives stopped machines new peer addresses. The old ones refuse connections, or are silent. */
+  public void move(List<Machine> moving, boolean refusing) {
+    Map<String, String> moves = new HashMap<>();
+    for (Machine machine : moving) {
+      Machine vacated = new Machine(this, world, machine.name(), machine.settings());
+      if (!refusing) {
+        vacated.cutPower();
+      }
+      listen(vacated);
+      String address = machine.name() + "-moved" + byAddress.size() + ":3";
+      moves.put(machine.settings().peer(), address);
+      machine.setAddresses(machine.settings().binary(), address);
+      listen(machine);
+    }
+    for (Machine machine : machines) {
+      machine.setSeeds(
+          machine.settings().seeds().stream().map(seed -> moves.getOrDefault(seed, seed)).toList());
+    }
+  }
+
+  private void listen(Machine machine) {
+    byAddress.put(machine.settings().peer(), machine);
+    byAddress.put(machine.settings().binary(), machine);
   }
 
   /** Retired ones included. */

@@ -1,0 +1,224 @@
+package io.tallyhall.cluster.identity;
+
+import io.tallyhall.cluster.identity.RollCall.Answer;
+import io.tallyhall.cluster.identity.RollCall.Standing;
+import io.tallyhall.cluster.membership.NodeFile;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.RpcEndpoint;
+import io.tallyhall.platform.Timers;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether a known identity may have a new address. Until then, nothing from the claimant
+ * counts here. It may once the holder of the old address is gone, unless it has run beside another
+ * run of this node or of a live peer: its logs may then have a history of their own.
+ */
+final class AddressClaims {
+  private static final Logger LOG = LoggerFactory.getLogger(AddressClaims.class);
+  private static final int MAX_CLAIMS = 256;
+  private static final long ROUND_MILLIS = 500;
+
+  /** A holder whose address refuses this many rounds in a row has stopped. */
+  private static final int REFUSED_ROUNDS = 3;
+
+  /** A holder that is only silent may be frozen or cut off. It gets as long as before a repair. */
+  private static final long SILENT_MILLIS = 30_000;
+
+  private static final long SILENT_ROUNDS = RollCall.TIMEOUT_MILLIS / ROUND_MILLIS;
+  private static final long CLAIM_LIFE_MILLIS = SILENT_MILLIS + 2 * RollCall.TIMEOUT_MILLIS;
+
+  private record Place(long id, String address) {}
+
+  private static final class Claim {
+    final Member holder;
+    Member claimant;
+    long renewedMillis;
+    long askedMillis;
+    int silentRounds;
+    int refusedRounds;
+    boolean refused;
+    boolean warned;
+
+    Claim(Member holder, Member claimant, long nowMillis) {
+      this.holder = holder;
+      this.claimant = claimant;
+      this.askedMillis = nowMillis;
+    }
+
+    void holderAnswered() {
+      silentRounds = 0;
+      refusedRounds = 0;
+    }
+  }
+
+  private final Timers timers;
+  private final AddressBook book;
+  private final RpcEndpoint rpc;
+  private final RollCall rollCall;
+  private final NodeFile file;
+  private final CopyCheck own;
+  private final Supplier<Set<Long>> peers;
+  private final long startedMillis;
+  private final Map<Place, Claim> claims = new LinkedHashMap<>();
+
+  AddressClaims(
+      Timers timers,
+      AddressBook book,
+      RpcEndpoint rpc,
+      RollCall rollCall,
+      NodeFile file,
+      CopyCheck own,
+      Supplier<Set<Long>> peers) {
+    this.timers = timers;
+    this.book = book;
+    this.rpc = rpc;
+    this.rollCall = rollCall;
+    this.file = file;
+    this.own = own;
+    this.peers = peers;
+    this.startedMillis = timers.nowMillis();
+  }
+
+  /**
+   * Another node has accepted this move. If all asked for themselves, they would swamp the node.
+   */
+  void reported(Member holder, Member claimant) {
+    long id = holder.id();
+    if (peers.get().contains(id) || file.content().remembers(id) || isLive(id)) {
+      claimed(holder, claimant);
+    } else {
+      book.relocate(claimant);
+    }
+  }
+
+  void claimed(Member holder, Member claimant) {
+    Place place = new Place(claimant.id(), claimant.peer());
+    Claim claim = claims.get(place);
+    if (claim == null && claims.size() < MAX_CLAIMS) {
+      claim = new Claim(holder, claimant, timers.nowMillis());
+      claims.put(place, claim);
+      timers.after(0, () -> round(place));
+    }
+    if (claim != null) {
+      claim.renewedMillis = timers.nowMillis();
+      claim.claimant = claimant;
+    }
+  }
+
+  void connectionLost(String address) {
+    claims.values().forEach(claim -> claim.refused |= claim.holder.peer().equals(address));
+  }
+
+  private void round(Place place) {
+    Claim claim = claims.get(place);
+    long now = timers.nowMillis();
+    if (claim == null || !isHolder(claim) || now - claim.renewedMillis > CLAIM_LIFE_MILLIS) {
+      claims.remove(place);
+      return;
+    }
+    if (own.standing() == Standing.MEMBER) {
+      askHolder(claim, now);
+      askClaimant(claim);
+    }
+    timers.after(ROUND_MILLIS, () -> round(place));
+  }
+
+  private void askHolder(Claim claim, long now) {
+    long id = claim.holder.id();
+    claim.silentRounds++;
+    claim.refusedRounds = claim.refused ? claim.refusedRounds + 1 : 0;
+    claim.refused = false;
+    if (book.silenceMillis(id) < now - claim.askedMillis) {
+      claim.holderAnswered();
+    }
+    claim.askedMillis = now;
+    // The probe is for release 0.3.0, and the roll call for a holder that ignores this node.
+    rpc.probe(id, ROUND_MILLIS);
+    rollCall.ask(
+        claim.holder.peer(),
+        List.of(),
+        null,
+        answer -> {
+          if (answer.self().id() == id && answer.standing() != Standing.COPY) {
+            claim.holderAnswered();
+            warn(claim, "it still runs at " + claim.holder.peer());
+          } else {
+            claim.refused = true;
+          }
+        },
+        () -> {});
+  }
+
+  private void askClaimant(Claim claim) {
+    List<Long> live = new ArrayList<>(List.of(book.selfId()));
+    peers.get().stream().filter(this::isLive).forEach(live::add);
+    rollCall.ask(
+        claim.claimant.peer(),
+        live,
+        book.member(claim.holder.id()),
+        answer -> judge(claim, answer),
+        () -> acceptIfVacant(claim, claim.claimant));
+  }
+
+  private void judge(Claim claim, Answer answer) {
+    Member claimant = answer.self();
+    Member holder = book.member(claim.holder.id());
+    if (holder == null
+        || answer.standing() != Standing.MEMBER
+        || claimant.id() != holder.id()
+        || !claimant.peer().equals(claim.claimant.peer())) {
+      return;
+    }
+    if (answer.known().stream().anyMatch(this::isRival)) {
+      warn(claim, "it has run in a copy of this cluster");
+    } else if (claimant.revision() > holder.revision()) {
+      acceptIfVacant(claim, claimant);
+    }
+  }
+
+  private boolean isRival(Member theirs) {
+    Member ours = book.member(theirs.id());
+    return ours != null && theirs.supersedes(ours);
+  }
+
+  /** The move is durable before it counts, or a restart here could bring the holder back. */
+  private void acceptIfVacant(Claim claim, Member claimant) {
+    long silence = Math.min(book.silenceMillis(claimant.id()), timers.nowMillis() - startedMillis);
+    boolean vacant =
+        claim.refusedRounds >= REFUSED_ROUNDS
+            || (claim.silentRounds > SILENT_ROUNDS && silence >= SILENT_MILLIS);
+    if (vacant && isHolder(claim) && own.standing() == Standing.MEMBER) {
+      file.saveContact(
+          claimant,
+          () -> {
+            LOG.info("{} has moved to {}", claimant.name(), claimant.peer());
+            book.relocate(claimant);
+          });
+    }
+  }
+
+  private boolean isHolder(Claim claim) {
+    Member known = book.member(claim.holder.id());
+    return known != null && known.peer().equals(claim.holder.peer());
+  }
+
+  private boolean isLive(long id) {
+    return book.silenceMillis(id) < RollCall.TIMEOUT_MILLIS;
+  }
+
+  private static void warn(Claim claim, String why) {
+    if (!claim.warned) {
+      claim.warned = true;
+      LOG.error(
+          "Refusing the node at {} as {}: {}", claim.claimant.peer(), claim.holder.name(), why);
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package io.tallyhall.cluster.identity;
+
+import io.tallyhall.cluster.identity.RollCall.Answer;
+import io.tallyhall.cluster.identity.RollCall.Question;
+import io.tallyhall.cluster.identity.RollCall.Standing;
+import io.tallyhall.cluster.membership.NodeFile;
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.PeerTransport;
+import io.tallyhall.cluster.net.RpcEndpoint;
+import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.platform.Environment;
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Keeps each identity at one address: this node's own ({@link CopyCheck}) and the others' ({@link
+ * AddressClaims}). Every move that is accepted has a higher revision than the one before.
+ */
+public final class IdentityGuard {
+  private final AddressBook book;
+  private final NodeFile file;
+  private final CopyCheck copyCheck;
+  private final AddressClaims claims;
+
+  /** Blocks to read the folder. */
+  public IdentityGuard(
+      Environment environment,
+      AddressBook book,
+      PeerTransport transport,
+      RpcEndpoint rpc,
+      LocalReplicas replicas,
+      NodeFile file,
+      List<String> seeds)
+      throws IOException {
+    this.book = book;
+    this.file = file;
+    RollCall rollCall = new RollCall(environment.timers(), book, rpc);
+    copyCheck = new CopyCheck(environment, book, transport, rollCall, file, seeds);
+    claims =
+        new AddressClaims(
+            environment.timers(), book, rpc, rollCall, file, copyCheck, replicas::peers);
+    book.listenToMoves(claims::claimed, claims::reported);
+    rollCall.serve(this::answer);
+  }
+
+  /** Lets the transport into the cluster, once this node cannot be shown to be a copy. */
+  public void enter(long cluster) {
+    copyCheck.enter(cluster);
+  }
+
+  public boolean isMember() {
+    return copyCheck.standing() == Standing.MEMBER;
+  }
+
+  public void connectionLost(String address) {
+    claims.connectionLost(address);
+  }
+
+  private Answer answer(Question question) {
+    Member holder = question.holder();
+    Member asker = book.member(question.asker().id());
+    boolean fromAMember = asker != null && asker.peer().equals(question.asker().peer());
+    if (holder != null && isRival(holder) && isMember() && fromAMember) {
+      faceRival(question.asker(), holder);
+    }
+    return new Answer(
+        copyCheck.cluster(), book.self(), copyCheck.standing(), book.members(question.ids()));
+  }
+
+  private boolean isRival(Member other) {
+    return other.id() == book.selfId() && !other.peer().equals(book.self().peer());
+  }
+
+  /**
+   * The witness has that other run for this identity. If it had this one before, the replicas here
+   * do not know what the other has promised. If not, they have yet to ask, and may follow it.
+   */
+  private void faceRival(Member witness, Member holder) {
+    long before = book.revisionWhenFirstHeard(witness.id());
+    if (before != 0 && holder.revision() > before) {
+      throw new DisplacedException(witness, holder);
+    }
+    if (holder.supersedes(book.self())) {
+      file.saveRevision(
+          holder.revision() + Member.REVISIONS_PER_MOVE, () -> book.revise(file.content().self()));
+    }
+  }
+}

@@ -1,0 +1,77 @@
+package io.tallyhall.cluster.identity;
+
+import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
+import io.tallyhall.cluster.net.RpcEndpoint;
+import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.platform.Timers;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Asks an address who runs there. It is answered whether or not the asker is believed. */
+final class RollCall {
+  /** Longer than the slowest round trip that a cluster works with. */
+  static final long TIMEOUT_MILLIS = 5_000;
+
+  /**
+   * @param ids the members whose addresses are wanted
+   * @param holder whom the asker has for the identity that it expects at this address
+   */
+  record Question(Member asker, List<Long> ids, @Nullable Member holder) {}
+
+  /**
+   * @param cluster 0 from an empty node
+   * @param known those of the ids asked for that it has an address of
+   */
+  record Answer(long cluster, Member self, Standing standing, List<Member> known) {}
+
+  enum Standing {
+    /** It has not joined a cluster. */
+    EMPTY,
+    /** It has moved, and is looking for its original. */
+    CHECKING,
+    COPY,
+    MEMBER
+  }
+
+  private static final RpcMethod<Question, Answer> METHOD =
+      new RpcMethod<>("roll-call", Question.class, Answer.class);
+
+  private final Timers timers;
+  private final AddressBook book;
+  private final RpcEndpoint rpc;
+
+  RollCall(Timers timers, AddressBook book, RpcEndpoint rpc) {
+    this.timers = timers;
+    this.book = book;
+    this.rpc = rpc;
+  }
+
+  void serve(Function<Question, Answer> answer) {
+    rpc.serveGuests(METHOD, (_, question, reply) -> reply.accept(answer.apply(question)));
+  }
+
+  /** Runs neither callback if the address is silent. Release 0.3.0 declines. */
+  void ask(
+      String address,
+      List<Long> ids,
+      @Nullable Member holder,
+      Consumer<Answer> answered,
+      Runnable declined) {
+    long deadline = timers.nowMillis() + TIMEOUT_MILLIS;
+    rpc.callAddress(
+        address,
+        METHOD,
+        new Question(book.self(), ids, holder),
+        TIMEOUT_MILLIS,
+        answer -> {
+          if (answer != null) {
+            answered.accept(answer);
+          } else if (timers.nowMillis() < deadline) {
+            declined.run();
+          }
+        });
+  }
+}

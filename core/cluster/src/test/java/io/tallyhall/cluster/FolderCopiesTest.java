@@ -1,0 +1,185 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.identity.DisplacedException;
+import io.tallyhall.cluster.membership.BootstrapSettings;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class FolderCopiesTest {
+  private TestCluster cluster;
+
+  @ParameterizedTest
+  @CsvSource({"2,1,true", "2,2,true", "3,1,false", "3,2,true", "3,3,true", "3,3,false", "6,3,true"})
+  void copiesKeepOutEvenWhileTheirOriginalsRestart(int size, int copied, boolean ownSeeds) {
+    List<TestNode> copies = copiesOfANewCluster(size, copied, ownSeeds);
+    copies.forEach(TestNode::start);
+    cluster.run(15_000);
+    assertOnlyTheOriginalsCount(copies);
+
+    cluster.nodes.forEach(TestNode::kill);
+    copies.forEach(TestNode::kill);
+    copies.forEach(TestNode::start);
+    cluster.run(60_000);
+    cluster.startAll();
+    assertOnlyTheOriginalsCount(copies);
+  }
+
+  @Test
+  void theCopyOfAStoppedNodeKeepsOutIfItsSeedsAreCopies() {
+    List<TestNode> copies = copiesOfANewCluster(3, 3, true);
+    cluster.node("n1").kill();
+    copies.forEach(TestNode::start);
+    cluster.run(20_000);
+
+    cluster.startAll();
+    assertOnlyTheOriginalsCount(copies);
+  }
+
+  @Test
+  void aCopyThatNeverHearsOfItsOriginalIsStillRefused() {
+    List<TestNode> copies = copiesOfANewCluster(3, 1, false);
+    cluster.severed.add(List.of("n1:1", "n1-copy:1"));
+    copies.forEach(TestNode::start);
+    cluster.run(90_000);
+
+    assertOnlyTheOriginalsCount(copies);
+  }
+
+  @Test
+  void copiesThatRanAsAClusterNeverEnterTheOriginalOne() {
+    List<TestNode> copies = copiesOfANewCluster(3, 3, true);
+    cluster.cutOff.addAll(copies);
+    copies.forEach(TestNode::start);
+    cluster.await("the copies run", 60_000, () -> copies.stream().allMatch(TestNode::isReady));
+    cluster.run(3_000);
+    copies.forEach(TestNode::kill);
+    cluster.cutOff.clear();
+
+    cluster.node("n1").kill();
+    TestNode stray = copies.getFirst();
+    stray.bootstrap = cluster.node("n1").bootstrap;
+    cluster.node("n2").kill();
+    cluster.node("n2").start();
+    stray.start();
+    cluster.run(60_000);
+    cluster.startAll();
+    assertOnlyTheOriginalsCount(List.of(stray));
+  }
+
+  @Test
+  void anOriginalWaitsWhileItsCopyHasItsPlaceAndThenReturns() {
+    TestNode copy = copiesOfANewCluster(3, 1, false).getFirst();
+    TestNode original = cluster.node("n1");
+    original.kill();
+    copy.start();
+    cluster.await("the copy has moved in", 20_000, copy::isReady);
+    cluster.run(2_000);
+    original.start();
+    cluster.run(60_000);
+    assertThat(copy.isReady()).isTrue();
+    assertThat(original.isReady()).isFalse();
+
+    copy.kill();
+    cluster.await("the original is back", 10_000, original::isReady);
+    cluster.run(3_000);
+    assertOnlyTheOriginalsCount(List.of(copy));
+  }
+
+  @Test
+  void aRunThatWasReplacedWhileCutOffStopsEvenIfItsPeersHaveRestarted() {
+    TestNode copy = copiesOfANewCluster(3, 1, false).getFirst();
+    cluster.cutOff.add(cluster.node("n1"));
+    copy.start();
+    cluster.run(25_000);
+    assertThat(copy.isReady()).isFalse();
+    cluster.await("the copy has moved in", 20_000, copy::isReady);
+    copy.kill();
+    for (String name : List.of("n2", "n3")) {
+      cluster.node(name).kill();
+      cluster.node(name).start();
+    }
+
+    cluster.cutOff.clear();
+    assertThatThrownBy(() -> cluster.run(5_000)).isInstanceOf(DisplacedException.class);
+    cluster.node("n1").kill();
+    cluster.startAll().run(3_000);
+    assertOnlyTheOriginalsCount(List.of(copy));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,false", "2,false", "3,false", "3,true", "7,false", "7,true"})
+  void aWholeClusterMoves(int size, boolean oldAddressesAreSilent) {
+    cluster = TestCluster.ready(size);
+    for (String port : List.of(":8", ":9")) {
+      cluster.run(3_000);
+      for (TestNode node : cluster.nodes) {
+        node.kill();
+        if (oldAddressesAreSilent) {
+          cluster.silent.add(node.address);
+        }
+        node.address = node.name + port;
+      }
+      useAsSeeds(cluster.nodes, cluster.nodes);
+      cluster.startAll().await("it is whole", 10_000, () -> cluster.isWhole(size < 3 ? 1 : 3));
+    }
+    cluster.run(3_000);
+    assertOnlyTheOriginalsCount(List.of());
+  }
+
+  @Test
+  void nodesMoveOneAtATimeAndSwapAddresses() {
+    cluster = TestCluster.ready(3);
+    cluster.run(2_000);
+    String free = "spare:1";
+    for (TestNode node : cluster.nodes) {
+      node.kill();
+      String vacated = node.address;
+      node.address = free;
+      free = vacated;
+      cluster.startAll().run(3_000);
+    }
+    assertOnlyTheOriginalsCount(List.of());
+  }
+
+  private List<TestNode> copiesOfANewCluster(int size, int copied, boolean ownSeeds) {
+    cluster = TestCluster.ready(size);
+    cluster.run(2_000);
+    List<TestNode> copies = cluster.nodes.stream().limit(copied).map(this::copyOf).toList();
+    if (ownSeeds) {
+      useAsSeeds(copies, copies);
+    }
+    return copies;
+  }
+
+  private TestNode copyOf(TestNode original) {
+    TestNode copy = new TestNode(cluster, original.name, original.bootstrap);
+    copy.address = original.name + "-copy:1";
+    copy.disk = original.disk.copy();
+    return copy;
+  }
+
+  private static void useAsSeeds(List<TestNode> nodes, List<TestNode> seeds) {
+    List<String> addresses = seeds.stream().limit(3).map(seed -> seed.address).toList();
+    nodes.forEach(node -> node.bootstrap = new BootstrapSettings(addresses, 0, 3, 4));
+  }
+
+  private void assertOnlyTheOriginalsCount(List<TestNode> copies) {
+    assertThat(copies).noneMatch(TestNode::isReady);
+    assertThat(cluster.nodes).allMatch(TestNode::isReady);
+    var addresses = cluster.nodes.stream().map(node -> node.address).collect(Collectors.toSet());
+    assertThat(cluster.listedNodes())
+        .map(AdminReply.NodeInfo::peer)
+        .containsExactlyInAnyOrderElementsOf(addresses);
+    for (TestNode node : cluster.nodes) {
+      assertThat(node.cluster.base().book.members(node.cluster.replicas().peers()))
+          .allMatch(peer -> addresses.contains(peer.peer()));
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.tallyhall.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.cluster.admin.AdminReply;
+import io.tallyhall.cluster.admin.AdminRequest;
+import io.tallyhall.cluster.membership.BootstrapSettings;
+import io.tallyhall.platform.fake.MemoryDisk;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Disks from when ranges had one replica. */
+class OutgrownDiskTest {
+  private final TestCluster cluster = new TestCluster();
+
+  @Test
+  void aLoneNodeAdmitsNobodyUntilItsSeedsNameAnother() {
+    cluster.plan(1).startAll().plan(1).node("n2").start();
+    cluster.run(20_000);
+    assertThat(cluster.node("n2").cluster.id()).isZero();
+
+    restartWithSeeds(cluster.node("n1"), "n1:1", "n2:1");
+    assertThat(cluster.startAll().listedNodes()).hasSize(2);
+  }
+
+  @Test
+  void anotherNameForItsOwnAddressIsNoOtherSeed() {
+    TestNode lone = cluster.plan(1).startAll().node("n1");
+    cluster.aliases.put("localhost:1", "n1:1");
+    restartWithSeeds(lone, "localhost:1");
+    cluster.startAll().plan(1).node("n2").start();
+    cluster.run(20_000);
+
+    assertThat(cluster.node("n2").cluster.id()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,3,n1", "1,8,n1", "2,3,n1", "2,3,n2", "2,8,n1", "2,8,n2"})
+  void anOldDiskLeadsNothingUntilItHasCaughtUp(int founders, int grownTo, String name) {
+    cluster.seeds = 1;
+    TestNode node = cluster.plan(founders).startAll().node(name);
+    cluster.run(2_000);
+    MemoryDisk old = node.disk.copy();
+    if (founders == 1) {
+      restartWithSeeds(node, "n1:1", "n2:1");
+    }
+    cluster.plan(grownTo - founders).startAll();
+    cluster.await("every group has three voters", 60_000, () -> cluster.isWhole(3));
+
+    node.kill();
+    node.disk = old;
+    cluster.cutOff.add(node);
+    node.start();
+    cluster.run(20_000);
+    assertThat(node.cluster.replicas().led()).isEmpty();
+
+    cluster.cutOff.clear();
+    cluster.await(
+        "it has caught up",
+        60_000,
+        () -> {
+          assertThat(node.cluster.replicas().led()).noneMatch(led -> led.voters().size() == 1);
+          return node.isReady() && cluster.isWhole(3);
+        });
+  }
+
+  @Test
+  void anOldDiskDoesNotLeadARangeThatHasMovedToTheSecondNode() {
+    TestNode first = cluster.plan(1).startAll().node("n1");
+    MemoryDisk old = first.disk.copy();
+    long range = cluster.ranges(null).getFirst().id();
+    restartWithSeeds(first, "n1:1", "n2:1");
+    cluster.plan(1).startAll();
+    cluster.admin(
+        first, new AdminRequest.Move(range, "n1", "n2", 0, false), AdminReply.Ranges.class);
+
+    first.kill();
+    first.disk = old;
+    first.start();
+    cluster.run(20_000);
+    cluster.ask(first, new AdminRequest.Vouch("n1", range));
+    cluster.run(10_000);
+    assertThat(first.cluster.replicas().leads(range)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"n1,n2", "n2,n1"})
+  void oneOfTwoWaitsForTheOtherOrAVouch(String restarted, String lost) {
+    TestNode node = cluster.plan(2).startAll().node(restarted);
+    cluster.run(2_000);
+    cluster.nodes.forEach(TestNode::kill);
+    cluster.startAll().run(2_000);
+
+    cluster.node(lost).kill();
+    node.kill();
+    node.start();
+    cluster.run(20_000);
+    assertThat(node.cluster.replicas().led()).isEmpty();
+    assertThat(
+            cluster
+                .admin(node, new AdminRequest.ReadStatus(), AdminReply.Health.class)
+                .unavailable())
+        .map(AdminReply.Wait::vouch)
+        .contains(new AdminReply.Advice(restarted, false));
+
+    cluster.admin(node, new AdminRequest.Vouch(restarted, null), AdminReply.Vouched.class);
+    cluster.await("it leads", 5_000, () -> node.cluster.replicas().led().size() >= 4);
+  }
+
+  private static void restartWithSeeds(TestNode node, String... seeds) {
+    node.kill();
+    node.bootstrap = new BootstrapSettings(List.of(seeds), 0, 3, 4);
+  }
+}

@@ -1,0 +1,153 @@
+package io.tallyhall.simulation.faults;
+
+import static io.tallyhall.simulation.world.World.SECOND;
+
+import io.tallyhall.platform.fake.MemoryDisk;
+import io.tallyhall.simulation.world.Machine;
+import io.tallyhall.simulation.world.SeededRandom;
+import io.tallyhall.simulation.world.SimulatedCluster;
+import io.tallyhall.simulation.world.Violation;
+import io.tallyhall.simulation.world.World;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Data folders that are started at other addresses, or at another time. Each fault runs the world
+ * itself, on a whole cluster and with no other fault.
+ */
+final class FolderCopies {
+  /** By then a copy has given up waiting for its seeds, and a stopped holder has been replaced. */
+  private static final long TAKEOVER = 15 * SECOND;
+
+  private static final double CHANCE = 0.25;
+
+  private final World world;
+  private final SimulatedCluster cluster;
+  private final SeededRandom random;
+  private LongConsumer startLoad = _ -> {};
+  private List<Machine> running = List.of();
+  private @Nullable MemoryDisk loneDisk;
+
+  FolderCopies(World world, SimulatedCluster cluster) {
+    this.world = world;
+    this.cluster = cluster;
+    this.random = world.newRandom();
+  }
+
+  void keepLoneDisk() {
+    if (loneDisk == null && cluster.machines().size() == 1) {
+      loneDisk = cluster.machines().getFirst().disk().copy();
+    }
+  }
+
+  /** Says whether it ran one. {@code load} sends requests for that many nanoseconds. */
+  boolean runOneOf(List<Fault> faults, Machine victim, LongConsumer load) {
+    startLoad = load;
+    running = cluster.machinesInService();
+    if (!cluster.isReady()) {
+      return false;
+    } else if (faults.contains(Fault.DISK_FROM_BEFORE_GROWTH) && loneDisk != null) {
+      undoGrowth(loneDisk);
+    } else if (faults.contains(Fault.COPIED_FOLDERS)
+        && running.size() >= cluster.replicas()
+        && running.contains(victim)
+        && random.chance(CHANCE)) {
+      startCopies(victim);
+    } else if (faults.contains(Fault.NEW_ADDRESSES) && random.chance(CHANCE)) {
+      moveMachines();
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /**
+   * Copies of one, some or all folders run beside the cluster, which they can reach. Only the
+   * victim may be down as they start, since its copy is then the same as an old disk that moved.
+   */
+  private void startCopies(Machine victim) {
+    world.reached("copies started beside the cluster");
+    List<Machine> originals = new ArrayList<>(random.some(running, random.pickInt(0, 1, 2) / 2.0));
+    if (!originals.contains(victim)) {
+      originals.add(victim);
+    }
+    Map<Machine, Machine> copies = new LinkedHashMap<>();
+    originals.forEach(original -> copies.put(original, cluster.copyOf(original)));
+    if (random.chance(0.7)) {
+      List<String> seeds = copies.values().stream().map(copy -> copy.settings().peer()).toList();
+      copies.values().forEach(copy -> copy.setSeeds(seeds));
+    }
+    runUnderLoad(random.between(0, 2 * SECOND));
+    boolean down = random.chance(0.4);
+    if (down) {
+      victim.kill();
+    }
+    copies.values().forEach(copy -> world.after(random.between(0, SECOND), copy::start));
+    runUnderLoad(random.between(3 * SECOND, TAKEOVER));
+    victim.start();
+    restartBesideItsCopy(random.pick(originals), copies);
+    copies.forEach(
+        (original, copy) -> {
+          if (copy.isReady() && !(down && original.equals(victim))) {
+            throw new Violation("identity", copy.name() + " has displaced its original");
+          }
+          world.reached(copy.isReady() ? "a copy took a stopped node's place" : "a copy kept out");
+          copy.kill();
+          copy.dismiss();
+        });
+  }
+
+  /** Some or all machines stop, and come back at new addresses with new seeds. */
+  private void moveMachines() {
+    List<Machine> moving = random.some(running, random.chance(0.5) ? 1 : 0.4);
+    world.reached(moving.size() == running.size() ? "every node moved" : "some nodes moved");
+    runUnderLoad(random.between(0, 2 * SECOND));
+    moving.forEach(Machine::kill);
+    cluster.move(moving, random.chance(0.7));
+    moving.forEach(machine -> world.after(random.between(0, SECOND), machine::start));
+    runUnderLoad(TAKEOVER);
+  }
+
+  /** The founder comes back with its disk from when it was alone, while nobody can correct it. */
+  private void undoGrowth(MemoryDisk oldDisk) {
+    Machine founder = cluster.machines().getFirst();
+    if (!running.contains(founder)) {
+      return;
+    }
+    while (cluster.machinesInService().size() < cluster.replicas()) {
+      cluster.grow();
+    }
+    if (!world.runUntil(() -> cluster.isReady() && cluster.isWhole(), 60 * SECOND)) {
+      throw new Violation("progress", "stuck at growing" + cluster.describe());
+    }
+    world.reached("a disk from before the cluster grew");
+    runUnderLoad(2 * SECOND);
+    founder.kill();
+    founder.replaceDisk(oldDisk);
+    Runnable reconnect = cluster.isolate(founder);
+    founder.start();
+    runUnderLoad(random.between(SECOND, 4 * SECOND));
+    reconnect.run();
+  }
+
+  /** A copy that has seen its original must not slip in later, even after a restart of its own. */
+  private void restartBesideItsCopy(Machine original, Map<Machine, Machine> copies) {
+    runUnderLoad(2 * SECOND);
+    if (random.chance(0.6) && copies.values().stream().noneMatch(Machine::isReady)) {
+      original.kill();
+      copies.values().forEach(Machine::kill);
+      copies.values().forEach(Machine::start);
+      runUnderLoad(random.between(SECOND, TAKEOVER));
+      original.start();
+    }
+  }
+
+  private void runUnderLoad(long nanos) {
+    startLoad.accept(Math.max(1, nanos));
+    world.runFor(nanos);
+  }
+}
