@@ -57,7 +57,8 @@ public final class LeaderlessLog {
       return switch (wait.reason()) {
         case SNAPSHOT -> "this node has no copy of the data yet";
         case UNHEARD_VOTERS ->
-            "this node has restarted, and has to hear from " + names(wait.nodes());
+            "this node has restarted, and has to hear from "
+                + (wait.nodes().isEmpty() ? "another node or its seeds" : names(wait.nodes()));
         case BETTER_LOG -> "this node has restarted, and lacks entries of " + names(wait.nodes());
       };
     }
