@@ -52,7 +52,6 @@ final class MemberServices {
 
   private final BaseServices base;
   private final ReplicaHost host;
-  private final LocalRanges ranges;
   private final NodeFile file;
   private final JoinResponse joined;
   private final PeerLoads peerLoads;
@@ -80,7 +79,6 @@ final class MemberServices {
       JoinResponse joined) {
     this.base = base;
     this.host = host;
-    this.ranges = ranges;
     this.file = file;
     this.joined = joined;
     Clock clock = base.environment.clock();
@@ -112,6 +110,7 @@ final class MemberServices {
             base.settings,
             meter,
             host.memory(),
+            host.room(),
             peerLoads);
     addressDiscovery =
         new AddressDiscovery(
@@ -294,7 +293,7 @@ final class MemberServices {
     availability.check();
     report();
     placing.failureDetector.tick();
-    placing.handover.stepAsideUnless(base.agreedClock.isKnown() && ranges.hasRoom());
+    placing.handover.stepAsideUnless(base.agreedClock.isKnown());
     placing.ramp.tick(meter.actual());
     if (placing.placement.tick(departure(), readiness.isStopping())) {
       reporter.reportSooner();

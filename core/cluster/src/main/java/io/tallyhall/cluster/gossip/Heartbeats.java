@@ -76,6 +76,7 @@ public final class Heartbeats {
       SharedSettingsCache sharedSettings,
       NodeLoadMeter meter,
       StateMemory memory,
+      NodeRoom room,
       PeerLoads peerLoads) {
     this.clock = clock;
     this.book = book;
@@ -87,7 +88,7 @@ public final class Heartbeats {
     this.sharedSettings = sharedSettings;
     this.meter = meter;
     this.memory = memory;
-    this.room = memory.recordRoom();
+    this.room = room;
     this.peerLoads = peerLoads;
     rpc.serve(
         HEARTBEAT,

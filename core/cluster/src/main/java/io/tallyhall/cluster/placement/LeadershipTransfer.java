@@ -95,10 +95,7 @@ public final class LeadershipTransfer {
     }
   }
 
-  /**
-   * A node that lacks the time or disk room refuses everything, so it hands its groups to
-   * followers.
-   */
+  /** A node that lacks the time refuses everything, so it hands its groups to followers. */
   public void stepAsideUnless(boolean fit) {
     if (fit) {
       fitMillis = timers.nowMillis();

@@ -52,11 +52,6 @@ public final class StateMemory implements StateBudget {
     workspaces = new WorkspaceRanges(replicas, this);
   }
 
-  /** The room for key records, which peers hear of together with the heap. */
-  public NodeRoom recordRoom() {
-    return recordRoom;
-  }
-
   @Override
   public boolean followersTakeNewKeys(long group) {
     if (!recordRoom.somePeerIsShort()) {
