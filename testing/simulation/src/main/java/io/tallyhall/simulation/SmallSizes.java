@@ -54,7 +54,7 @@ final class SmallSizes implements SimulatedCluster.Tuner {
   @Override
   public Tuning tune(Machine machine, ReplicaListener listener) {
     return new Tuning(
-        storage,
+        storage.withMemoryBytes(machine.indexMemoryBytes()),
         replication,
         placement,
         ranges -> watch.watch(machine, ranges),

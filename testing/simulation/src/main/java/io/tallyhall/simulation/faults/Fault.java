@@ -29,7 +29,10 @@ public enum Fault {
   POWER_CUT_EVERYWHERE,
   DEATH_IN_A_DISK_CALL,
   SLOW_DISK,
+  /** For a spell; or between rounds, see {@link FullUntilExpiry}. */
   FULL_DISK,
+  /** A node restarts with little index memory, or with less than its records take. */
+  FULL_INDEX,
   /** A node is at or over its memory limit for accounts, holds and replicas. */
   FULL_HEAP,
   FAILED_SYNC,

@@ -267,6 +267,10 @@ public final class Nemesis {
               () -> target.setDiskSlowdown(random.scaleBetween(5, 1_000)),
               () -> target.setDiskSlowdown(1));
       case FULL_DISK -> fillDisk(target.disk());
+      case FULL_INDEX ->
+          until(
+              () -> target.restartWithIndexMemory(random.scaleBetween(200, 20_000)),
+              () -> target.restartWithIndexMemory(Long.MAX_VALUE));
       case FULL_HEAP -> fillHeap(target.process());
       case FAILED_SYNC -> once(target.disk()::failNextSync);
       case BIT_ROT -> until(() -> diskLoss.rot(victim), () -> restartSometimes(victim));

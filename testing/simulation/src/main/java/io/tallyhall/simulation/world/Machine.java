@@ -44,6 +44,7 @@ public final class Machine {
   private boolean hasStrayFiles;
   private long clockJumpMs;
   private long diskSlowdown = 1;
+  private long indexMemoryBytes = Long.MAX_VALUE;
 
   Machine(SimulatedCluster cluster, World world, String name, NodeSettings settings) {
     this.name = name;
@@ -189,6 +190,18 @@ public final class Machine {
   public void changeJdk(boolean complete) {
     zones = ZoneTable.draw(random, complete);
     world.trace(() -> name() + " gets " + zones);
+    if (process != null) {
+      kill();
+      start();
+    }
+  }
+
+  public long indexMemoryBytes() {
+    return indexMemoryBytes;
+  }
+
+  public void restartWithIndexMemory(long bytes) {
+    indexMemoryBytes = bytes;
     if (process != null) {
       kill();
       start();

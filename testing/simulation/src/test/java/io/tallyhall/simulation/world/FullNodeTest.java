@@ -40,7 +40,6 @@ class FullNodeTest {
       new World(1, Instant.parse("2030-01-01T00:00:00Z").toEpochMilli(), 50_000_000, null);
   private SimulatedCluster cluster;
   private SimulatedCaller caller;
-  private final List<Machine> withLittleMemory = new ArrayList<>();
   private int keys;
 
   @ParameterizedTest
@@ -91,7 +90,7 @@ class FullNodeTest {
   void nodesThatAllRestartWithTooLittleMemoryStillAnswerResends() {
     start();
     charge(MORE_THAN_FIT);
-    cluster.machines().forEach(this::restartWithLittleMemory);
+    cluster.machines().forEach(machine -> machine.restartWithIndexMemory(INDEX_BYTES));
     world.runFor(10 * SECOND);
 
     assertThat(ask(decide(Op.CHARGE, "k0")).status()).isEqualTo(Status.ALLOWED);
@@ -124,7 +123,7 @@ class FullNodeTest {
             MILLI,
             (machine, listener) ->
                 new Tuning(
-                    STORAGE.withMemoryBytes(indexBytesOf(machine)),
+                    STORAGE.withMemoryBytes(machine.indexMemoryBytes()),
                     replication,
                     Tuning.DEFAULTS.placement(),
                     UnaryOperator.identity(),
@@ -140,25 +139,15 @@ class FullNodeTest {
     if (resource.equals("disk")) {
       machine.disk().setCapacity(DISK_BYTES);
     } else {
-      restartWithLittleMemory(machine);
+      machine.restartWithIndexMemory(INDEX_BYTES);
       world.runFor(5 * SECOND);
     }
     return machine;
   }
 
-  private void restartWithLittleMemory(Machine machine) {
-    withLittleMemory.add(machine);
-    machine.kill();
-    machine.start();
-  }
-
-  private long indexBytesOf(Machine machine) {
-    return withLittleMemory.contains(machine) ? INDEX_BYTES : Long.MAX_VALUE;
-  }
-
   private void assertWithinItsRoom(Machine machine) {
     assertThat(requireNonNull(machine.process()).node().stats().records().memoryBytes())
-        .isLessThanOrEqualTo(indexBytesOf(machine));
+        .isLessThanOrEqualTo(machine.indexMemoryBytes());
     assertThat(machine.disk().freeBytes()).isPositive();
   }
 
