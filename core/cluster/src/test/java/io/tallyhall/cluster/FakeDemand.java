@@ -17,6 +17,12 @@ import java.util.stream.IntStream;
 final class FakeDemand {
   private record Use(String name, double rate, long bytes) {}
 
+  /** The connections that send a workspace's requests; those of "" send all the others'. */
+  record Callers(String workspace, int count) {}
+
+  private static final Callers SHARED = new Callers("", 528);
+
+  private final Map<Long, Callers> ownCallers = new HashMap<>();
   private final NavigableMap<Position, Use> workspaces = new TreeMap<>();
   private final Map<Bounds, Double> rates = new HashMap<>();
 
@@ -31,6 +37,17 @@ final class FakeDemand {
     for (int rank = 1; rank <= count; rank++) {
       set("w" + rank, totalRate * Math.pow(rank, -0.8) / sum, 0);
     }
+  }
+
+  void giveOwnCallers(String workspace, int count) {
+    ownCallers.put(Position.home(workspace).workspace(), new Callers(workspace, count));
+  }
+
+  Callers callers(Bounds bounds) {
+    long workspace = bounds.first().workspace();
+    return workspace == bounds.last().workspace()
+        ? ownCallers.getOrDefault(workspace, SHARED)
+        : SHARED;
   }
 
   double rate(Bounds bounds) {
