@@ -24,6 +24,18 @@ public record Bounds(Position first, Position last) {
     return first.compareTo(other.last) <= 0 && other.first.compareTo(last) <= 0;
   }
 
+  /** Whether it lies within one workspace. */
+  public boolean isSlice() {
+    return first.workspace() == last.workspace();
+  }
+
+  /** In workspaces, so a slice's is the part of the keys that it has. */
+  public double width() {
+    long workspaces = last.workspace() - first.workspace();
+    double keys = (last.keyHigh() >>> 11) - (first.keyHigh() >>> 11) + 1;
+    return (workspaces < 0 ? workspaces + 0x1p64 : workspaces) + keys * 0x1p-53;
+  }
+
   public void write(ByteWriter out) {
     first.write(out);
     last.write(out);

@@ -84,7 +84,7 @@ final class MemberServices {
     Clock clock = base.environment.clock();
     int replicas = joined.replicas();
     peerLoads = new PeerLoads(clock, base.book);
-    meter = new NodeLoadMeter(clock, base.replicas, ranges, base.resources);
+    meter = new NodeLoadMeter(clock, base.replicas, ranges, base.resources, peerLoads);
     slowNodeDetector =
         new SlowNodeDetector(
             clock, base.timers, base.book, base.rpc, base.replicas, peerLoads, base.resources);
@@ -225,7 +225,6 @@ final class MemberServices {
     addressDiscovery.changed(view);
     publisher.changed(view);
     placing.placement.changed();
-    placing.splitter.changed(view);
   }
 
   void dropped(long group) {
@@ -245,7 +244,7 @@ final class MemberServices {
   }
 
   boolean isBusy() {
-    return meter.recentLedRate() >= RouteAnnouncer.LEAST_RATE;
+    return meter.actual().led() >= RouteAnnouncer.LEAST_RATE;
   }
 
   boolean isReady() {
@@ -287,14 +286,13 @@ final class MemberServices {
     if (!base.agreedClock.isKnown()) {
       heartbeats.sendAll();
     }
-    meter.measure(peerLoads.meanLed(meter.actual()));
+    meter.measure();
     checkSlowness();
     paceCopies();
     availability.check();
     report();
     placing.failureDetector.tick();
     placing.handover.stepAsideUnless(base.agreedClock.isKnown());
-    placing.ramp.tick(meter.actual());
     if (placing.placement.tick(departure(), readiness.isStopping())) {
       reporter.reportSooner();
     }
@@ -314,9 +312,8 @@ final class MemberServices {
   /** Copies use spare time, unless they are what will end an overload or restore a lost replica. */
   private void paceCopies() {
     boolean urgent =
-        meter.isOverloadedByRequests()
-            || !base.replicas.peers().stream().allMatch(base.book::isReachable);
-    double spare = 1 - meter.actual().busy();
+        meter.isOverloaded() || !base.replicas.peers().stream().allMatch(base.book::isReachable);
+    double spare = 1 - base.resources.busy();
     host.paceSnapshots(urgent ? 1 : Math.max(SLOWEST_COPY_PACE, spare * spare));
   }
 

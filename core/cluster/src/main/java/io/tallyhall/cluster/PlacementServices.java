@@ -7,14 +7,12 @@ import io.tallyhall.cluster.placement.BalancePlanner;
 import io.tallyhall.cluster.placement.Balancer;
 import io.tallyhall.cluster.placement.FailureDetector;
 import io.tallyhall.cluster.placement.HandoffHook;
-import io.tallyhall.cluster.placement.LeadershipRamp;
 import io.tallyhall.cluster.placement.LeadershipTransfer;
 import io.tallyhall.cluster.placement.MoveExecutor;
 import io.tallyhall.cluster.placement.MoveRequester;
 import io.tallyhall.cluster.placement.Offers;
 import io.tallyhall.cluster.placement.Placement;
 import io.tallyhall.cluster.placement.PlacementSettings;
-import io.tallyhall.cluster.placement.QuickestLeader;
 import io.tallyhall.cluster.placement.Regrouper;
 import io.tallyhall.cluster.placement.Relocations;
 import io.tallyhall.cluster.placement.Repairer;
@@ -28,8 +26,7 @@ final class PlacementServices {
   final LeadershipTransfer handover;
   final FailureDetector failureDetector;
   final MoveRequester moveRequester;
-  final Splitter splitter;
-  final LeadershipRamp ramp;
+
   final Placement placement;
 
   PlacementServices(
@@ -48,10 +45,10 @@ final class PlacementServices {
     moveRequester =
         new MoveRequester(
             base.timers, base.random, base.book, base.rpc, base.routes, base.finder, replicas);
-    splitter = new Splitter(base.timers, base.rpc, base.routes, host, ranges, handover, hook);
-    ramp = new LeadershipRamp(base.timers);
-    var offers =
-        new Offers(base.timers, base.rpc, base.replicas, meter, host.memory(), peerLoads, ramp);
+    var splitter =
+        new Splitter(base.timers, base.rpc, base.routes, base.replicas, host, ranges, meter, hook);
+
+    var offers = new Offers(base.timers, base.rpc, base.replicas, meter, host.memory(), peerLoads);
     var moveExecutor =
         new MoveExecutor(
             base.timers,
@@ -79,7 +76,7 @@ final class PlacementServices {
             moveRequester,
             relocations,
             replicas);
-    var tolerance = new Tolerance(base.timers, peerLoads);
+    var tolerance = new Tolerance(base.timers, peerLoads, replicas);
     var regrouper =
         new Regrouper(
             base.timers,
@@ -87,30 +84,35 @@ final class PlacementServices {
             base.replicas,
             meter,
             peerLoads,
-            host.memory(),
             offers,
             moveRequester,
             relocations,
             tolerance);
-    var quickestLeader =
-        new QuickestLeader(base.timers, base.replicas, host, meter, peerLoads, offers, relocations);
     var planner =
         new BalancePlanner(
-            base.book, base.replicas, host, meter, peerLoads, offers, relocations, tolerance);
-    var balancer =
-        new Balancer(
-            base.timers,
+            base.book,
             base.replicas,
+            base.routes,
             host,
             meter,
             peerLoads,
             offers,
+            relocations,
+            tolerance);
+    var balancer =
+        new Balancer(
+            base.timers,
+            base.replicas,
+            ranges,
+            meter,
+            offers,
+            handover,
             moveRequester,
             relocations,
             regrouper,
-            quickestLeader,
             tolerance,
             planner);
+    splitter.spreadBy(balancer);
     var splitPolicy =
         new SplitPolicy(
             base.timers,
@@ -131,7 +133,6 @@ final class PlacementServices {
             settings,
             repairer,
             regrouper,
-            quickestLeader,
             balancer,
             splitPolicy);
   }

@@ -46,7 +46,7 @@ class AdminServiceTest {
     Map<String, Long> led =
         cluster.ranges("hot").stream()
             .collect(Collectors.groupingBy(RangeInfo::leader, Collectors.counting()));
-    assertThat(led.values()).containsExactlyInAnyOrder(10L, 11L, 11L);
+    assertThat(led.values()).hasSize(3).allMatch(count -> count >= 9);
   }
 
   @Test

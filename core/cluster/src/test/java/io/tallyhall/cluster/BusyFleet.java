@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 
 /**
  * The load of workloads/brief.json on nodes that have a {@link Capacity}, with each second's p99.
@@ -95,18 +94,6 @@ final class BusyFleet {
       seconds.add(new Second(p99(hot), p99(others)));
     }
     return this;
-  }
-
-  /** The seconds until it holds, which must be within that many. */
-  int runUntil(Predicate<BusyFleet> condition, int limit) {
-    int second = 0;
-    while (!condition.test(this)) {
-      if (++second > limit) {
-        throw new AssertionError("not within " + limit + " s");
-      }
-      run(1);
-    }
-    return second;
   }
 
   List<RangeDescriptor> hotRanges() {

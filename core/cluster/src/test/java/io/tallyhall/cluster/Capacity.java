@@ -29,7 +29,13 @@ final class Capacity {
   /** A thread waits for a core for 0.7 of the time that it runs. */
   private static final double WITH_WAITS_FOR_A_CORE = 1.7;
 
+  /** A thread that is short of time takes turns up to this many times as long, and so fewer. */
+  private static final double LONGEST_TURNS = 2;
+
   private static final double MOST_FRAMES_OF_A_CALLER = 65;
+  private static final double SEND_NANOS = 15_000;
+  private static final double SAMPLE_NOISE = 0.3;
+  private static final double CONNECTING_SECONDS = 0.2;
   private static final double DRIFT = 0.08;
   private static final double DRIFT_SECONDS = 10;
 
@@ -45,8 +51,10 @@ final class Capacity {
   private final Set<FakeDemand.Callers> connected = new HashSet<>();
   private final Set<Long> takenOver = new HashSet<>();
   private Set<Long> led = Set.of();
+  private double handshakesDue;
   private double drift;
   private double fullness;
+  private double demanded;
   private double backlogSeconds;
 
   Capacity(TestNode node, FakeDemand demand, RandomGenerator random) {
@@ -61,8 +69,9 @@ final class Capacity {
             + DRIFT * Math.sqrt(2 * seconds / DRIFT_SECONDS) * random.nextGaussian();
     Map<FakeDemand.Callers, Double> calls = new HashMap<>();
     Set<Long> nowLed = new HashSet<>();
-    double decision = DECISION_BASE + DECISION_PEER * node.cluster.replicas().peers().size();
-    double handshakes = 0;
+    double turns = DECISION_BASE + DECISION_PEER * node.cluster.replicas().peers().size();
+    double decision = 0;
+
     double handedOverCalls = 0;
     takenOver.clear();
     for (ReplicaView view : node.cluster.replicas().all()) {
@@ -71,8 +80,9 @@ final class Capacity {
       double rate = bounds == null || view.group() == 0 ? 0 : demand.rate(bounds);
       if (rate > 0) {
         FakeDemand.Callers callers = demand.callers(bounds);
-        handshakes += connected.add(callers) ? callers.count() : 0;
-        decision += DECISION_GROUP + rate * DECISION_APPLIED_CALL;
+        handshakesDue += connected.add(callers) ? callers.count() : 0;
+        turns += DECISION_GROUP;
+        decision += rate * DECISION_APPLIED_CALL;
         if (view.serving()) {
           decision += rate * DECISION_LED_CALL;
           calls.merge(callers, rate, Double::sum);
@@ -93,22 +103,30 @@ final class Capacity {
       allCalls += from.getValue();
     }
     double price = slowness * Math.exp(drift);
-    double io = IO_BASE + frames * IO_FRAME + allCalls * IO_CALL;
+    double io = frames * IO_FRAME + allCalls * IO_CALL;
     double stretch = price * WITH_WAITS_FOR_A_CORE / (1 - stolen);
-    fullness = Math.max(io, decision) * stretch;
+    fullness = Math.max(IO_BASE + io, turns + decision) * stretch;
+    demanded = Math.max(IO_BASE / LONGEST_TURNS + io, turns / LONGEST_TURNS + decision) * stretch;
+    double handshakes = handshakesDue * Math.min(1, seconds / CONNECTING_SECONDS);
+    handshakesDue -= handshakes;
     double burst = handshakes * IO_HANDSHAKE + handedOverCalls * 2 * IO_CALL;
-    backlogSeconds = Math.max(0, backlogSeconds + (fullness - 1) * seconds + burst * stretch);
-    showTheNode(price);
+    backlogSeconds = Math.max(0, backlogSeconds + (demanded - 1) * seconds + burst * stretch);
+    showTheNode(seconds, frames, price);
   }
 
   private static boolean isSending(ReplicaView view) {
     return view.serving() && !view.learners().isEmpty();
   }
 
-  private void showTheNode(double price) {
+  private void showTheNode(double seconds, double frames, double price) {
     node.ranges.overloaded = backlogSeconds > 0.075;
+    node.ranges.surge = Math.min(1, 1 / demanded);
     node.turnDelayNanos = (long) (Math.min(backlogSeconds, 0.02) * 1e9 * Math.min(1, stolen * 4));
-    node.fixedWorkNanos = (long) (55_000 * Math.pow(price, 0.4));
+    int sends = (int) (frames * seconds);
+    double noise = Math.exp(SAMPLE_NOISE * random.nextGaussian());
+    node.cluster.resources().sent(sends, (long) (sends * SEND_NANOS * price * noise));
+    long sleptNanos = (long) (seconds * 1e9);
+    node.cluster.resources().slept(sleptNanos, (long) (sleptNanos * Math.min(0.9, stolen * noise)));
   }
 
   boolean hasJustTakenOver(long group) {
@@ -126,9 +144,5 @@ final class Capacity {
 
   double backlogMillis() {
     return 1_000 * backlogSeconds;
-  }
-
-  double fullness() {
-    return fullness;
   }
 }

@@ -58,13 +58,13 @@ final class FakeDemand {
     return (long) sum(bounds, Use::bytes);
   }
 
-  List<LedRange.HotWorkspace> hottest(Bounds bounds, double factor) {
+  List<LedRange.HotWorkspace> hottest(Bounds bounds) {
     return within(bounds).entrySet().stream()
         .map(
             e ->
                 new LedRange.HotWorkspace(
-                    e.getValue().name(), e.getKey(), factor * e.getValue().rate()))
-        .sorted(Comparator.comparingDouble(LedRange.HotWorkspace::requestsPerSecond).reversed())
+                    e.getValue().name(), e.getKey(), e.getValue().rate() / rate(bounds)))
+        .sorted(Comparator.comparingDouble(LedRange.HotWorkspace::share).reversed())
         .limit(4)
         .toList();
   }
@@ -82,9 +82,7 @@ final class FakeDemand {
   }
 
   private double sum(Bounds bounds, ToDoubleFunction<Use> weight) {
-    boolean slice = bounds.first().workspace() == bounds.last().workspace();
-    double width =
-        slice ? (((bounds.last().keyHigh() - bounds.first().keyHigh()) >>> 32) + 1) / 0x1p32 : 1;
+    double width = Math.min(1, bounds.width());
     return width * within(bounds).values().stream().mapToDouble(weight).sum();
   }
 

@@ -46,7 +46,7 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
   private final class Range implements StateMachine, LedRange {
     Bounds bounds;
     long group = -1;
-    long ledSinceNanos;
+    long countedNanos;
     Replica replica;
 
     Range(Bounds bounds) {
@@ -59,6 +59,7 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
     @Override
     public List<StateMachine> split(List<Bounds> children) {
       bounds = new Bounds(bounds.first(), children.getFirst().first().previous());
+      countedNanos = environment.clock().nanos();
       return children.stream().<StateMachine>map(Range::new).toList();
     }
 
@@ -71,7 +72,7 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
     public void lead(Replica replica) {
       this.replica = replica;
       group = replica.group();
-      ledSinceNanos = environment.clock().nanos();
+      countedNanos = environment.clock().nanos();
       led.put(group, this);
     }
 
@@ -81,14 +82,21 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
     }
 
     @Override
-    public double requestsPerSecond() {
-      double rate = surge * demand.rate(bounds) * warmth();
-      return Math.max(0, rate + environment.random().nextGaussian() * Math.sqrt(rate / 2));
+    public long takeRequests() {
+      long now = environment.clock().nanos();
+      double mean = surge * demand.rate(bounds) * (now - countedNanos) / 1e9;
+      countedNanos = now;
+      return Math.max(0, Math.round(mean + environment.random().nextGaussian() * Math.sqrt(mean)));
+    }
+
+    @Override
+    public int callers() {
+      return demand.callers(bounds).count();
     }
 
     @Override
     public List<HotWorkspace> hotWorkspaces() {
-      return demand.hottest(bounds, warmth());
+      return demand.hottest(bounds);
     }
 
     @Override
@@ -112,10 +120,6 @@ final class FakeRanges implements StateMachine.Factory, LocalRanges {
     @Override
     public void stall(long millis) {
       stalls.add(bounds);
-    }
-
-    private double warmth() {
-      return 1 - Math.exp((ledSinceNanos - environment.clock().nanos()) / 0.7e9);
     }
   }
 

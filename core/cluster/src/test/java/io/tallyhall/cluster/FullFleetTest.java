@@ -1,41 +1,107 @@
 package io.tallyhall.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.api.Position;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
+/**
+ * A hot workspace among nodes that are nearly full. With {@code -Dnodes=200 -Dseeds=100} it gives
+ * the figures in docs/performance.md.
+ */
 class FullFleetTest {
+  private static final int NODES = Integer.getInteger("nodes", 24);
+  private static final int WARM_UP_SECONDS = 30;
+
+  static LongStream seeds() {
+    long first = Long.getLong("seed", 1);
+    return LongStream.range(first, first + Integer.getInteger("seeds", 3));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aSplitAmongUnequalMachinesIsHardlyNoticed(long seed) {
+    BusyFleet fleet = new BusyFleet(NODES, seed).withUnequalMachines().rampUp().run(20);
+    fleet.split(32).run(20);
+
+    System.out.printf(
+        "seed %d: worst second %.0f ms, %.2f of the usual one; %d leaders%n",
+        seed,
+        fleet.worstMillis(WARM_UP_SECONDS),
+        fleet.worstOverUsual(WARM_UP_SECONDS),
+        fleet.hotLeaders());
+    assertThat(fleet.hotRanges()).hasSize(32);
+    assertThat(fleet.worstOverUsual(WARM_UP_SECONDS)).isLessThanOrEqualTo(2);
+  }
+
   @Test
-  void measure() {
-    int nodes = Integer.getInteger("nodes", 24);
-    LongStream.rangeClosed(1, Integer.getInteger("seeds", 8))
-        .parallel()
-        .forEach(
-            seed -> {
-              BusyFleet fleet = new BusyFleet(nodes, seed).withUnequalMachines().rampUp().run(20);
-              int before = fleet.copies;
-              fleet.split(32);
-              int spread = -1;
-              for (int s = 1; s <= 20; s++) {
-                fleet.run(1);
-                if (spread < 0 && fleet.hotRanges().size() == 32 && fleet.hotLeaders() >= 16)
-                  spread = s;
-              }
-              StringBuilder b = new StringBuilder();
-              if (Boolean.getBoolean("v"))
-                fleet.seconds.stream()
-                    .skip(20)
-                    .forEach(s -> b.append(" %.0f/%.0f".formatted(s.hot(), s.others())));
-              System.out.printf(
-                  "seed %d ratio %.2f worst %.0f spread %d leaders %d copies %d+%d ranges %d%s%n",
-                  seed,
-                  fleet.worstOverUsual(30),
-                  fleet.worstMillis(30),
-                  spread,
-                  fleet.hotLeaders(),
-                  before,
-                  fleet.copies - before,
-                  fleet.cluster.groups().size(),
-                  b);
-            });
+  void aHotRangeGetsItsThreeNodesToItself() {
+    BusyFleet fleet = new BusyFleet(24, 1).rampUp().run(20);
+
+    assertThat(hotNodes(fleet))
+        .hasSize(3)
+        .allMatch(node -> node.cluster.load().applied() < 1.03 * BusyFleet.HOT_RATE);
+  }
+
+  @Test
+  void aHotRangeGivesUpAFewSlicesAtATimeAndSpreadsThemWidely() {
+    BusyFleet fleet = new BusyFleet(24, 1).rampUp().run(20);
+    TestNode leader = fleet.cluster.leaderOf(Position.home(BusyFleet.HOT)).orElseThrow();
+    int before = leader.cluster.load().leaders();
+    fleet.split(32);
+
+    for (int second = 0; second < 10; second++) {
+      fleet.run(1);
+      assertThat(leader.cluster.load().leaders() - before).isLessThan(12);
+    }
+    assertThat(fleet.hotRanges()).hasSize(32);
+    assertThat(fleet.hotLeaders()).isGreaterThanOrEqualTo(16);
+  }
+
+  @Test
+  void aHotRangeLeavesASlowLeaderForAQuickerFollower() {
+    BusyFleet fleet = new BusyFleet(24, 1);
+    TestNode slow = fleet.cluster.leaderOf(Position.home(BusyFleet.HOT)).orElseThrow();
+    fleet.capacity(slow).slowness = 2;
+    fleet.rampUp().run(10);
+    TestNode successor = fleet.cluster.leaderOf(Position.home(BusyFleet.HOT)).orElseThrow();
+
+    assertThat(successor).isNotSameAs(slow);
+    for (int second = 0; second < 20; second++) {
+      assertThat(fleet.run(1).cluster.leaderOf(Position.home(BusyFleet.HOT))).contains(successor);
+    }
+  }
+
+  @Test
+  void anEmptiedSlowMachineIsGivenNoSlice() {
+    BusyFleet fleet = new BusyFleet(24, 1);
+    List<TestNode> hot = hotNodes(fleet);
+    TestNode slow =
+        fleet.cluster.nodes.stream().filter(node -> !hot.contains(node)).findFirst().orElseThrow();
+    fleet.capacity(slow).stolen = 0.5;
+    fleet.rampUp().run(20);
+    assertThat(slow.ranges.ledRate()).isLessThan(3_000);
+
+    fleet.split(32);
+    for (int second = 0; second < 20; second++) {
+      assertThat(fleet.run(1).hotRanges()).noneMatch(slice -> slice.leader() == slow.id());
+    }
+  }
+
+  @Test
+  void aSteadyFleetOfDriftingMachinesCopiesHardlyAnything() {
+    BusyFleet fleet = new BusyFleet(24, 1).withUnequalMachines().rampUp().run(20).split(32).run(60);
+    int settled = fleet.copies;
+
+    assertThat(fleet.run(180).copies - settled).as("a tenth a minute for each node").isLessThan(8);
+  }
+
+  private static List<TestNode> hotNodes(BusyFleet fleet) {
+    List<Long> voters = fleet.hotRanges().getFirst().voters();
+    return fleet.cluster.nodes.stream().filter(node -> voters.contains(node.id())).toList();
   }
 }

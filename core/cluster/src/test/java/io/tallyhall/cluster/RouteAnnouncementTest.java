@@ -17,20 +17,20 @@ class RouteAnnouncementTest {
   private final Map<Long, Route> announced = new HashMap<>();
 
   @Test
-  void aSplitIsLedByAllThreeReplicasAtOnceAndCallersAreTold() {
-    TestNode leader = leaderOfHotRange(80_000);
-    cluster.ask(leader, new AdminRequest.Split("hot", 32, true, 0));
-    cluster.await("it has split", 1_000, () -> announced.size() == 32);
-    cluster.run(20);
+  void callersAreToldOfEachSliceAndOfItsLeader() {
+    TestNode leader = leaderOfHotRange(80_000, true);
+    cluster.admin(leader, new AdminRequest.Split("hot", 32, true, 0), AdminReply.Ranges.class);
+    cluster.run(1_500);
 
     assertThat(leader.ranges.ledRate()).isLessThan(30_000);
     assertThat(cluster.ranges("hot"))
+        .hasSize(32)
         .allMatch(range -> (range.leader() + ":2").equals(announced.get(range.id()).leader()));
   }
 
   @Test
   void callersHearOfANodeWellBeforeItLeads() {
-    TestNode leader = leaderOfHotRange(80_000);
+    TestNode leader = leaderOfHotRange(80_000, false);
     RangeInfo range = cluster.ranges("hot").getFirst();
     TestNode next =
         cluster.nodes.stream()
@@ -47,21 +47,23 @@ class RouteAnnouncementTest {
 
   @Test
   void aQuietNodeAnnouncesNothing() {
-    TestNode leader = leaderOfHotRange(100);
+    TestNode leader = leaderOfHotRange(100, false);
     cluster.admin(leader, new AdminRequest.Split("hot", 32, true, 0), AdminReply.Ranges.class);
     assertThat(announced).isEmpty();
   }
 
-  private TestNode leaderOfHotRange(int rate) {
-    cluster.placement = new PlacementSettings(4, 200, 2L << 30, 30_000, false);
+  private TestNode leaderOfHotRange(int rate, boolean balance) {
+    cluster.placement = new PlacementSettings(4, 200, 2L << 30, 30_000, balance);
     cluster.plan(4).startAll();
     cluster.admin(
         cluster.node("n1"), new AdminRequest.Split("hot", 1, true, 0), AdminReply.Ranges.class);
     cluster.demand.set("hot", rate, 0);
     cluster.run(5_000);
     TestNode leader = cluster.leaderOf(Position.home("hot")).orElseThrow();
-    leader.cluster.watchRoutes(
-        routes -> routes.forEach(route -> announced.put(route.range(), route)));
+    cluster.nodes.forEach(
+        node ->
+            node.cluster.watchRoutes(
+                routes -> routes.forEach(route -> announced.put(route.range(), route))));
     return leader;
   }
 }

@@ -50,7 +50,6 @@ final class TestNode implements Clock {
   /** How long it waits for a core before each turn. */
   long turnDelayNanos;
 
-  long fixedWorkNanos = 50_000;
   int format = ClusterFormat.NEWEST;
   long retentionMs = 86_400_000;
   long maxClockJumpMs = 3_600_000;
@@ -93,11 +92,6 @@ final class TestNode implements Clock {
   @Override
   public long wallMillis() {
     return world.wallMillis() + skewMillis;
-  }
-
-  @Override
-  public long timeFixedWork() {
-    return fixedWorkNanos;
   }
 
   boolean isUp() {

@@ -12,12 +12,4 @@ public interface Clock {
 
   /** Milliseconds since 1970. It may be wrong, so decisions use {@link AgreedClock}. */
   long wallMillis();
-
-  /**
-   * Does a little work that is the same on every machine, and returns how long it took; 0 where
-   * work takes no time.
-   */
-  default long timeFixedWork() {
-    return 0;
-  }
 }

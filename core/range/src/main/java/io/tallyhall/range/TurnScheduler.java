@@ -18,7 +18,9 @@ abstract class TurnScheduler implements LeaderContext {
   private static final int STARTS_PER_TURN = 2_048;
 
   private static final int MIN_STARTS_PER_RANGE = 16;
-  private static final long OVERLOAD_MEMORY_NANOS = 2_000_000_000;
+
+  /** Refusals are an overload once they have gone on for this long, with no such gap. */
+  private static final long OVERLOAD_NANOS = 500_000_000;
 
   private final Environment node;
   private final AgreedClock agreedClock;
@@ -34,7 +36,8 @@ abstract class TurnScheduler implements LeaderContext {
   private long turn;
   private long nanos;
   private long millis;
-  private long overloadedUntilNanos = Long.MIN_VALUE;
+  private long refusingSinceNanos;
+  private long refusingUntilNanos = Long.MIN_VALUE;
 
   TurnScheduler(Environment node, AgreedClock agreedClock) {
     this.node = node;
@@ -83,11 +86,13 @@ abstract class TurnScheduler implements LeaderContext {
 
   @Override
   public void noteOverload() {
-    overloadedUntilNanos = nanos() + OVERLOAD_MEMORY_NANOS;
+    refusingSinceNanos = nanos() < refusingUntilNanos ? refusingSinceNanos : nanos();
+    refusingUntilNanos = nanos() + OVERLOAD_NANOS;
   }
 
   boolean isOverloaded() {
-    return node.clock().nanos() < overloadedUntilNanos;
+    return node.clock().nanos() < refusingUntilNanos
+        && refusingUntilNanos - refusingSinceNanos >= 2 * OVERLOAD_NANOS;
   }
 
   @Override

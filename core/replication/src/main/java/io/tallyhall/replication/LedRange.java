@@ -7,10 +7,13 @@ import java.util.Optional;
 /** What placement may see and ask of a range that this node leads. */
 public interface LedRange {
   /** A workspace that takes much of a range's load; {@code home} is its first position. */
-  record HotWorkspace(String name, Position home, double requestsPerSecond) {}
+  record HotWorkspace(String name, Position home, double share) {}
 
-  /** Smoothed over about the last second. */
-  double requestsPerSecond();
+  /** The requests since the last call, or since this term or the last split. */
+  long takeRequests();
+
+  /** About how many connections they come from; 0 until there have been enough to tell. */
+  int callers();
 
   /** The busiest workspaces, busiest first, estimated from a sample of recent requests. */
   List<HotWorkspace> hotWorkspaces();

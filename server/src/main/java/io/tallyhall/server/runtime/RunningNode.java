@@ -36,6 +36,11 @@ public final class RunningNode {
       return node.turn();
     }
 
+    @Override
+    public void slept(long nanos, long lateNanos) {
+      node.resources().slept(nanos, lateNanos);
+    }
+
     /** A census pays every delay many times over, so fuller frames are not worth the wait then. */
     @Override
     public int peers() {

@@ -7,7 +7,7 @@ import io.tallyhall.platform.Clock;
  */
 public final class SystemClock implements Clock {
   private final long originNanos = System.nanoTime();
-  private final FixedWork fixedWork = new FixedWork();
+
   private volatile long skewMillis;
 
   @Override
@@ -18,11 +18,6 @@ public final class SystemClock implements Clock {
   @Override
   public long wallMillis() {
     return System.currentTimeMillis() + skewMillis;
-  }
-
-  @Override
-  public long timeFixedWork() {
-    return fixedWork.takeNanos();
   }
 
   /** For fault tests: makes the time of day wrong by this much. */

@@ -30,6 +30,9 @@ class DecisionThreadTest {
     }
 
     @Override
+    public void slept(long nanos, long lateNanos) {}
+
+    @Override
     public long turn() {
       record("turn");
       return Long.MAX_VALUE;

@@ -48,6 +48,7 @@ final class NodeLiveness {
   private Relays relays = new Relays(List.of(), _ -> true);
   private double meanLed;
   private double meanApplied;
+  private double meanCost;
   private int members;
   private long sinceMillis;
   private long lastReportMillis;
@@ -109,7 +110,7 @@ final class NodeLiveness {
     }
     return latest.atMillis() == named.atMillis()
         ? named.load()
-        : new RangeLoad(group, 0, named.load().bytes());
+        : new RangeLoad(group, 0, 0, named.load().bytes());
   }
 
   boolean isUp(long node) {
@@ -149,7 +150,8 @@ final class NodeLiveness {
         sample.add(lightestFirst.get(random.nextInt(lightestFirst.size() / (i % 2 == 0 ? 1 : 4))));
       }
     }
-    return new PeerLoads.Overview(members, meanLed, meanApplied, List.copyOf(sample), gone);
+    return new PeerLoads.Overview(
+        members, meanLed, meanApplied, meanCost, List.copyOf(sample), gone);
   }
 
   private boolean isStarting() {
@@ -173,6 +175,7 @@ final class NodeLiveness {
     List<MemberLoad> open = new ArrayList<>();
     double led = 0;
     double applied = 0;
+    double cost = 0;
     int serving = 0;
     for (Listed listed : state.members()) {
       Report report = report(listed.member().id());
@@ -182,15 +185,17 @@ final class NodeLiveness {
       if (report != null) {
         led += report.load().led();
         applied += report.load().applied();
+        cost += report.load().cost();
         serving += listed.draining() ? 0 : 1;
         if (report.load().open() && !listed.draining()) {
           open.add(new MemberLoad(listed.member(), report.load()));
         }
       }
     }
-    open.sort(Comparator.comparingDouble(peer -> peer.load().appliedWeight()));
+    open.sort(Comparator.comparingDouble(peer -> peer.load().fullnessWithStandby()));
     lightestFirst = open;
     meanLed = led / Math.max(1, serving);
     meanApplied = applied / Math.max(1, serving);
+    meanCost = cost / Math.max(1, serving);
   }
 }

@@ -168,7 +168,7 @@ public final class Heartbeats {
         meter
             .activeLed()
             .filter(range -> range.nodes().contains(receiver))
-            .map(range -> new RangeLoad(range.group(), Math.rint(meter.rate(range.group())), 0))
+            .map(range -> meter.loadOf(range, false))
             .toList();
     return new Heartbeat(
         clock.wallMillis(),

@@ -11,6 +11,7 @@ import io.tallyhall.cluster.directory.DirectoryProtocol.StuckReplica;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
+import io.tallyhall.cluster.load.RangeLoad;
 import io.tallyhall.cluster.messaging.RouteFinder;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
@@ -21,6 +22,7 @@ import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Timers;
+import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
 import java.util.ArrayList;
@@ -178,10 +180,15 @@ public final class NodeReporter {
         replicas.peers().stream()
             .filter(id -> !book.isReachable(id) || book.silenceMillis(id) > SILENT_MILLIS)
             .toList();
+    List<RangeLoad> led =
+        named
+            .filter(range -> range.group() != Groups.DIRECTORY)
+            .map(range -> meter.loadOf(range, true))
+            .toList();
     return new Report(
         book.self(),
         meter.actual(),
-        meter.loadsOf(named),
+        led,
         stuck,
         alike.entrySet().stream()
             .map(each -> new StuckAlike(each.getKey(), each.getValue()))

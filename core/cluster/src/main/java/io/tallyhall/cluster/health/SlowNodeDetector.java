@@ -45,6 +45,7 @@ public final class SlowNodeDetector {
   /** Round trips up to this long are usual on a machine that is nearly full. */
   private static final double HEAVY_NODE_MILLIS = 80;
 
+  private static final double SHORT_OF_TIME = 0.7;
   private static final int CONFIRMATIONS = 2;
 
   /** With fewer requests a second a node does not probe, so that an idle cluster stays quiet. */
@@ -62,6 +63,7 @@ public final class SlowNodeDetector {
   private final AddressBook book;
   private final LocalReplicas replicas;
   private final PeerLoads peerLoads;
+  private final ResourceMeter resources;
   private final LatencyProbes probes;
   private final Queue<Sample> samples = new ArrayDeque<>();
   private @Nullable SlowResource slow;
@@ -83,6 +85,7 @@ public final class SlowNodeDetector {
     this.book = book;
     this.replicas = replicas;
     this.peerLoads = peerLoads;
+    this.resources = resources;
     this.probes = new LatencyProbes(clock, timers, rpc, resources);
   }
 
@@ -157,11 +160,11 @@ public final class SlowNodeDetector {
    */
   private boolean isDueToItsLoad(Sample figure, Load own) {
     boolean heavy =
-        own.led() > TIMES_THE_MEAN_LOAD * peerLoads.meanLed(own)
+        own.led() > TIMES_THE_MEAN_LOAD * peerLoads.mean(own).led()
             || own.applied() > TIMES_THE_MEAN_LOAD * meanApplied(own);
     return heavy
         && (figure.resource() != SlowResource.NETWORK
-            || own.strain() > 0
+            || resources.busy() > SHORT_OF_TIME
             || figure.millis() < HEAVY_NODE_MILLIS);
   }
 

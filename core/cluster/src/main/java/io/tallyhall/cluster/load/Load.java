@@ -1,80 +1,59 @@
 package io.tallyhall.cluster.load;
 
-import java.util.function.DoubleBinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How busy a node is, counting the moves that it has agreed to as done. Rates are requests a second
- * that callers offer: {@code led} of the ranges that it leads, {@code applied} of all that it has a
- * replica of.
+ * What a node carries, and what that costs it.
  *
+ * @param led requests a second of the ranges that it leads
+ * @param leading the work of leading those; see {@link Traffic}
+ * @param applied requests a second of all the ranges that it has a replica of
+ * @param standby the work of the hot ranges that it follows, and must be ready to lead
  * @param open whether it takes more; not while it starts, drains, stops or lacks disk
- * @param busy the part of its time that its decision thread works, from 0 to 1
- * @param fixedWorkNanos what its processor takes for a fixed piece of work; 0 if unknown
+ * @param price how many times as long as a usual machine it takes; see {@link Price}
+ * @param priced whether it has measured that, or only taken it from its peers
  * @param slow null unless it is much slower than its peers
  */
 public record Load(
     double led,
+    double leading,
     double applied,
+    double standby,
     int leaders,
     int replicas,
     boolean open,
-    double busy,
-    long fixedWorkNanos,
+    double price,
+    boolean priced,
     @Nullable SlowResource slow) {
   /** What a range weighs before any request, so that an idle cluster balances by count. */
   public static final double IDLE_WEIGHT = 5;
 
-  public static final Load NONE = new Load(0, 0, 0, 0, false, 0, 0, null);
+  public static final Load NONE = new Load(0, 0, 0, 0, 0, 0, false, 1, false, null);
 
-  /** Below this, busy time says little: a node with less load takes more and emptier turns. */
-  private static final double STRAINED = 0.7;
-
-  public double rate(boolean onlyLed) {
-    return onlyLed ? led : applied;
+  /** A node of release 0.3 tells neither its price nor its work. */
+  public Load {
+    leading = price == 0 ? led : leading;
+    price = price == 0 ? 1 : price;
   }
 
-  public double weight(boolean onlyLed) {
-    return onlyLed ? ledWeight() : appliedWeight();
+  /** The one figure that leaders are placed by: its work at its own price. */
+  public double fullness() {
+    return cost() + IDLE_WEIGHT * leaders;
   }
 
-  public double ledWeight() {
-    return led * (1 + strain()) + IDLE_WEIGHT * leaders;
+  /** The same, of its requests alone. */
+  public double cost() {
+    return price * (leading + Traffic.APPLYING * applied);
   }
 
-  public double appliedWeight() {
-    return applied * (1 + strain()) + IDLE_WEIGHT * replicas;
+  /** With the room that it keeps for hot ranges, which only a copy of another range gives back. */
+  public double fullnessWithStandby() {
+    return fullness() + price * standby;
   }
 
-  /** 0 for a node with time to spare, rising to 1 for one that has none. */
-  public double strain() {
-    return Math.max(0, (busy - STRAINED) / (1 - STRAINED));
-  }
-
-  /** How many times as long as the other this node takes for the same work; 1 if unknown. */
-  public double slowness(Load other) {
-    return fixedWorkNanos == 0 || other.fixedWorkNanos == 0
-        ? 1
-        : (double) fixedWorkNanos / other.fixedWorkNanos;
-  }
-
-  /** With lower rates, and the same ranges. */
-  public Load less(double ledRate, double appliedRate) {
-    return new Load(
-        led - ledRate, applied - appliedRate, leaders, replicas, open, busy, fixedWorkNanos, slow);
-  }
-
-  /** With the rates and busy time that are picked from its own and the other's. */
-  Load combine(Load other, DoubleBinaryOperator pick) {
-    return new Load(
-        pick.applyAsDouble(led, other.led),
-        pick.applyAsDouble(applied, other.applied),
-        leaders,
-        replicas,
-        open,
-        pick.applyAsDouble(busy, other.busy),
-        fixedWorkNanos,
-        slow);
+  /** What followers are placed by. Disk and memory follow it, whatever the machine's speed. */
+  public double stored() {
+    return applied + IDLE_WEIGHT * replicas;
   }
 
   public boolean canLead() {
@@ -87,15 +66,17 @@ public record Load(
   }
 
   /** With that range's leadership and its replica each gained (1), lost (-1) or neither (0). */
-  public Load plus(double rate, int leadership, int replica) {
+  public Load plus(Traffic range, int leadership, int replica) {
     return new Load(
-        led + rate * leadership,
-        applied + rate * replica,
+        led + range.rate() * leadership,
+        leading + range.leading() * leadership,
+        applied + range.rate() * replica,
+        standby,
         leaders + leadership,
         replicas + replica,
         open,
-        busy,
-        fixedWorkNanos,
+        price,
+        priced,
         slow);
   }
 }

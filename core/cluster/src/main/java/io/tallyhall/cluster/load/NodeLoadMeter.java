@@ -9,45 +9,21 @@ import io.tallyhall.platform.Clock;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.ReplicaView;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.function.BooleanSupplier;
-import java.util.function.DoubleBinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The request rate of each replica here: measured if this node leads it, and otherwise as its
- * leader last said. A new leader's own measure starts from nothing, so for a while it keeps what it
- * was told.
- */
+/** Sums the replicas' traffic and this machine's price into the node's {@link Load}. */
 public final class NodeLoadMeter {
-  private static final long WARM_UP_MILLIS = 2_000;
-  private static final double SMOOTHING = 0.4;
-  private static final double LASTING_SMOOTHING = 0.04;
-  private static final double SURGE = 1.25;
-
   /** Any server has time to spare for a range with fewer requests a second. */
-  private static final double LEAST_HOT_RATE = 20_000;
-
-  /** Balancing cannot even out a range that has this many times a mean node's led load. */
-  private static final double HOT_TIMES_THE_MEAN = 1.5;
+  public static final double LEAST_HOT_RATE = 20_000;
 
   /** An overload that begins this soon after a copy is put down to the copy. */
   private static final long COPY_AFTERMATH_MILLIS = 2_000;
-
-  /** Longer than a brief overload and the handovers there and back that it causes. */
-  private static final long RECENT_MILLIS = 5_000;
-
-  /** For this long after a split, the load is taken as it is: it was there before. */
-  private static final long SPREAD_MILLIS = 8_000;
-
-  /** Of the applied load. A smaller range's split hardly changes what this node seems to have. */
-  private static final double LARGE_SPLIT = 0.1;
 
   /** A lower rate is taken for none. */
   private static final double LEAST_RATE = 0.1;
@@ -57,58 +33,48 @@ public final class NodeLoadMeter {
    */
   private static final long UNNAMED_MILLIS = 5_000;
 
-  private record Past(Load load, long atMillis) {}
-
-  private static final class Gauge {
-    double rate;
-
-    /** Falls with the rate at once, and rises over several seconds. */
-    double lasting;
-
-    boolean leading;
-    long roleSinceMillis;
-    long heardMillis;
-    @Nullable Bounds bounds;
-
-    boolean isSurging() {
-      return rate > SURGE * lasting;
-    }
-  }
-
   /** An agreed change that the views do not show yet. */
-  private record PendingChange(double rate, boolean leads, boolean hosts, long untilMillis) {}
+  private record PendingChange(Traffic traffic, boolean leads, boolean hosts, long untilMillis) {}
 
   private final Clock clock;
   private final LocalReplicas replicas;
   private final LocalRanges ranges;
   private final ResourceMeter resources;
+  private final PeerLoads peerLoads;
   private final Focus focus;
-  private final Map<Long, Gauge> gauges = new LinkedHashMap<>();
+  private final Price price = new Price();
+  private final Map<Long, RangeGauge> gauges = new LinkedHashMap<>();
 
   /** The gauges that may show a rate. Only these are ever walked. */
-  private final Map<Long, Gauge> active = new LinkedHashMap<>();
+  private final Map<Long, RangeGauge> active = new LinkedHashMap<>();
 
   private final Map<Long, PendingChange> pending = new LinkedHashMap<>();
-  private final Queue<Past> recent = new ArrayDeque<>();
   private int leaders;
   private int emptyReplicas;
-  private long splitMillis;
-  private double recentLedRate;
-  private long spreadMillis = Long.MIN_VALUE;
+  private long measuredMillis;
   private long copiesOverMillis = Long.MIN_VALUE;
-  private boolean overloadedByRequests;
-  private double hotRate = LEAST_HOT_RATE;
+  private long slicedMillis = Long.MIN_VALUE;
+  private boolean overloaded;
+
+  /** A mean node's. A range that alone is as much work is too hot to share a node. */
+  private double hotWork;
+
   private @Nullable SlowResource slow;
   private BooleanSupplier willing = () -> false;
 
   public NodeLoadMeter(
-      Clock clock, LocalReplicas replicas, LocalRanges ranges, ResourceMeter resources) {
-    this.resources = resources;
+      Clock clock,
+      LocalReplicas replicas,
+      LocalRanges ranges,
+      ResourceMeter resources,
+      PeerLoads peerLoads) {
     this.clock = clock;
     this.replicas = replicas;
     this.ranges = ranges;
     this.focus = new Focus(replicas);
-    this.splitMillis = clock.monotonicMillis();
+    this.resources = resources;
+    this.peerLoads = peerLoads;
+    this.measuredMillis = clock.monotonicMillis();
   }
 
   /** Sets what {@link Load#open} depends on, beside the disk. */
@@ -124,36 +90,50 @@ public final class NodeLoadMeter {
     if (view.group() == Groups.DIRECTORY) {
       return;
     }
-    long now = clock.monotonicMillis();
-    Gauge gauge = gauges.get(view.group());
+    RangeGauge gauge = gauges.get(view.group());
     if (gauge == null) {
-      PendingChange change = pending.get(view.group());
-      gauge = new Gauge();
-      gauge.rate = change == null ? 0 : change.rate();
-      gauge.roleSinceMillis = now;
-      gauges.put(view.group(), gauge);
+      gauge = open(view);
+    } else {
+      count(gauge, -1);
+    }
+    Bounds bounds = view.bounds();
+    boolean wasCut = gauge.bounds != null && !gauge.bounds.equals(bounds);
+    if (wasCut || gauge.leading != view.serving()) {
+      gauge.sinceMillis = clock.monotonicMillis();
       active.put(view.group(), gauge);
-      count(gauge, 1);
     }
-    if (gauge.bounds != null && !gauge.bounds.equals(view.bounds())) {
-      if (gauge.rate >= LARGE_SPLIT * actual().applied()) {
-        splitMillis = now;
-      }
-      gauge.rate = 0;
-      gauge.roleSinceMillis = now;
-      spreadMillis = now + SPREAD_MILLIS;
-    }
-    if (gauge.leading != view.serving()) {
-      gauge.roleSinceMillis = now;
-    }
-    count(gauge, -1);
     gauge.leading = view.serving();
-    gauge.bounds = view.bounds();
+    gauge.bounds = bounds;
     count(gauge, 1);
   }
 
+  private RangeGauge open(ReplicaView view) {
+    RangeGauge gauge = new RangeGauge();
+    gauge.sinceMillis = clock.monotonicMillis();
+    PendingChange offered = pending.get(view.group());
+    Bounds bounds = view.bounds();
+    if (offered != null) {
+      gauge.tell(offered.traffic().rate(), offered.traffic().callers(), gauge.sinceMillis);
+    } else if (bounds != null) {
+      RangeGauge parent =
+          active.values().stream()
+              .filter(other -> other.isParentOf(bounds))
+              .findFirst()
+              .orElse(null);
+      if (parent == null) {
+        gauge.tell(0, 0, gauge.sinceMillis);
+      } else {
+        gauge.inherit(parent);
+      }
+      slicedMillis = bounds.isSlice() ? gauge.sinceMillis : slicedMillis;
+    }
+    gauges.put(view.group(), gauge);
+    active.put(view.group(), gauge);
+    return gauge;
+  }
+
   public void dropped(long group) {
-    Gauge gauge = gauges.remove(group);
+    RangeGauge gauge = gauges.remove(group);
     if (gauge != null) {
       count(gauge, -1);
     }
@@ -161,114 +141,101 @@ public final class NodeLoadMeter {
     pending.remove(group);
   }
 
-  private void count(Gauge gauge, int change) {
+  private void count(RangeGauge gauge, int change) {
     leaders += gauge.leading ? change : 0;
     emptyReplicas += gauge.bounds == null ? change : 0;
   }
 
-  /** Call a few times a second. */
-  public void measure(double meanLed) {
-    hotRate = Math.max(LEAST_HOT_RATE, HOT_TIMES_THE_MEAN * meanLed);
+  /** Call four times a second. */
+  public void measure() {
     long now = clock.monotonicMillis();
+    overloaded = ranges.isOverloaded() && (overloaded || now >= copiesOverMillis);
     if (replicas.anyHasLearners() || arriving() > 0) {
       copiesOverMillis = now + COPY_AFTERMATH_MILLIS;
     }
-    overloadedByRequests =
-        ranges.isOverloaded() && (overloadedByRequests || now >= copiesOverMillis);
-    resources.measure(overloadedByRequests);
+
+    resources.measure(overloaded);
+    double usualPrice = peerLoads.usualPrice(price.value());
+    resources
+        .takePrice()
+        .ifPresentOrElse(price::measured, () -> price.unmeasured(now - measuredMillis, usualPrice));
+
     pending.values().removeIf(change -> change.untilMillis() < now);
-    ranges.active().forEach(group -> active.computeIfAbsent(group, gauges::get));
-    active.forEach(
-        (group, gauge) -> {
-          LedRange led = ranges.led(group);
-          boolean warmingUp = now - gauge.roleSinceMillis < WARM_UP_MILLIS;
-          if (led != null) {
-            double measured = led.requestsPerSecond();
-            gauge.rate =
-                warmingUp
-                    ? Math.max(gauge.rate, measured)
-                    : gauge.rate + SMOOTHING * (measured - gauge.rate);
-          }
-          if (gauge.rate < LEAST_RATE || hasGoneUnnamed(group, gauge, now)) {
-            gauge.rate = 0;
-          }
-          double rise = (warmingUp ? 1 : LASTING_SMOOTHING) * (gauge.rate - gauge.lasting);
-          gauge.lasting = Math.min(gauge.rate, gauge.lasting + rise);
-        });
-    active.values().removeIf(gauge -> gauge.rate == 0);
-    recentLedRate = Math.max(actual().led(), (1 - SMOOTHING) * recentLedRate);
-    recent.removeIf(past -> now - past.atMillis() > RECENT_MILLIS);
-    recent.add(new Past(expected(), now));
+    for (long group : ranges.active()) {
+      RangeGauge gauge = gauges.get(group);
+      if (gauge != null && active.putIfAbsent(group, gauge) == null) {
+        gauge.sinceMillis = Math.max(gauge.sinceMillis, measuredMillis);
+      }
+    }
+    active.forEach((group, gauge) -> update(group, gauge, now));
+    active.values().removeIf(gauge -> gauge.isKnown() && gauge.traffic().rate() == 0);
+    hotWork = peerLoads.mean(actual()).cost() / usualPrice;
+    measuredMillis = now;
   }
 
   /** A range that waits for an election keeps its rate, which repair goes by. */
-  private boolean hasGoneUnnamed(long group, Gauge gauge, long now) {
+  private void update(long group, RangeGauge gauge, long now) {
+    LedRange led = ranges.led(group);
     ReplicaView view = replicas.view(group);
-    if (gauge.leading || view == null || view.waitsFor() != ReplicaView.Wait.NOTHING) {
-      gauge.heardMillis = now;
+    if (led != null && gauge.isDueToCount(now)) {
+      gauge.count(led.takeRequests(), led.callers(), now);
+    } else if (led == null && (view == null || view.waitsFor() != ReplicaView.Wait.NOTHING)) {
+      gauge.sinceMillis = now;
     }
-    return now - Math.max(gauge.heardMillis, gauge.roleSinceMillis) > UNNAMED_MILLIS;
+    boolean faded = gauge.isKnown() && gauge.traffic().rate() < LEAST_RATE;
+    if (faded || now - gauge.sinceMillis > UNNAMED_MILLIS) {
+      gauge.tell(0, 0, now);
+    }
   }
 
   /**
    * Whether this node refuses requests, and did before its present copies began. Hurrying copies
    * that have caused an overload would only deepen it.
    */
-  public boolean isOverloadedByRequests() {
-    return overloadedByRequests;
+  public boolean isOverloaded() {
+    return overloaded;
   }
 
-  /** Takes a leader's rates for replicas here. */
+  /** Takes a leader's figures for replicas here. */
   public void hear(List<RangeLoad> loads) {
     for (RangeLoad load : loads) {
-      Gauge gauge = gauges.get(load.group());
+      RangeGauge gauge = gauges.get(load.group());
       if (gauge != null && !gauge.leading) {
-        gauge.rate = load.rate();
-        gauge.heardMillis = clock.monotonicMillis();
+        gauge.tell(load.rate(), load.callers(), clock.monotonicMillis());
         active.put(load.group(), gauge);
       }
     }
   }
 
   /** Counts this node as leading and hosting the range, or not, for that long. */
-  public void expect(long group, double rate, boolean leads, boolean hosts, long forMillis) {
-    pending.put(group, new PendingChange(rate, leads, hosts, clock.monotonicMillis() + forMillis));
+  public void expect(long group, Traffic traffic, boolean leads, boolean hosts, long forMillis) {
+    long now = clock.monotonicMillis();
+    pending.put(group, new PendingChange(traffic, leads, hosts, now + forMillis));
+    RangeGauge gauge = gauges.get(group);
+    if (gauge != null && leads) {
+      gauge.tell(traffic.rate(), traffic.callers(), now);
+      active.put(group, gauge);
+    }
   }
 
   public void stopExpecting(long group) {
     pending.remove(group);
   }
 
-  /** The led rate, without the dip while new ranges are not measured yet. */
-  public double recentLedRate() {
-    return recentLedRate;
+  public Traffic traffic(long group) {
+    RangeGauge gauge = gauges.get(group);
+    return gauge == null ? Traffic.NONE : gauge.traffic();
   }
 
-  public double rate(long group) {
-    Gauge gauge = gauges.get(group);
-    return gauge == null ? 0 : gauge.rate;
+  /** False for a moment after a split between workspaces. */
+  public boolean isKnown(long group) {
+    RangeGauge gauge = gauges.get(group);
+    return gauge != null && gauge.isKnown();
   }
 
-  /** Whether the range alone makes its leader far busier than a mean node. */
-  public boolean isHot(long group) {
-    return rate(group) > hotRate;
-  }
-
-  /** Whether a led range's rate is well above what it has kept up for the last several seconds. */
-  public boolean isSurging(long group) {
-    Gauge gauge = gauges.get(group);
-    return gauge != null && gauge.isSurging();
-  }
-
-  /** Whether the replica has had its present role and bounds for long enough to be measured. */
-  public boolean isSteady(long group) {
-    Gauge gauge = gauges.get(group);
-    return gauge != null && clock.monotonicMillis() - gauge.roleSinceMillis >= WARM_UP_MILLIS;
-  }
-
-  /** False soon after a large split, while the children's rates are still too low. */
-  public boolean isSteady() {
-    return clock.monotonicMillis() - splitMillis >= WARM_UP_MILLIS;
+  /** When a split last made a slice on this node. */
+  public long slicedMillis() {
+    return slicedMillis;
   }
 
   /** Replicas that were agreed to or begun, and do not vote yet. */
@@ -297,66 +264,40 @@ public final class NodeLoadMeter {
         .filter(Objects::nonNull);
   }
 
-  /** Of ranges that are served here, without the directory. */
-  public List<RangeLoad> loadsOf(Stream<RangeDescriptor> led) {
-    return led.filter(range -> range.group() != Groups.DIRECTORY)
-        .map(
-            range ->
-                new RangeLoad(
-                    range.group(),
-                    Math.rint(rate(range.group())),
-                    ranges.bytesWithin(range.bounds())))
-        .toList();
+  public RangeLoad loadOf(RangeDescriptor led, boolean withBytes) {
+    Traffic traffic = traffic(led.group());
+    long bytes = withBytes ? ranges.bytesWithin(led.bounds()) : 0;
+    return new RangeLoad(led.group(), Math.rint(traffic.rate()), traffic.callers(), bytes);
   }
 
   /** As it is now. */
   public Load actual() {
     double led = 0;
+    double leading = 0;
     double applied = 0;
-    for (Gauge gauge : active.values()) {
-      led += gauge.leading ? gauge.rate : 0;
-      applied += gauge.rate;
+    double standby = 0;
+    for (RangeGauge gauge : active.values()) {
+      Traffic traffic = gauge.traffic();
+      applied += traffic.rate();
+      if (gauge.leading) {
+        led += traffic.rate();
+        leading += traffic.leading();
+      } else if (traffic.rate() >= LEAST_HOT_RATE && traffic.leading() > hotWork) {
+        standby += traffic.leading();
+      }
     }
+    boolean open = willing.getAsBoolean() && ranges.hasRoom();
     return new Load(
         led,
+        leading,
         applied,
+        standby,
         leaders,
         gauges.size(),
-        willing.getAsBoolean() && ranges.hasRoom(),
-        resources.busy(),
-        resources.fixedWorkNanos(),
+        open,
+        price.value(),
+        price.isMeasured(),
         slow);
-  }
-
-  /**
-   * The load that this node has had throughout the last few seconds. A replica that has just come
-   * counts at once, since unlike leadership it will not go back.
-   */
-  public Load recentLow() {
-    Load present = expected();
-    if (clock.monotonicMillis() < spreadMillis) {
-      return present;
-    }
-    double surges =
-        active.values().stream()
-            .filter(Gauge::isSurging)
-            .mapToDouble(gauge -> gauge.rate - gauge.lasting)
-            .sum();
-    Load low = recentExtreme(Math::min);
-    return low.less(0, low.applied() - (present.applied() - surges));
-  }
-
-  /** The most that it has had in those seconds. */
-  public Load recentHigh() {
-    return recentExtreme(Math::max);
-  }
-
-  private Load recentExtreme(DoubleBinaryOperator pick) {
-    Load load = expected();
-    for (Past past : recent) {
-      load = load.combine(past.load(), pick);
-    }
-    return load;
   }
 
   /** As it will be once the agreed changes are made. */
@@ -364,10 +305,10 @@ public final class NodeLoadMeter {
     Load load = actual();
     for (Map.Entry<Long, PendingChange> entry : pending.entrySet()) {
       PendingChange change = entry.getValue();
-      Gauge gauge = gauges.get(entry.getKey());
+      RangeGauge gauge = gauges.get(entry.getKey());
       load =
           load.plus(
-              gauge == null ? change.rate() : gauge.rate,
+              gauge == null || gauge.bounds == null ? change.traffic() : gauge.traffic(),
               Boolean.compare(change.leads(), gauge != null && gauge.leading),
               Boolean.compare(change.hosts(), gauge != null));
     }

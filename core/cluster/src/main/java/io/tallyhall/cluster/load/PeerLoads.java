@@ -22,9 +22,17 @@ public final class PeerLoads {
    * @param gone silent peers that were removed, or replaced by an empty node of their name
    */
   public record Overview(
-      int members, double meanLed, double meanApplied, List<MemberLoad> sample, List<Long> gone) {
-    static final Overview NONE = new Overview(0, 0, 0, List.of(), List.of());
+      int members,
+      double meanLed,
+      double meanApplied,
+      double meanCost,
+      List<MemberLoad> sample,
+      List<Long> gone) {
+    static final Overview NONE = new Overview(0, 0, 0, 0, List.of(), List.of());
   }
+
+  /** A mean node. */
+  public record Mean(double led, double cost) {}
 
   private static final long FIRST_HAND_MILLIS = 2_500;
 
@@ -83,12 +91,31 @@ public final class PeerLoads {
   }
 
   /**
-   * The led rate of a mean node. The directory's mean lags when load sets in, and is missing while
-   * it is down, so the known nodes' mean stands in when it is higher.
+   * The directory's means lag when load sets in, and are missing while it is down, so the known
+   * nodes' stand in when they are higher.
    */
-  public double meanLed(Load own) {
+  public Mean mean(Load own) {
+    double led = own.led();
+    double cost = own.cost();
     Collection<MemberLoad> nearby = all().values();
-    double total = own.led() + nearby.stream().mapToDouble(each -> each.load().led()).sum();
-    return Math.max(overview.meanLed(), total / (nearby.size() + 1));
+    for (MemberLoad each : nearby) {
+      led += each.load().led();
+      cost += each.load().cost();
+    }
+    int count = nearby.size() + 1;
+    return new Mean(
+        Math.max(overview.meanLed(), led / count), Math.max(overview.meanCost(), cost / count));
+  }
+
+  /** The median of the prices that the known nodes have measured, if any has. */
+  double usualPrice(double otherwise) {
+    double[] prices =
+        all().values().stream()
+            .map(MemberLoad::load)
+            .filter(Load::priced)
+            .mapToDouble(Load::price)
+            .sorted()
+            .toArray();
+    return prices.length == 0 ? otherwise : prices[(prices.length - 1) / 2];
   }
 }

@@ -3,24 +3,35 @@ package io.tallyhall.cluster.load;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Workers;
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.OptionalDouble;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much of its time the decision thread works, how quick its processor is, and how long the log
- * takes to sync. All are by the monotonic clock, so time spent waiting for a core counts.
+ * How much of its time the decision thread works, what work costs on this machine, and how long the
+ * log takes to sync. All are by the monotonic clock, so time spent waiting for a core counts.
  */
 public final class ResourceMeter {
   private static final long IDLE = Long.MIN_VALUE;
   private static final double BUSY_SMOOTHING = 0.3;
 
-  private static final int FIXED_WORK_SAMPLES = 11;
+  /** What a usual machine takes to seal and send a frame of answers. */
+  private static final double USUAL_SEND_NANOS = 15_000;
+
+  /** In a measure. Rarer sends find the caches cold, and say nothing of a loaded machine. */
+  private static final int LEAST_SENDS = 500;
+
+  /** A sleep that ends later than this was held up by more than the timer's slack. */
+  private static final long STALL_NANOS = 1_000_000;
+
+  /** Stalls lengthen every wait, so they cost more than the time that they take. */
+  private static final double STALL_POWER = 3;
 
   private final Clock clock;
-  private final long[] fixedWorkSamples = new long[FIXED_WORK_SAMPLES];
-  private int nextSample;
-  private long fixedWorkNanos;
+  private long sends;
+  private long sendNanos;
+  private long sleptNanos;
+  private long stalledNanos;
   private long workingSinceNanos = IDLE;
   private long workedNanos;
   private long measuredNanos;
@@ -55,20 +66,37 @@ public final class ResourceMeter {
       workedNanos = 0;
       measuredNanos = now;
     }
-    fixedWorkSamples[nextSample] = clock.timeFixedWork();
-    nextSample = (nextSample + 1) % FIXED_WORK_SAMPLES;
-    long[] sorted = fixedWorkSamples.clone();
-    Arrays.sort(sorted);
-    fixedWorkNanos = sorted[0] == 0 ? 0 : sorted[FIXED_WORK_SAMPLES / 2];
   }
 
-  /** The median of the last few seconds, which leaves out interruptions; 0 until then. */
-  long fixedWorkNanos() {
-    return fixedWorkNanos;
+  /** An I/O thread has sent that many frames to callers. */
+  public void sent(int frames, long nanos) {
+    sends += frames;
+    sendNanos += nanos;
+  }
+
+  /** The decision thread has slept between turns, and woken that late. */
+  public void slept(long nanos, long lateNanos) {
+    sleptNanos += nanos;
+    stalledNanos += lateNanos > STALL_NANOS ? lateNanos : 0;
+  }
+
+  /** A sample of the {@link Price} since the last call, if the load was enough to show one. */
+  OptionalDouble takePrice() {
+    double running = 1 - (double) stalledNanos / Math.max(1, sleptNanos);
+    OptionalDouble price =
+        sends < LEAST_SENDS
+            ? OptionalDouble.empty()
+            : OptionalDouble.of(
+                sendNanos / USUAL_SEND_NANOS / sends / StrictMath.pow(running, STALL_POWER));
+    sends = 0;
+    sendNanos = 0;
+    sleptNanos = 0;
+    stalledNanos = 0;
+    return price;
   }
 
   /** From 0 to 1, over about the last second. */
-  double busy() {
+  public double busy() {
     return busy;
   }
 

@@ -150,7 +150,7 @@ public final class ClusterListings {
       RangeDescriptor range, @Nullable RangeLoad load, boolean led) {
     double rate =
         load == null || replicas.leads(range.group())
-            ? Math.rint(meter.rate(range.group()))
+            ? Math.rint(meter.traffic(range.group()).rate())
             : load.rate();
     return new AdminReply.RangeInfo(
         range.group(),

@@ -120,9 +120,17 @@ public final class Stalls implements HandoffHook {
   }
 
   @Override
-  public void beforeSpreading(long group, Bounds slice, Runnable spread) {
-    Position workspace = slice.first().firstOfWorkspace();
-    Stall stall = find(it -> workspace.equals(it.workspace())).orElse(null);
+  public boolean stallsSlicesOf(Position workspace) {
+    return ofSlices(workspace).isPresent();
+  }
+
+  private Optional<Stall> ofSlices(Position position) {
+    return find(it -> position.firstOfWorkspace().equals(it.workspace()));
+  }
+
+  @Override
+  public void sliceMade(long group, Bounds slice, Runnable spread) {
+    Stall stall = ofSlices(slice.first()).orElse(null);
     if (stall == null || !refuseCalls(group, stall)) {
       spread.run();
       return;

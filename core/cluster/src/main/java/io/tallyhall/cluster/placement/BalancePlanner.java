@@ -1,21 +1,33 @@
 package io.tallyhall.cluster.placement;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
 import io.tallyhall.cluster.net.AddressBook;
+import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.LocalReplicas;
+import io.tallyhall.cluster.routes.RouteCache;
+import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
-import java.util.Comparator;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
-/** Finds the range and the taker that would do most to even out the load. It changes nothing. */
+/**
+ * Finds the range and the taker that would do most to even out the nodes. It changes nothing. Every
+ * plan leaves its taker below where this node is now, so under steady load the plans run out.
+ */
 public final class BalancePlanner {
   /** How load leaves this node. */
   enum Way {
@@ -25,20 +37,44 @@ public final class BalancePlanner {
     FOLLOWED_COPY
   }
 
-  record Plan(MemberLoad taker, Offers.Offer offer, double gain) {
-    double ledAfter() {
-      return taker.load().led() + offer.rate();
+  /** {@code from} is the voter whose place a copy takes. */
+  record Plan(MemberLoad taker, long from, Offer offer, double gain) {
+    double afterWithStandby() {
+      return taker.load().plus(offer.traffic(), 1, 0).fullnessWithStandby();
     }
   }
 
-  /** More peers mean emptier frames, so a node that is not yet a peer must be this much better. */
-  private static final double NEW_PEER_FACTOR = 4;
+  /** {@code surcharge}: what the range would cost it beyond what its traffic shows. */
+  private record Taker(MemberLoad node, long from, double surcharge) {
+    double after(Offer offer) {
+      return offer.after(node.load()) + surcharge;
+    }
+  }
 
-  /** Of the tolerated gap: a taker within this much of the lightest counts as the lightest. */
-  private static final double AS_LIGHT = 0.25;
+  private static final int MOST_SIBLINGS = 64;
+
+  /**
+   * While a node refuses requests, about as many again wait at its callers, and go with a range.
+   */
+  private static final double UNSEEN = 1;
+
+  /** A range as heavy as the gap would only swap the two nodes' places, for ever. */
+  private static final double MOST_OF_GAP = 0.8;
+
+  /** Of the tolerated gap: a lighter range is not worth moving. */
+  private static final double LEAST_RELIEF = 0.1;
+
+  /** Of the tolerated gap: a taker within this much of the emptiest counts as the emptiest. */
+  private static final double AS_EMPTY = 0.25;
+
+  /**
+   * A move that makes a new peer, or that a slice's callers must follow, must gain this much more.
+   */
+  private static final double NEW_CONNECTIONS_FACTOR = 4;
 
   private final AddressBook book;
   private final LocalReplicas replicas;
+  private final RouteCache routes;
   private final ReplicaHost host;
   private final NodeLoadMeter meter;
   private final PeerLoads peerLoads;
@@ -49,6 +85,7 @@ public final class BalancePlanner {
   public BalancePlanner(
       AddressBook book,
       LocalReplicas replicas,
+      RouteCache routes,
       ReplicaHost host,
       NodeLoadMeter meter,
       PeerLoads peerLoads,
@@ -57,6 +94,7 @@ public final class BalancePlanner {
       Tolerance tolerance) {
     this.book = book;
     this.replicas = replicas;
+    this.routes = routes;
     this.host = host;
     this.meter = meter;
     this.peerLoads = peerLoads;
@@ -65,95 +103,122 @@ public final class BalancePlanner {
     this.tolerance = tolerance;
   }
 
-  Optional<Plan> best(Way way, List<ReplicaView> movable, Load own) {
+  /**
+   * @param spreading whether this node is giving away the slices of a split
+   */
+  Optional<Plan> best(Way way, List<ReplicaView> movable, Load own, boolean spreading) {
     boolean lead = way != Way.FOLLOWED_COPY;
     boolean copy = way != Way.HANDOVER;
     Map<Long, MemberLoad> known = peerLoads.all();
-    Map<Long, Double> applied = lead ? Map.of() : appliedWeights(known);
+    double gap = tolerance.gap(lead, copy);
+    double unseen = way == Way.HANDOVER && meter.isOverloaded() ? UNSEEN : 0;
     Plan best = null;
     for (ReplicaView view : movable) {
-      int times = lead ? 1 : view.voters().size();
-      double gap = tolerance.gap(times, copy);
       if (view.serving() != lead
           || (copy && !relocations.isHealthy(view))
-          || (!lead && sharesItsLoad(view, applied, own, gap))) {
+          || (!lead && sharesItsLoad(view, known, own, gap))) {
         continue;
       }
-      List<MemberLoad> takers =
-          known.values().stream().filter(taker -> suits(way, view, taker, own, gap)).toList();
-      long group = view.group();
-      long bytes = host.memory().bytesOf(group);
-      var unbounded =
-          new Offers.Offer(
-              group, meter.rate(group), bytes, lead, copy, Offers.Reason.BALANCE, own, gap, 0);
-      double usual = way == Way.LED_COPY ? 0 : tolerance.ceiling(times);
-      Offers.Offer offer = unbounded.upTo(Math.max(usual, ceilingOfLightest(unbounded, takers)));
-      for (MemberLoad taker : takers) {
-        long id = taker.member().id();
-        boolean newPeer = !lead && !replicas.peers().contains(id);
-        double gain = offer.gain(taker.load()) / (newPeer ? NEW_PEER_FACTOR : 1);
-        if (gain > (best == null ? 0 : best.gain()) && !offers.hasJustRefused(id)) {
-          best = new Plan(taker, offer, gain);
+      Offer offer = offers.of(view, lead, copy, Offer.Reason.BALANCE, own);
+      if (!isWorthMoving(offer, gap)) {
+        continue;
+      }
+      boolean isSlice = offer.rate() > 0 && requireNonNull(view.bounds()).width() < 1;
+      Map<Long, Long> siblings = lead && spreading && isSlice ? siblingsByLeader(view) : Map.of();
+      // A workspace's slices surge together, so beside each other they count again.
+      ToDoubleFunction<Long> crowding =
+          node -> siblings.getOrDefault(node, 0L) * offer.traffic().leading();
+      double here =
+          offer.ofGiver(own)
+              + unseen * own.cost()
+              + crowding.applyAsDouble(book.selfId())
+              - (spreading ? 0 : tolerance.noise(lead, copy));
+      List<Taker> takers = new ArrayList<>();
+      for (MemberLoad node : known.values()) {
+        long from = makesWayFor(node, offer, view);
+        if (from != Peers.NOBODY) {
+          double ofUnseen = unseen * node.load().price() * offer.traffic().leading();
+          takers.add(new Taker(node, from, crowding.applyAsDouble(node.member().id()) + ofUnseen));
+        }
+      }
+      double ceiling =
+          Math.max(way == Way.LED_COPY ? 0 : tolerance.ceiling(lead), emptiest(offer, takers, gap));
+      for (Taker taker : takers) {
+        long id = taker.node().member().id();
+        double there = offer.before(taker.node().load());
+        double after = taker.after(offer);
+        double most = Math.min(ceiling, there + MOST_OF_GAP * (here - there));
+        boolean newConnections = lead ? isSlice && !spreading : !replicas.peers().contains(id);
+        double gain =
+            offer.relief() * (here - after) / (newConnections ? NEW_CONNECTIONS_FACTOR : 1);
+        if (here - there > gap
+            && after <= most
+            && gain > (best == null ? 0 : best.gain())
+            && !offers.hasJustRefused(id)) {
+          best = new Plan(taker.node(), taker.from(), offer.upTo(most - taker.surcharge()), gain);
         }
       }
     }
     return Optional.ofNullable(best);
   }
 
+  /** Beside a hot range, even a light one costs a peer's frames in every turn. */
+  private boolean isWorthMoving(Offer offer, double gap) {
+    boolean besideAHotRange =
+        offer.giver().applied() > NodeLoadMeter.LEAST_HOT_RATE + 2 * tolerance.mean(false);
+    return offer.relief() >= LEAST_RELIEF * gap
+        || (besideAHotRange && offer.replica() && offer.rate() > 0);
+  }
+
   /**
-   * Lets only the lightest taker accept. Several givers may pick it at once, and what it then had
+   * Lets only the emptiest taker accept. Several givers may pick it at once, and what it then had
    * to pass on would be copied twice.
    */
-  private double ceilingOfLightest(Offers.Offer offer, List<MemberLoad> takers) {
+  private double emptiest(Offer offer, List<Taker> takers, double gap) {
     return takers.stream()
-        .filter(taker -> !offers.seemsFull(taker.member().id()))
-        .map(MemberLoad::load)
-        .min(Comparator.comparingDouble(load -> load.weight(offer.lead())))
-        .map(load -> load.rate(offer.lead()) + offer.rate() + AS_LIGHT * offer.threshold())
-        .orElse(0.0);
+        .filter(taker -> !offers.seemsFull(taker.node().member().id()))
+        .mapToDouble(taker -> taker.after(offer) + AS_EMPTY * gap)
+        .min()
+        .orElse(0);
   }
 
-  /** A peer's report lags, but it applies at least the ranges that it shares with this node. */
-  private Map<Long, Double> appliedWeights(Map<Long, MemberLoad> known) {
-    Map<Long, Double> weights = new HashMap<>();
-    for (ReplicaView view : meter.inFocus()) {
-      view.voters().forEach(voter -> weights.merge(voter, meter.rate(view.group()), Double::sum));
-    }
-    weights.keySet().retainAll(known.keySet());
-    known.forEach((id, peer) -> weights.merge(id, peer.load().appliedWeight(), Math::max));
-    return weights;
+  /** How many other slices of that range's workspace each node leads, or is being given. */
+  private Map<Long, Long> siblingsByLeader(ReplicaView view) {
+    Bounds bounds = requireNonNull(view.bounds());
+    return routes.within(Bounds.ofWorkspace(bounds.first()), MOST_SIBLINGS).stream()
+        .filter(slice -> slice.group() != view.group())
+        .collect(
+            groupingBy(
+                slice -> slice.learners().isEmpty() ? slice.leader() : slice.learners().getFirst(),
+                counting()));
   }
 
-  /** If all its voters are as loaded, moving one would only break up a replica set. */
+  /** If all its voters store as much, moving one would only break up a replica set. */
   private static boolean sharesItsLoad(
-      ReplicaView view, Map<Long, Double> applied, Load own, double gap) {
+      ReplicaView view, Map<Long, MemberLoad> known, Load own, double gap) {
     return view.voters().stream()
-        .map(applied::get)
+        .map(known::get)
         .filter(Objects::nonNull)
-        .allMatch(weight -> weight > own.appliedWeight() - gap / 2);
+        .allMatch(voter -> voter.load().stored() > own.stored() - gap / 2);
   }
 
-  private boolean suits(Way way, ReplicaView view, MemberLoad taker, Load own, double gap) {
+  /**
+   * The voter whose part that node may take, if any. A new leader in another zone takes the place
+   * of the follower there, and then moves this node's replica.
+   */
+  private long makesWayFor(MemberLoad taker, Offer offer, ReplicaView view) {
     long id = taker.member().id();
-    Load load = taker.load();
-    return switch (way) {
-      case HANDOVER ->
-          load.canLead() && view.voters().contains(id) && host.hasCaughtUp(view.group(), id);
-      case LED_COPY -> load.canLead() && followsLittle(load, own, gap) && mayReplace(taker, view);
-      case FOLLOWED_COPY -> load.takesFrom(own) && mayReplace(taker, view);
-    };
-  }
-
-  /** A node that follows much and leads little has just restarted, and will get leadership back. */
-  private boolean followsLittle(Load taker, Load own, double gap) {
-    double share = Math.max(peerLoads.overview().meanApplied(), own.applied() / 2);
-    return taker.applied() <= share * (1 + Tolerance.SHARE) + Load.IDLE_WEIGHT
-        && taker.appliedWeight() < own.appliedWeight() + gap;
-  }
-
-  private boolean mayReplace(MemberLoad taker, ReplicaView view) {
-    return !view.voters().contains(taker.member().id())
-        && relocations.overlap(taker.member(), view, book.selfId())
-            <= relocations.overlap(book.self(), view, book.selfId());
+    if (!offer.suits(taker.load()) || view.voters().contains(id) == offer.replica()) {
+      return Peers.NOBODY;
+    }
+    if (!offer.replica()) {
+      return host.hasCaughtUp(view.group(), id) ? book.selfId() : Peers.NOBODY;
+    }
+    List<Member> voters = offer.lead() ? book.members(view.voters()) : List.of();
+    return Stream.concat(Stream.of(book.self()), voters.stream())
+        .filter(from -> relocations.mayReplace(taker.member(), from, view))
+        .findFirst()
+        .map(Member::id)
+        .orElse(Peers.NOBODY);
   }
 }

@@ -1,121 +1,244 @@
 package io.tallyhall.cluster.placement;
 
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.NodeLoadMeter;
-import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.placement.BalancePlanner.Plan;
 import io.tallyhall.cluster.placement.BalancePlanner.Way;
 import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Timers;
-import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.replication.host.ReplicaHost;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Sheds this node's load to lighter nodes, cheapest {@link Way} first, and decides when. The first
- * two ways always make the led loads more even, and the third makes the applied loads more even
- * without touching the led ones, so under steady load balancing comes to an end.
+ * Sheds this node's load to nodes with more room, cheapest {@link Way} first. A gap is closed only
+ * once it has lasted about as long as closing it would take, except just after a split into slices.
  */
-public final class Balancer {
+public final class Balancer implements Splitter.Spreading {
+  private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
+  private static final long HANDOVER_PATIENCE_MILLIS = 500;
+
+  /** Longer than a brief overload and the handovers there and back that it causes. */
+  private static final long COPY_PATIENCE_MILLIS = 3_000;
+
+  /** Each this many bytes of records add a millisecond. */
+  private static final long COPIED_BYTES_PER_MILLI = 64 << 10;
+
+  private static final long SPREAD_MILLIS = 8_000;
+
   /** Copies slow every node that they touch, so only an overloaded node starts them faster. */
   private static final long COPY_GAP_MILLIS = 200;
+
+  private static final int MOVES_AT_ONCE = 4;
 
   /** A follower waits this long after ranges have moved, since their new leaders may relieve it. */
   private static final long REGROUP_MILLIS = 1_500;
 
-  /** A node that is being given replicas gives none away, unless it has this many shares. */
-  private static final double OVERFILLED = 1.5;
-
-  private static final long RECEIVING_MILLIS = 1_500;
-  private static final long TRIGGER_DELAY_MILLIS = 500;
-  private static final long STEP_GAP_MILLIS = 20;
+  private static final long STEP_GAP_MILLIS = 10;
   private static final long HANDOVER_MILLIS = 500;
-  private static final int MOVES_AT_ONCE = 3;
-  private static final long EVEN = Long.MAX_VALUE;
 
   private final Timers timers;
   private final LocalReplicas replicas;
-  private final ReplicaHost host;
+  private final LocalRanges ranges;
   private final NodeLoadMeter meter;
-  private final PeerLoads peerLoads;
   private final Offers offers;
+  private final LeadershipTransfer handover;
   private final MoveRequester moveRequester;
   private final Relocations relocations;
   private final Regrouper regrouper;
-  private final QuickestLeader quickestLeader;
   private final Tolerance tolerance;
   private final BalancePlanner planner;
   private final Set<Long> handedOver = new HashSet<>();
-  private long unevenSinceMillis = EVEN;
+
+  /** Since when each way has had a plan, or has been under way. */
+  private final Map<Way, Long> wantedSinceMillis = new EnumMap<>(Way.class);
+
+  private long slicedHereMillis = Long.MIN_VALUE;
   private long nextCopyMillis = Long.MIN_VALUE;
   private long regroupedMillis = Long.MIN_VALUE;
-  private long receivingUntilMillis = Long.MIN_VALUE;
+  private int leaders;
   private boolean active;
   private boolean stepDue;
+  private boolean sliceWaits;
 
   public Balancer(
       Timers timers,
       LocalReplicas replicas,
-      ReplicaHost host,
+      LocalRanges ranges,
       NodeLoadMeter meter,
-      PeerLoads peerLoads,
       Offers offers,
+      LeadershipTransfer handover,
       MoveRequester moveRequester,
       Relocations relocations,
       Regrouper regrouper,
-      QuickestLeader quickestLeader,
       Tolerance tolerance,
       BalancePlanner planner) {
     this.timers = timers;
     this.replicas = replicas;
-    this.host = host;
+    this.ranges = ranges;
     this.meter = meter;
-    this.peerLoads = peerLoads;
     this.offers = offers;
+    this.handover = handover;
     this.moveRequester = moveRequester;
     this.relocations = relocations;
     this.regrouper = regrouper;
-    this.quickestLeader = quickestLeader;
     this.tolerance = tolerance;
     this.planner = planner;
-    offers.onAccepted(
-        offer -> {
-          if (offer.replica()) {
-            receivingUntilMillis = timers.nowMillis() + RECEIVING_MILLIS;
-          }
-        });
   }
 
-  /** Returns whether this node carries far more than its share. */
+  /** Returns whether this node carries far more than its share, or is spreading slices. */
   boolean tick(boolean enabled) {
     long now = timers.nowMillis();
     Load own = meter.expected();
     tolerance.tick(own);
+    offers.tick(own);
     active = enabled;
-    if (moveRequester.isMovingALeader() || isBeingRegrouped(now)) {
+    if (isRecent(meter.slicedMillis())
+        || moveRequester.isMovingALeader()
+        || (now < regroupedMillis && replicas.anyHasLearners())) {
       regroupedMillis = now + REGROUP_MILLIS;
     }
-    if (choose().isPresent()) {
-      unevenSinceMillis = Math.min(unevenSinceMillis, now);
-      step();
-    } else if (relocations.underWay() == 0) {
-      unevenSinceMillis = EVEN;
+    if (own.leaders() != leaders) {
+      // Handovers may yet close the gap, or have just made it.
+      leaders = own.leaders();
+      wantedSinceMillis
+          .entrySet()
+          .removeIf(
+              way -> way.getKey() != Way.HANDOVER && now - way.getValue() < COPY_PATIENCE_MILLIS);
     }
-    return own.led() > 2 * peerLoads.overview().meanLed() + tolerance.gap(1, false);
+    step();
+    return sliceWaits || own.fullness() > 2 * tolerance.mean(true) + tolerance.gap(true, false);
   }
 
-  private boolean isBeingRegrouped(long now) {
-    return now < regroupedMillis && replicas.anyHasLearners();
+  @Override
+  public void spread() {
+
+    slicedHereMillis = timers.nowMillis();
+    sliceWaits = true;
+    stepSoon();
+  }
+
+  @Override
+  public boolean isReadyForASlice() {
+    return !sliceWaits;
   }
 
   private void step() {
-    if (unevenSinceMillis <= timers.nowMillis() - TRIGGER_DELAY_MILLIS && offers.count() == 0) {
-      choose().ifPresent(this::carryOut);
+    if (offers.count() > 0) {
+      return;
     }
+    long now = timers.nowMillis();
+    Load own = meter.expected();
+    List<ReplicaView> movable =
+        active ? meter.inFocus().stream().filter(this::isMovable).toList() : List.of();
+    Optional<Plan> toFollower = due(Way.HANDOVER, movable, own);
+    Optional<Plan> ledCopy = due(Way.LED_COPY, movable, own);
+    Optional<Plan> followedCopy = due(Way.FOLLOWED_COPY, movable, own);
+    sliceWaits = isSpreading() && (toFollower.isPresent() || ledCopy.isPresent());
+
+    // A follower that has its share already is left for last: a copy may make it needless.
+    boolean mayCopy =
+        meter.isOverloaded()
+            ? moveRequester.count() < 2 * MOVES_AT_ONCE
+            : moveRequester.count() < MOVES_AT_ONCE && now >= nextCopyMillis;
+    if (toFollower.isPresent()
+        && (ledCopy.isEmpty()
+            || toFollower.get().afterWithStandby() <= tolerance.ceiling(true)
+            || (meter.isOverloaded() && !mayCopy))) {
+      handOver(toFollower.get());
+    } else if (mayCopy) {
+      ledCopy
+          .or(() -> followedCopy.filter(_ -> now >= regroupedMillis || meter.isOverloaded()))
+          .ifPresent(this::moveAway);
+    }
+  }
+
+  private Optional<Plan> due(Way way, List<ReplicaView> movable, Load own) {
+    long now = timers.nowMillis();
+    Optional<Plan> plan = planner.best(way, movable, own, isSpreading());
+    if (plan.isPresent()) {
+      wantedSinceMillis.putIfAbsent(way, now);
+    } else if (relocations.underWay() == 0) {
+      wantedSinceMillis.remove(way);
+    }
+    long waited = now - wantedSinceMillis.getOrDefault(way, now);
+    return plan.filter(it -> isSpreading() || waited >= patienceMillis(it.offer()));
+  }
+
+  /** A slice's load was there before, so there is no surge to wait out. */
+  private boolean isSpreading() {
+    return isRecent(meter.isOverloaded() ? meter.slicedMillis() : slicedHereMillis);
+  }
+
+  private boolean isRecent(long splitMillis) {
+    return splitMillis > timers.nowMillis() - SPREAD_MILLIS;
+  }
+
+  private long patienceMillis(Offer offer) {
+    if (!offer.replica()) {
+      return HANDOVER_PATIENCE_MILLIS;
+    }
+    Bounds bounds = requireNonNull(requireNonNull(replicas.view(offer.group())).bounds());
+    return COPY_PATIENCE_MILLIS + ranges.bytesWithin(bounds) / COPIED_BYTES_PER_MILLI;
+  }
+
+  private boolean isMovable(ReplicaView view) {
+    return view.waitsFor() == ReplicaView.Wait.NOTHING
+        && meter.isKnown(view.group())
+        && !handedOver.contains(view.group())
+        && !regrouper.isPending(view.group())
+        && !relocations.isBusy(view.group());
+  }
+
+  private void handOver(Plan plan) {
+    long taker = plan.taker().member().id();
+    Offer offer = plan.offer();
+    Runnable accepted =
+        () -> {
+          if (handover.to(offer.group(), taker)) {
+            log(plan);
+            meter.expect(offer.group(), offer.traffic(), false, true, HANDOVER_MILLIS);
+            handedOver.add(offer.group());
+            timers.after(HANDOVER_MILLIS, () -> handedOver.remove(offer.group()));
+            stepSoon();
+          }
+        };
+    offers.make(taker, offer, accepted, this::stepSoon);
+  }
+
+  private void moveAway(Plan plan) {
+    long taker = plan.taker().member().id();
+    Runnable accepted =
+        () -> {
+          log(plan);
+          nextCopyMillis = timers.nowMillis() + COPY_GAP_MILLIS;
+          timers.after(COPY_GAP_MILLIS, this::step);
+          relocations.moveAway(plan.from(), taker, plan.offer(), this::stepSoon);
+          stepSoon();
+        };
+    offers.make(taker, plan.offer(), accepted, this::stepSoon);
+  }
+
+  private static void log(Plan plan) {
+    Offer offer = plan.offer();
+    LOG.debug(
+        "Giving the {} of range {} ({} requests a second) to {}: {} here, {} there with it",
+        !offer.lead() ? "replica" : offer.replica() ? "replica and lead" : "lead",
+        offer.group(),
+        Math.round(offer.rate()),
+        plan.taker().member().name(),
+        Math.round(offer.ofGiver(offer.giver())),
+        Math.round(offer.after(plan.taker().load())));
   }
 
   private void stepSoon() {
@@ -128,65 +251,5 @@ public final class Balancer {
             step();
           });
     }
-  }
-
-  /** A handover to a node that has its share already is left for last: it may prove needless. */
-  private Optional<Plan> choose() {
-    if (!active || !meter.isSteady()) {
-      return Optional.empty();
-    }
-    long now = timers.nowMillis();
-    Load own = tolerance.beyondNoise(meter.expected(), false);
-    List<ReplicaView> movable = meter.inFocus().stream().filter(this::isMovable).toList();
-    Optional<Plan> handover = planner.best(Way.HANDOVER, movable, own);
-    if (handover.filter(plan -> plan.ledAfter() <= tolerance.ceiling(1)).isPresent()) {
-      return handover;
-    }
-    boolean receiving = now < receivingUntilMillis && own.led() < OVERFILLED * tolerance.mean(1);
-    if (receiving || moveRequester.count() >= MOVES_AT_ONCE) {
-      return Optional.empty();
-    }
-    // Copies cause brief overloads and surges, which must not cause more copies.
-    Load lasting = tolerance.beyondNoise(meter.recentLow(), true);
-    Optional<Plan> ledCopy = planner.best(Way.LED_COPY, movable, lasting);
-    return ledCopy.isPresent() || now < regroupedMillis
-        ? ledCopy
-        : handover.or(() -> planner.best(Way.FOLLOWED_COPY, movable, lasting));
-  }
-
-  private boolean isMovable(ReplicaView view) {
-    return view.group() != Groups.DIRECTORY
-        && view.waitsFor() == ReplicaView.Wait.NOTHING
-        && meter.isSteady(view.group())
-        && !handedOver.contains(view.group())
-        && !quickestLeader.keeps(view.group())
-        && !regrouper.isPending(view.group())
-        && !relocations.isBusy(view.group());
-  }
-
-  private void carryOut(Plan plan) {
-    long taker = plan.taker().member().id();
-    Offers.Offer offer = plan.offer();
-    if (!offer.replica()) {
-      offers.make(taker, offer, () -> handOver(taker, offer), this::stepSoon);
-    } else if (timers.nowMillis() >= nextCopyMillis || meter.isOverloadedByRequests()) {
-      offers.make(taker, offer, () -> moveAway(taker, offer), this::stepSoon);
-    }
-  }
-
-  private void handOver(long taker, Offers.Offer offer) {
-    if (host.transferLeadership(offer.group(), taker)) {
-      meter.expect(offer.group(), offer.rate(), false, true, HANDOVER_MILLIS);
-      handedOver.add(offer.group());
-      timers.after(HANDOVER_MILLIS, () -> handedOver.remove(offer.group()));
-      stepSoon();
-    }
-  }
-
-  private void moveAway(long taker, Offers.Offer offer) {
-    nextCopyMillis = timers.nowMillis() + COPY_GAP_MILLIS;
-    timers.after(COPY_GAP_MILLIS, this::step);
-    relocations.moveAway(taker, offer, this::stepSoon);
-    stepSoon();
   }
 }

@@ -10,11 +10,8 @@ import io.tallyhall.replication.host.ReplicaHost;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Gives leadership away: of one group, of a split's children, or of everything before a stop. */
+/** Gives leadership away: of one group, or of everything when this node is unfit or stops. */
 public final class LeadershipTransfer {
-  /** A new child can be handed over after its followers' first answer. */
-  private static final Retry.Policy CHILD_RETRY = Retry.Policy.backingOff(1, 0.2, 50).within(2_000);
-
   private static final Retry.Policy STOP_RETRY = Retry.Policy.every(20).within(4_000);
   private static final long UNFIT_DELAY_MILLIS = 3_000;
 
@@ -44,6 +41,11 @@ public final class LeadershipTransfer {
     this.peerLoads = peerLoads;
   }
 
+  /** False unless this node serves the group, and that voter has caught up. */
+  boolean to(long group, long successor) {
+    return host.transferLeadership(group, successor);
+  }
+
   /** Prefers a follower that is fit to lead, but uses any that has caught up. */
   void toAnyFollower(ReplicaView view) {
     if (!toFollower(view, this::canLead)) {
@@ -64,35 +66,9 @@ public final class LeadershipTransfer {
             .filter(suits)
             .toList();
     if (!successors.isEmpty()) {
-      host.transferLeadership(
-          view.group(), successors.get(Math.floorMod(turn++, successors.size())));
+      to(view.group(), successors.get(Math.floorMod(turn++, successors.size())));
     }
     return !successors.isEmpty();
-  }
-
-  /**
-   * Gives a new child to the next of its voters in turn, this node included. All go at once, so
-   * that their handovers share frames and syncs.
-   */
-  void assignChild(ReplicaView child) {
-    List<Long> successors =
-        child.voters().stream().filter(id -> id == book.selfId() || canLead(id)).sorted().toList();
-    long successor = successors.get(Math.floorMod(turn++, successors.size()));
-    if (successor != book.selfId()) {
-      Runnable transfer =
-          () ->
-              Retry.run(
-                  timers,
-                  CHILD_RETRY,
-                  retry -> {
-                    if (replicas.leads(child.group())
-                        && !host.transferLeadership(child.group(), successor)) {
-                      retry.again();
-                    }
-                  });
-      // Not from within the host's report of the child.
-      timers.after(0, transfer);
-    }
   }
 
   /** A node that lacks the time refuses everything, so it hands its groups to followers. */

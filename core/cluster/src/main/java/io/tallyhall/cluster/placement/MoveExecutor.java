@@ -180,7 +180,7 @@ public final class MoveExecutor {
         && move.to() != book.selfId()
         && (!leaving || host.hasCaughtUp(move.group(), move.to()))) {
       if (move.from() != Peers.NOBODY || mayHandOff(move, lease)) {
-        host.transferLeadership(move.group(), move.to());
+        handover.to(move.group(), move.to());
       }
     } else if (leaving) {
       handover.toAnyFollower(view);
@@ -193,8 +193,8 @@ public final class MoveExecutor {
   /** An overloaded node cannot wait for them. */
   private boolean callersHaveConnected(Move move, Lease lease) {
     return !move.lead()
-        || meter.recentLedRate() < RouteAnnouncer.LEAST_RATE
-        || meter.isOverloadedByRequests()
+        || meter.actual().led() < RouteAnnouncer.LEAST_RATE
+        || meter.isOverloaded()
         || timers.nowMillis() - lease.startedMillis >= CONNECT_MILLIS;
   }
 

@@ -20,7 +20,7 @@ public final class Placement {
 
   private final Repairer repairer;
   private final Regrouper regrouper;
-  private final QuickestLeader quickestLeader;
+
   private final Balancer balancer;
   private final SplitPolicy splitPolicy;
   private long activeMillis;
@@ -34,7 +34,6 @@ public final class Placement {
       PlacementSettings settings,
       Repairer repairer,
       Regrouper regrouper,
-      QuickestLeader quickestLeader,
       Balancer balancer,
       SplitPolicy splitPolicy) {
     this.timers = timers;
@@ -46,7 +45,7 @@ public final class Placement {
 
     this.repairer = repairer;
     this.regrouper = regrouper;
-    this.quickestLeader = quickestLeader;
+
     this.balancer = balancer;
     this.splitPolicy = splitPolicy;
     this.activeMillis = timers.nowMillis();
@@ -78,9 +77,7 @@ public final class Placement {
       regrouper.tick();
     }
     boolean balancing = settings.balance() && !leaving && !stopping;
-    if (balancing) {
-      quickestLeader.tick();
-    }
+
     return balancer.tick(balancing) || wanting;
   }
 }

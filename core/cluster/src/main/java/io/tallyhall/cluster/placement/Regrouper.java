@@ -13,7 +13,6 @@ import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.replication.local.StateMemory;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -39,7 +38,7 @@ public final class Regrouper {
   private final LocalReplicas replicas;
   private final NodeLoadMeter meter;
   private final PeerLoads peerLoads;
-  private final StateMemory memory;
+
   private final Offers offers;
   private final MoveRequester moveRequester;
   private final Relocations relocations;
@@ -54,7 +53,6 @@ public final class Regrouper {
       LocalReplicas replicas,
       NodeLoadMeter meter,
       PeerLoads peerLoads,
-      StateMemory memory,
       Offers offers,
       MoveRequester moveRequester,
       Relocations relocations,
@@ -65,13 +63,13 @@ public final class Regrouper {
     this.replicas = replicas;
     this.meter = meter;
     this.peerLoads = peerLoads;
-    this.memory = memory;
+
     this.offers = offers;
     this.moveRequester = moveRequester;
     this.relocations = relocations;
     offers.onAccepted(
         offer -> {
-          if (offer.reason() == Offers.Reason.BALANCE && offer.lead() && offer.replica()) {
+          if (offer.reason() == Offer.Reason.BALANCE && offer.lead() && offer.replica()) {
             renew(offer.group());
           }
         });
@@ -128,33 +126,28 @@ public final class Regrouper {
   private Optional<Member> replacedBy(Member to, ReplicaView view, List<Long> set) {
     return book.members(view.voters()).stream()
         .filter(from -> !set.contains(from.id()))
-        .filter(
-            from ->
-                relocations.overlap(to, view, from.id())
-                    <= relocations.overlap(from, view, from.id()))
+        .filter(from -> relocations.mayReplace(to, from, view))
         .min(Comparator.comparingInt(from -> relocations.overlap(to, view, from.id())));
   }
 
   private boolean wouldUnbalance(ReplicaView view, Member from, Load to) {
     MemberLoad giver = peerLoads.all().get(from.id());
-    Load after = to.plus(meter.rate(view.group()), 0, 1);
-    return after.applied() > ceiling(view)
-        || (giver != null
-            && after.appliedWeight() > (1 + Tolerance.SHARE) * giver.load().appliedWeight());
+    Load after = to.plus(meter.traffic(view.group()), 0, 1);
+    return after.stored() > ceiling()
+        || (giver != null && after.stored() > (1 + Tolerance.SHARE) * giver.load().stored());
   }
 
   private void move(ReplicaView view, Member from, Member to) {
     long group = view.group();
     offers.make(
         to.id(),
-        Offers.Offer.regardlessOfLoad(
-                Offers.Reason.REGROUP, group, meter.rate(group), memory.bytesOf(group), false)
-            .upTo(ceiling(view)),
+        offers.of(view, false, true, Offer.Reason.REGROUP, meter.actual()).upTo(ceiling()),
         () -> moveRequester.start(group, from.id(), to.id(), false, this::moveEnded));
   }
 
-  private double ceiling(ReplicaView view) {
-    return OVERFILLED * tolerance.mean(view.voters().size());
+  /** A set of quick machines stores more than the mean, and this node is one of it. */
+  private double ceiling() {
+    return OVERFILLED * Math.max(tolerance.mean(false), meter.actual().stored());
   }
 
   private void moveEnded(Move.State state) {

@@ -59,12 +59,19 @@ public final class Relocations {
         member, book.members(view.voters().stream().filter(id -> id != leaving).toList()));
   }
 
-  /** Moves this node's replica to a taker that has accepted the offer. */
-  void moveAway(long taker, Offers.Offer offer, Runnable done) {
-    meter.expect(offer.group(), offer.rate(), false, false, LONGEST_MOVE_MILLIS);
+  /** Whether the group's replicas would share no more hosts or zones. */
+  boolean mayReplace(Member to, Member from, ReplicaView view) {
+    return overlap(to, view, from.id()) <= overlap(from, view, from.id());
+  }
+
+  /**
+   * Moves a voter's replica, and this node's leadership if offered, to a taker that has accepted.
+   */
+  void moveAway(long from, long taker, Offer offer, Runnable done) {
+    meter.expect(offer.group(), offer.traffic(), false, from != book.selfId(), LONGEST_MOVE_MILLIS);
     moveRequester.start(
         offer.group(),
-        book.selfId(),
+        from,
         taker,
         offer.lead(),
         state -> {

@@ -166,21 +166,19 @@ public final class Repairer {
     return departure == Departure.DRAINING && best.isEmpty();
   }
 
-  private void moveAway(long taker, Offers.Offer offer) {
+  private void moveAway(long taker, Offer offer) {
     Runnable lookAgain = () -> nextOverlapCheckMillis = timers.nowMillis();
     offers.make(
         taker,
         offer,
         () -> {
-          relocations.moveAway(taker, offer, lookAgain);
+          relocations.moveAway(book.selfId(), taker, offer, lookAgain);
           lookAgain.run();
         });
   }
 
-  private Offers.Offer needed(ReplicaView view, boolean lead) {
-    double rate = meter.rate(view.group());
-    long bytes = host.memory().bytesOf(view.group());
-    return Offers.Offer.regardlessOfLoad(Offers.Reason.NEEDED, view.group(), rate, bytes, lead);
+  private Offer needed(ReplicaView view, boolean lead) {
+    return offers.of(view, lead, true, Offer.Reason.NEEDED, meter.actual());
   }
 
   /** The least overlap with the voters that stay; then a copy already begun; then the fittest. */
@@ -192,7 +190,7 @@ public final class Repairer {
                     taker -> relocations.overlap(taker.member(), view, leaving))
                 .thenComparing(taker -> !view.learners().contains(taker.member().id()))
                 .thenComparing(taker -> taker.load().slow() != null)
-                .thenComparingDouble(taker -> taker.load().appliedWeight()));
+                .thenComparingDouble(taker -> taker.load().stored()));
   }
 
   /** One that takes no load, or else overlaps most; never this leader, if there is a choice. */

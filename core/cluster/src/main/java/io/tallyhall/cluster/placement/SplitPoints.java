@@ -44,13 +44,4 @@ public final class SplitPoints {
         .limit(Groups.MAX_SPLIT_CHILDREN)
         .toList();
   }
-
-  static boolean isSlice(Bounds bounds) {
-    return bounds.first().workspace() == bounds.last().workspace();
-  }
-
-  /** The part of its workspace's keys that a slice has, from 0 to 1. */
-  static double width(Bounds slice) {
-    return (((slice.last().keyHigh() - slice.first().keyHigh()) >>> 32) + 1) / 0x1p32;
-  }
 }

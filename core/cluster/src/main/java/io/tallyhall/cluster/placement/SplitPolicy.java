@@ -54,7 +54,11 @@ public final class SplitPolicy {
   private static final double MOST_SKEW = 4;
 
   private static final double OVERLOAD = 1.1;
-  private static final long TRIGGER_DELAY_MILLIS = 750;
+
+  /** Callers that resend inflate a rate for a second or two, and a split cannot be undone. */
+  private static final long PATIENCE_MILLIS = 3_000;
+
+  private static final long CLEAR_PATIENCE_MILLIS = 750;
   private static final long SIZE_CHECK_MILLIS = 2_000;
 
   /** Keeps a range's accounts small enough to move to another node, and to copy in memory. */
@@ -114,7 +118,8 @@ public final class SplitPolicy {
     boolean checkSize = now >= nextSizeCheckMillis;
     nextSizeCheckMillis = checkSize ? now + SIZE_CHECK_MILLIS : nextSizeCheckMillis;
     Load own = meter.actual();
-    double mean = peerLoads.meanLed(own);
+    PeerLoads.Mean means = peerLoads.mean(own);
+    double mean = means.led();
     if (mean > RISE * calmMean) {
       risingUntilMillis = now + RISE_MILLIS;
     }
@@ -131,7 +136,7 @@ public final class SplitPolicy {
           && led != null
           && !splitter.isSplitting(range.group())
           && !sharedSettings.isPinned(range.bounds())) {
-        checkLoad(range, led, own, mean);
+        checkLoad(range, led, own, means);
         if (checkSize && ranges.bytesWithin(range.bounds()) > settings.maxRangeBytes()) {
           split(range, bySize(range.bounds()), "size");
         } else if (checkSize) {
@@ -142,9 +147,10 @@ public final class SplitPolicy {
     }
   }
 
-  private void checkLoad(RangeDescriptor range, LedRange led, Load own, double mean) {
+  private void checkLoad(RangeDescriptor range, LedRange led, Load own, PeerLoads.Mean means) {
     long now = timers.nowMillis();
-    double rate = Math.min(led.requestsPerSecond(), meter.rate(range.group()));
+    double mean = means.led();
+    double rate = meter.traffic(range.group()).rate();
     if (rate <= settings.minSplitRate()) {
       hotSinceMillis.remove(range.group());
       return;
@@ -155,28 +161,30 @@ public final class SplitPolicy {
     double limit = Math.max(settings.minSplitRate(), SHARE_OF_MEAN * share);
     limit = own.leaders() < USUAL_MOST_LED ? limit : Math.max(limit, SATURATING_RATE);
     double margin = now - changedMillis > SETTLED_AFTER_MILLIS ? SETTLED_MARGIN : 1;
-    // Callers that resend inflate a rate for a second or two, and a split cannot be undone.
+    boolean clearlyOver = rate > CLEAR_EXCESS * limit;
     boolean over =
-        rate > CLEAR_EXCESS * limit
-            || (!rising && rate > margin * limit && !meter.isSurging(range.group()));
+        meter.isKnown(range.group()) && (clearlyOver || (!rising && rate > margin * limit));
     if (!over || peerLoads.overview().members() == 1) {
       hotSinceMillis.remove(range.group());
     } else if (now - hotSinceMillis.computeIfAbsent(range.group(), _ -> now)
-        >= TRIGGER_DELAY_MILLIS) {
-      boolean inTheWay = own.led() > margin * OVERLOAD * mean || rate > margin * 2 * limit;
-      split(range, byLoad(range.bounds(), led, rising ? 2 * limit : limit, inTheWay), "load");
+        >= (clearlyOver ? CLEAR_PATIENCE_MILLIS : PATIENCE_MILLIS)) {
+      boolean inTheWay = own.cost() > margin * OVERLOAD * means.cost() || rate > margin * 2 * limit;
+      split(range, byLoad(range.bounds(), led, rate, rising ? 2 * limit : limit, inTheWay), "load");
     }
   }
 
   /** Bounded by the median range, or two hot ones here would each make the other look usual. */
   private double otherLoad(Load own, double rate) {
     double[] rates =
-        replicas.led().stream().mapToDouble(range -> meter.rate(range.group())).sorted().toArray();
+        replicas.led().stream()
+            .mapToDouble(range -> meter.traffic(range.group()).rate())
+            .sorted()
+            .toArray();
     return Math.min(own.led() - rate, MOST_SKEW * rates.length * rates[(rates.length - 1) / 2]);
   }
 
   private void split(RangeDescriptor range, List<Position> points, String cause) {
-    if (splitter.split(range, points)) {
+    if (splitter.split(range.group(), points)) {
       hotSinceMillis.remove(range.group());
       LOG.debug("Splitting range {} for its {}, at {} points", range.group(), cause, points.size());
     }
@@ -184,15 +192,14 @@ public final class SplitPolicy {
 
   /** A hot workspace is always isolated; other cuts are made only where they can help balance. */
   private static List<Position> byLoad(
-      Bounds bounds, LedRange led, double limit, boolean inTheWay) {
-    if (SplitPoints.isSlice(bounds)) {
-      return SplitPoints.evenly(
-          bounds, inTheWay ? ways(led.requestsPerSecond(), limit, SplitPoints.width(bounds)) : 1);
+      Bounds bounds, LedRange led, double rate, double limit, boolean inTheWay) {
+    if (bounds.isSlice()) {
+      return SplitPoints.evenly(bounds, inTheWay ? ways(rate, limit, bounds.width()) : 1);
     }
     List<Position> points = new ArrayList<>();
     for (LedRange.HotWorkspace hot : led.hotWorkspaces()) {
-      if (hot.requestsPerSecond() > limit / 2 && bounds.contains(hot.home())) {
-        points.addAll(SplitPoints.spread(hot.home(), ways(hot.requestsPerSecond(), limit, 1)));
+      if (hot.share() * rate > limit / 2 && bounds.contains(hot.home())) {
+        points.addAll(SplitPoints.spread(hot.home(), ways(hot.share() * rate, limit, 1)));
       }
     }
     return points.isEmpty() && inTheWay ? led.loadMidpoint().stream().toList() : points;
@@ -210,7 +217,7 @@ public final class SplitPolicy {
   }
 
   private List<Position> bySize(Bounds bounds) {
-    if (SplitPoints.isSlice(bounds)) {
+    if (bounds.isSlice()) {
       return SplitPoints.evenly(bounds, 2);
     }
     return ranges

@@ -1,10 +1,14 @@
 package io.tallyhall.cluster.placement;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.load.LocalRanges;
+import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
+import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
 import io.tallyhall.cluster.routes.RouteCache;
@@ -13,13 +17,17 @@ import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Splits the ranges that this node leads, and spreads the slices' leadership afterwards. */
+/**
+ * Splits the ranges that this node leads. Every range costs its replicas something in each turn, so
+ * a hot one gives up a slice at a time, each once the last has found a taker.
+ */
 public final class Splitter {
   /**
    * Asks a range's leader to split it. The reply says what that node knows of the range's bounds.
@@ -29,116 +37,196 @@ public final class Splitter {
   /** The answer to an order; {@code noMemory} if the new ranges would not fit. */
   public record SplitReply(RangePage page, boolean noMemory) {}
 
+  /** Where slices go. */
+  public interface Spreading {
+    /** A split has made a slice on this node. */
+    void spread();
+
+    /** Whether every slice here has a taker, or should stay. */
+    boolean isReadyForASlice();
+  }
+
   public static final RpcMethod<SplitRequest, SplitReply> SPLIT =
       new RpcMethod<>("split", SplitRequest.class, SplitReply.class);
 
-  private static final long TIMEOUT_MILLIS = 5_000;
-  private static final long DRAIN_POLL_MILLIS = 1;
+  /** After this long, what is left of an order is cut at once. */
+  private static final long SLICING_MILLIS = 20_000;
 
-  private record Proposed(SplitRequest order, long untilMillis) {}
+  /** An order of more cuts would take too long by slices. */
+  private static final int MOST_SLICED = 65;
+
+  private static final long SLICE_GAP_MILLIS = 60;
+  private static final long POLL_MILLIS = 10;
+  private static final long DRAIN_POLL_MILLIS = 1;
+  private static final long APPLY_TIMEOUT_MILLIS = 5_000;
+
+  /** The cuts that are still to be made in what was one range. */
+  private static final class Order {
+    final NavigableSet<Position> points;
+    final long slicingUntilMillis;
+    long group;
+    Position first = Position.MIN;
+    List<Position> proposed = List.of();
+    long proposedMillis;
+
+    Order(List<Position> points, boolean bySlices, long nowMillis) {
+      this.points = new TreeSet<>(points);
+
+      this.slicingUntilMillis = nowMillis + (bySlices ? SLICING_MILLIS : 0);
+      this.proposedMillis = nowMillis - SLICE_GAP_MILLIS;
+    }
+  }
 
   private final Timers timers;
+  private final RouteCache routes;
+  private final LocalReplicas replicas;
   private final ReplicaHost host;
   private final LocalRanges ranges;
-  private final LeadershipTransfer handover;
+  private final NodeLoadMeter meter;
   private final HandoffHook hook;
-
-  /** By the first position of each range that a proposed split will make or narrow. */
-  private final Map<Position, Proposed> proposed = new TreeMap<>();
-
-  private final Set<Long> draining = new HashSet<>();
+  private final List<Order> orders = new ArrayList<>();
+  private @Nullable Spreading spreading;
 
   public Splitter(
       Timers timers,
       RpcEndpoint rpc,
       RouteCache routes,
+      LocalReplicas replicas,
       ReplicaHost host,
       LocalRanges ranges,
-      LeadershipTransfer handover,
+      NodeLoadMeter meter,
       HandoffHook hook) {
     this.timers = timers;
+    this.routes = routes;
+    this.replicas = replicas;
     this.host = host;
     this.ranges = ranges;
-    this.handover = handover;
+    this.meter = meter;
     this.hook = hook;
     rpc.serve(
         SPLIT,
         order -> {
           // Judged whole, so that an order of more cuts than one entry has is not left half done.
-          boolean noMemory = lacksMemory(order);
+          boolean noMemory = !isSplitting(order.group()) && lacksMemory(order);
           if (!noMemory) {
-            propose(order);
+            split(order.group(), order.points());
           }
           return new SplitReply(
               routes.page(routes.within(order.bounds(), 2 * Groups.MAX_SPLIT_CHILDREN)), noMemory);
         });
   }
 
-  boolean split(RangeDescriptor range, List<Position> points) {
-    return propose(new SplitRequest(range.group(), range.bounds(), points));
+  public void spreadBy(Spreading balancer) {
+    spreading = balancer;
+  }
+
+  /** False unless a cut has been proposed, or is about to be. */
+  boolean split(long group, List<Position> points) {
+    Bounds bounds = ledBounds(group);
+    List<Position> inside = bounds == null ? List.of() : SplitPoints.inside(bounds, points);
+    if (inside.isEmpty() || orders.stream().anyMatch(order -> order.group == group)) {
+      return false;
+    }
+    boolean bySlices =
+        isHot(group) && inside.size() <= MOST_SLICED && !hook.stallsSlicesOf(inside.getFirst());
+    Order order = new Order(inside, bySlices, timers.nowMillis());
+    orders.add(order);
+    advance(order);
+    return orders.contains(order);
   }
 
   boolean isSplitting(long group) {
-    proposed.values().removeIf(split -> split.untilMillis() < timers.nowMillis());
-    return hook.holdsUpSlice(group)
-        || draining.contains(group)
-        || proposed.values().stream().anyMatch(split -> split.order().group() == group);
+    return hook.holdsUpSlice(group) || orders.stream().anyMatch(order -> order.group == group);
   }
 
-  public void changed(ReplicaView view) {
-    Bounds bounds = view.bounds();
-    Proposed split = bounds == null ? null : proposed.get(bounds.first());
-    if (split == null
-        || bounds == null
-        || bounds.equals(split.order().bounds())
-        || !view.serving()) {
-      return;
+  private void advance(Order order) {
+    long pauseMillis = step(order);
+    if (pauseMillis < 0) {
+      orders.remove(order);
+    } else {
+      timers.after(pauseMillis, () -> advance(order));
     }
-    proposed.remove(bounds.first());
-    if (!SplitPoints.isSlice(bounds) || ranges.led(view.group()) == null) {
-      return;
-    }
-    boolean whole = bounds.equals(Bounds.ofWorkspace(bounds.first()));
-    Runnable spread = whole ? () -> {} : () -> handover.assignChild(view);
-    hook.beforeSpreading(view.group(), bounds, spread);
   }
 
-  private void retryIfDraining(SplitRequest order) {
-    LedRange led = ranges.led(order.group());
-    if (led != null && led.isDrainingForSplit() && draining.add(order.group())) {
-      timers.after(
-          DRAIN_POLL_MILLIS,
-          () -> {
-            draining.remove(order.group());
-            propose(order);
-          });
+  /** Returns when to look again, or -1 if the order is done or is no longer this node's. */
+  private long step(Order order) {
+    long sinceProposal = timers.nowMillis() - order.proposedMillis;
+    if (!order.proposed.isEmpty()) {
+      if (!isBoundary(order.proposed.getFirst())) {
+        boolean mayApply = replicas.leads(order.group) && sinceProposal < APPLY_TIMEOUT_MILLIS;
+        return mayApply ? DRAIN_POLL_MILLIS : -1;
+      }
+      announceSlices(order);
+      order.proposed.forEach(order.points::remove);
+      order.proposed = List.of();
     }
+
+    RangeDescriptor range = order.points.isEmpty() ? null : routes.owner(order.points.last());
+    Bounds bounds = range == null ? null : ledBounds(range.group());
+    if (range == null || bounds == null) {
+      return -1;
+    }
+    order.group = range.group();
+    List<Position> cuts = SplitPoints.inside(bounds, order.points);
+    if (goesBySlices(order)) {
+      if (sinceProposal < SLICE_GAP_MILLIS
+          || !meter.isKnown(order.group)
+          || !requireNonNull(spreading).isReadyForASlice()) {
+        return POLL_MILLIS;
+      }
+      cuts = nextCuts(cuts);
+    }
+
+    if (cuts.isEmpty() || !host.split(order.group, cuts)) {
+      LedRange led = ranges.led(order.group);
+      return led != null && led.isDrainingForSplit() ? DRAIN_POLL_MILLIS : -1;
+    }
+    order.first = bounds.first();
+    order.proposed = cuts;
+    order.proposedMillis = timers.nowMillis();
+    return DRAIN_POLL_MILLIS;
+  }
+
+  /** An overloaded leader cannot wait for takers one by one. */
+  private boolean goesBySlices(Order order) {
+    return timers.nowMillis() < order.slicingUntilMillis
+        && !meter.isOverloaded()
+        && (isHot(order.group) || !meter.isKnown(order.group));
+  }
+
+  private boolean isHot(long group) {
+    return meter.traffic(group).rate() >= NodeLoadMeter.LEAST_HOT_RATE;
+  }
+
+  private void announceSlices(Order order) {
+    Stream.concat(Stream.of(order.first), order.proposed.stream())
+        .map(routes::owner)
+        .filter(range -> range != null && range.bounds().isSlice())
+        .forEach(
+            slice ->
+                hook.sliceMade(slice.group(), slice.bounds(), requireNonNull(spreading)::spread));
+  }
+
+  /** First the workspace's own edges. Then slices from the top, so that its home stays here. */
+  private static List<Position> nextCuts(List<Position> cuts) {
+    List<Position> edges = cuts.stream().filter(cut -> cut.equals(cut.firstOfWorkspace())).toList();
+    return edges.isEmpty() ? cuts.subList(Math.max(0, cuts.size() - 1), cuts.size()) : edges;
+  }
+
+  private boolean isBoundary(Position point) {
+    RangeDescriptor owner = routes.owner(point);
+    return owner != null && owner.bounds().first().equals(point);
+  }
+
+  private @Nullable Bounds ledBounds(long group) {
+    ReplicaView view = host.view(group);
+    return view == null || !view.serving() ? null : view.bounds();
   }
 
   private boolean lacksMemory(SplitRequest order) {
-    ReplicaView view = host.view(order.group());
-    Bounds bounds = view == null || !view.serving() ? null : view.bounds();
+    Bounds bounds = ledBounds(order.group());
     return bounds != null
         && !SplitPoints.inside(bounds, order.points()).isEmpty()
         && !host.memory().fitsSplit(order.group(), order.points());
-  }
-
-  private boolean propose(SplitRequest order) {
-    ReplicaView view = host.view(order.group());
-    Bounds bounds = view == null ? null : view.bounds();
-    List<Position> points = bounds == null ? List.of() : SplitPoints.inside(bounds, order.points());
-    if (bounds == null || points.isEmpty()) {
-      return false;
-    }
-    if (!host.split(order.group(), points)) {
-      retryIfDraining(order);
-      return false;
-    }
-    Proposed split =
-        new Proposed(
-            new SplitRequest(order.group(), bounds, points), timers.nowMillis() + TIMEOUT_MILLIS);
-    proposed.put(bounds.first(), split);
-    points.forEach(point -> proposed.put(point, split));
-    return true;
   }
 }

@@ -7,15 +7,13 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * What a node's share of the load is, and how large a gap between two nodes is left alone. While
- * ranges move nearby the gap is narrower, so a layout comes to rest well inside the usual one, and
- * noise does not start it moving again. Only copies narrow the gap for copies.
- *
- * <p>{@code times} is how often a load counts each request: once if it is led load, and once for
- * each replica if it is applied load.
+ * What a node's share is, and how large a gap between two nodes is left alone: in {@link
+ * Load#fullness} if {@code lead}, and otherwise in {@link Load#stored}. While ranges move nearby
+ * the gap is narrower, so a layout comes to rest well inside the usual one, and noise does not
+ * start it moving again.
  */
 public final class Tolerance {
-  /** Of the mean load. */
+  /** Of the mean. */
   static final double SHARE = 0.15;
 
   /** Copying costs far more than a handover, so it waits for a wider gap. */
@@ -24,31 +22,33 @@ public final class Tolerance {
   /** Standard deviations of a Poisson count: in every gap, and in a load that is at rest. */
   private static final double NOISE = 2;
 
-  private static final double NOISE_AT_REST = 1.5;
+  private static final double NOISE_AT_REST = 2.5;
 
-  /** The mean falls this slowly with the load, so a lull does not undo a good layout. */
+  /** Of the mean. Prices drift by this much, and a copy outlasts two such drifts. */
+  private static final double PRICE_NOISE = 0.15;
+
+  /** The means fall this slowly with the load, so a lull does not undo a good layout. */
   private static final double PEAK_HALF_LIFE_MILLIS = 10_000;
 
   private static final double GAP_WHILE_MOVING = 0.7;
-
-  /** Handovers answer brief overloads too, and may yet undo the gap that they have made. */
-  private static final double FIRST_COPY_AMID_HANDOVERS = 1.4;
-
   private static final long REST_AFTER_MILLIS = 3_000;
 
   private final Timers timers;
   private final PeerLoads peerLoads;
+  private final int replicas;
   private Map<Long, Load> lastLoads = Map.of();
   private Load lastOwn = Load.NONE;
-  private double peakMeanLed;
+  private double meanCost;
+  private double meanLed;
   private int knownMembers;
   private long tickedMillis;
-  private long restMillis = Long.MIN_VALUE;
-  private long copiesRestMillis = Long.MIN_VALUE;
+  private long handedOverMillis = Long.MIN_VALUE;
+  private long copiedMillis = Long.MIN_VALUE;
 
-  public Tolerance(Timers timers, PeerLoads peerLoads) {
+  public Tolerance(Timers timers, PeerLoads peerLoads, int replicas) {
     this.timers = timers;
     this.peerLoads = peerLoads;
+    this.replicas = replicas;
     this.tickedMillis = timers.nowMillis();
   }
 
@@ -58,46 +58,36 @@ public final class Tolerance {
     int members = Math.max(1, peerLoads.overview().members());
     decay *= Math.min(1.0, (double) knownMembers / members);
     knownMembers = members;
-    peakMeanLed = Math.max(peakMeanLed * decay, peerLoads.meanLed(own));
+    PeerLoads.Mean mean = peerLoads.mean(own);
+    meanCost = Math.max(meanCost * decay, mean.cost());
+    meanLed = Math.max(meanLed * decay, mean.led());
     tickedMillis = now;
     watchForMoves(own);
   }
 
-  double mean(int times) {
-    return times * peakMeanLed;
+  double mean(boolean lead) {
+    return lead ? meanCost : replicas * meanLed;
   }
 
-  /** The most that a node is given while another is lighter. */
-  double ceiling(int times) {
-    return (1 + SHARE) * mean(times);
+  /** The most that a node is given while another has less. */
+  double ceiling(boolean lead) {
+    return (1 + SHARE) * mean(lead);
   }
 
-  double gap(int times, boolean copying) {
-    double mean = mean(times);
-    double usual = (copying ? COPY_FACTOR : 1) * SHARE * mean + NOISE * Math.sqrt(mean);
-    return gapFactor(copying) * usual + (times + 0.2) * Load.IDLE_WEIGHT;
+  double gap(boolean lead, boolean copying) {
+    double usual = (copying ? COPY_FACTOR : 1) * SHARE * mean(lead) + NOISE * Math.sqrt(mean(lead));
+    double oneIdleRange = ((lead ? 1 : replicas) + 0.2) * Load.IDLE_WEIGHT;
+    return (isAtRest(copying) ? 1 : GAP_WHILE_MOVING) * usual + oneIdleRange;
   }
 
-  /**
-   * At rest, a giver counts only the load that cannot be noise. That steadies every rule at once.
-   */
-  Load beyondNoise(Load own, boolean copying) {
-    return isAtRest(copying)
-        ? own.less(
-            NOISE_AT_REST * Math.sqrt(peakMeanLed),
-            NOISE_AT_REST * Math.sqrt(Math.max(0, own.applied())))
-        : own;
-  }
-
-  private double gapFactor(boolean copying) {
-    if (!isAtRest(copying)) {
-      return GAP_WHILE_MOVING;
-    }
-    return isAtRest(false) ? 1 : FIRST_COPY_AMID_HANDOVERS;
+  /** At rest, a giver counts only what cannot be noise. That steadies every rule at once. */
+  double noise(boolean lead, boolean copying) {
+    double ofPrices = lead && lastOwn.priced() ? (copying ? 2 : 1) * PRICE_NOISE * mean(lead) : 0;
+    return isAtRest(copying) ? NOISE_AT_REST * Math.sqrt(mean(lead)) + ofPrices : 0;
   }
 
   private boolean isAtRest(boolean copying) {
-    return timers.nowMillis() >= (copying ? copiesRestMillis : restMillis);
+    return (copying ? copiedMillis : handedOverMillis) <= timers.nowMillis() - REST_AFTER_MILLIS;
   }
 
   private void watchForMoves(Load own) {
@@ -113,12 +103,7 @@ public final class Tolerance {
   }
 
   private void noteMoves(Load now, Load before) {
-    boolean copied = now.replicas() != before.replicas();
-    if (copied || now.leaders() != before.leaders()) {
-      restMillis = timers.nowMillis() + REST_AFTER_MILLIS;
-    }
-    if (copied) {
-      copiesRestMillis = restMillis;
-    }
+    handedOverMillis = now.leaders() == before.leaders() ? handedOverMillis : tickedMillis;
+    copiedMillis = now.replicas() == before.replicas() ? copiedMillis : tickedMillis;
   }
 }

@@ -36,6 +36,11 @@ public abstract class RangeAttempt {
 
   public abstract void reply(Answer answer);
 
+  /** A random number that stands for the connection that it came by. */
+  public int caller() {
+    return 0;
+  }
+
   public final Request request() {
     return request;
   }

@@ -113,7 +113,7 @@ public final class StateMemory implements StateBudget {
             Math.max(
                 mostInSlices(members.voters(), workspace),
                 mostInSlices(members.learners(), workspace)));
-    return isSlice(bounds) ? Math.max(inSlices, inRange) : inSlices + inRange;
+    return bounds.isSlice() ? Math.max(inSlices, inRange) : inSlices + inRange;
   }
 
   @Override
@@ -202,7 +202,7 @@ public final class StateMemory implements StateBudget {
     }
     if (!replica.isRetired()) {
       Bounds bounds = replica.positions();
-      Long slice = bounds != null && isSlice(bounds) ? bounds.first().workspace() : null;
+      Long slice = bounds != null && bounds.isSlice() ? bounds.first().workspace() : null;
       long bytes = bytesOf(replica);
       counted.put(replica, new Counted(bytes, slice));
       add(bytes, slice);
@@ -220,10 +220,6 @@ public final class StateMemory implements StateBudget {
   private static boolean isInterior(Bounds bounds, Position position) {
     return bounds.first().workspace() != position.workspace()
         && bounds.last().workspace() != position.workspace();
-  }
-
-  private static boolean isSlice(Bounds bounds) {
-    return bounds.first().workspace() == bounds.last().workspace();
   }
 
   private static long bytesOf(LocalReplica replica) {

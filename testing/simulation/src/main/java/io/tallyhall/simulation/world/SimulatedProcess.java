@@ -11,7 +11,6 @@ import io.tallyhall.node.Node;
 import io.tallyhall.node.Tuning;
 import io.tallyhall.node.admission.ConcurrencyLimiter;
 import io.tallyhall.node.admission.FlowController;
-import io.tallyhall.node.admission.RefusalSampler;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.platform.Environment;
 import io.tallyhall.platform.Network;
@@ -37,7 +36,7 @@ public final class SimulatedProcess implements Workers, Clock {
   private final Machine machine;
   private final SeededRandom random;
   private final ConcurrencyLimiter limiter;
-  private final RefusalSampler refusals = new RefusalSampler();
+
   private final long[] laneClearAt = new long[Lane.values().length];
   private final Queue<Runnable> whilePaused = new ArrayDeque<>();
   private final Map<Position, Long> firstProbes = new HashMap<>();
@@ -108,9 +107,7 @@ public final class SimulatedProcess implements Workers, Clock {
     int weight = ConcurrencyLimiter.weightOf(request);
     limiter.adapt(nanos());
     if (!limiter.admits(workspace, weight, timeoutMs, request.settles())) {
-      if (request instanceof Request.OnWorkspace named && refusals.sample()) {
-        node().noteRefusals(named.workspace());
-      }
+      node().noteRefusals();
       caller.accept(limiter.refusal(nanos()));
       return;
     }

@@ -1,0 +1,70 @@
+package io.tallyhall.cluster.load;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * How many times as long as a usual machine this one takes for the same work. Only a loaded node
+ * can tell, so a price outlasts the load that showed it, and an emptied slow machine stays slow. It
+ * changes in steps, so that noise moves no range. See journal/room.md.
+ */
+final class Price {
+  /** A change of less than this factor is not told. */
+  private static final double STEP = 1.2;
+
+  private static final int SAMPLES_TO_RISE = 8;
+  private static final int SAMPLES_TO_FALL = 60;
+
+  /** With no load, it comes half of the way to its peers' price in this time. */
+  private static final double FORGETTING_MILLIS = 10 * 60_000;
+
+  private static final double HIGHEST = 10;
+
+  private final Queue<Double> samples = new ArrayDeque<>();
+  private double price = 1;
+  private boolean measured;
+
+  double value() {
+    return price;
+  }
+
+  boolean isMeasured() {
+    return measured;
+  }
+
+  /** Call four times a second, while the node has enough load to show a price. */
+  void measured(double sample) {
+    if (samples.size() == SAMPLES_TO_FALL) {
+      samples.remove();
+    }
+    samples.add(Math.min(sample, HIGHEST));
+    if (samples.size() < SAMPLES_TO_RISE) {
+      return;
+    }
+
+    double[] latest = sortedLatest(SAMPLES_TO_RISE);
+    double[] all = sortedLatest(samples.size());
+    double median = latest[latest.length / 2];
+    double usual = all[all.length / 2];
+    if (!measured || latest[latest.length / 4] > STEP * price) {
+      price = median;
+    } else if (STEP * Math.max(median, usual) < price || usual > STEP * price) {
+      price = Math.max(median, usual);
+    }
+    measured = true;
+  }
+
+  /** Call instead, while it has not. A machine that has never shown one is taken for its peers'. */
+  void unmeasured(long elapsedMillis, double ofPeers) {
+    double kept = measured ? StrictMath.pow(0.5, elapsedMillis / FORGETTING_MILLIS) : 0;
+    price = ofPeers + kept * (price - ofPeers);
+  }
+
+  private double[] sortedLatest(int count) {
+    return samples.stream()
+        .skip(samples.size() - count)
+        .mapToDouble(Double::doubleValue)
+        .sorted()
+        .toArray();
+  }
+}

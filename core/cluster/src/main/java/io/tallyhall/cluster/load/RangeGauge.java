@@ -1,0 +1,75 @@
+package io.tallyhall.cluster.load;
+
+import io.tallyhall.api.Bounds;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's traffic: measured while it leads, and otherwise as its leader last said. A split
+ * divides it by width, which is exact for a workspace's slices, and elsewhere a guess.
+ */
+final class RangeGauge {
+  private static final double SMOOTHING_MILLIS = 900;
+
+  /** A shorter count says too little to replace a guess. */
+  private static final long LEAST_COUNT_MILLIS = 100;
+
+  boolean leading;
+  @Nullable Bounds bounds;
+
+  /** When the traffic was last measured or told, or the role changed. */
+  long sinceMillis;
+
+  private double rate;
+  private int callers;
+
+  /** The bounds that {@link #rate} is for. */
+  private @Nullable Bounds ratedBounds;
+
+  private boolean guessed = true;
+
+  Traffic traffic() {
+    double share = bounds == null || ratedBounds == null ? 1 : bounds.width() / ratedBounds.width();
+    return new Traffic(share * rate, callers);
+  }
+
+  /** Whether its traffic is known well enough to move it by. */
+  boolean isKnown() {
+    return !guessed
+        && (rate == 0
+            || ratedBounds == null
+            || ratedBounds.isSlice()
+            || ratedBounds.equals(bounds));
+  }
+
+  /** Whether those bounds were this range's when it was last measured. */
+  boolean isParentOf(Bounds child) {
+    return ratedBounds != null && ratedBounds.covers(child);
+  }
+
+  void inherit(RangeGauge parent) {
+    rate = parent.rate;
+    callers = parent.callers;
+    ratedBounds = parent.ratedBounds;
+    guessed = parent.guessed;
+  }
+
+  void tell(double newRate, int newCallers, long nowMillis) {
+    rate = newRate;
+    callers = newCallers;
+    ratedBounds = bounds;
+    guessed = false;
+    sinceMillis = nowMillis;
+  }
+
+  boolean isDueToCount(long nowMillis) {
+    return nowMillis - sinceMillis >= LEAST_COUNT_MILLIS;
+  }
+
+  /** {@code seenCallers} is 0 until the range has had enough requests to tell. */
+  void count(long requests, int seenCallers, long nowMillis) {
+    long elapsed = nowMillis - sinceMillis;
+    double kept = isKnown() ? StrictMath.exp(-elapsed / SMOOTHING_MILLIS) : 0;
+    double smoothed = kept * traffic().rate() + (1 - kept) * requests * 1_000 / elapsed;
+    tell(smoothed, seenCallers == 0 ? callers : seenCallers, nowMillis);
+  }
+}

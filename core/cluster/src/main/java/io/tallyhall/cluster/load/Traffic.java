@@ -1,0 +1,25 @@
+package io.tallyhall.cluster.load;
+
+/**
+ * What callers send to one range, and the work that this makes for a usual machine. The unit of
+ * work is a request a second in a frame of its own; journal/capacity.md has its parts.
+ *
+ * @param rate requests a second, with settlements and resends
+ * @param callers the connections that they come from; 0 if unknown, which counts as very many
+ */
+public record Traffic(double rate, int callers) {
+  public static final Traffic NONE = new Traffic(0, 0);
+
+  static final double APPLYING = 0.025;
+  private static final double FRAME = 0.9;
+  private static final double DECIDING = 0.075;
+
+  /** A second, at the slowest pace that a node asks for. */
+  private static final double FRAMES_OF_A_CALLER = 62.5;
+
+  /** The work of leading it, beyond that of following it. */
+  public double leading() {
+    double frames = callers == 0 ? rate : Math.min(rate, callers * FRAMES_OF_A_CALLER);
+    return FRAME * frames + DECIDING * rate;
+  }
+}

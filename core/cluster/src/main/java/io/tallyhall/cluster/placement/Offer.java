@@ -1,0 +1,69 @@
+package io.tallyhall.cluster.placement;
+
+import io.tallyhall.cluster.load.Load;
+import io.tallyhall.cluster.load.Traffic;
+
+/**
+ * A range's leadership, its replica or both, for a node that works out what that would cost it.
+ *
+ * @param voters how many the range has
+ * @param most the highest {@link #after} at which the taker may accept; 0 for any
+ */
+record Offer(
+    long group,
+    double rate,
+    int callers,
+    int voters,
+    long heapBytes,
+    boolean lead,
+    boolean replica,
+    Reason reason,
+    Load giver,
+    double most) {
+  enum Reason {
+    BALANCE,
+    REGROUP,
+    /** A repair or a drain, which may use the memory that is kept in reserve. */
+    NEEDED
+  }
+
+  Traffic traffic() {
+    return new Traffic(rate, callers);
+  }
+
+  Offer upTo(double limit) {
+    return new Offer(group, rate, callers, voters, heapBytes, lead, replica, reason, giver, limit);
+  }
+
+  /** The giver's figure that this offer would lower. */
+  double ofGiver(Load load) {
+    return !lead ? load.stored() : replica ? load.fullnessWithStandby() : load.fullness();
+  }
+
+  double relief() {
+    return ofGiver(giver) - ofGiver(giver.plus(traffic(), lead ? -1 : 0, replica ? -1 : 0));
+  }
+
+  /**
+   * The same figure of a taker. One that leads less than its share of what it follows is counted as
+   * if it did: it has just restarted, and handovers will fill it with no copy.
+   */
+  double before(Load taker) {
+    if (!lead || !replica) {
+      return ofGiver(taker);
+    }
+    double workOfARequest = rate == 0 ? 1 : traffic().leading() / rate;
+    double owed = taker.price() * workOfARequest * (taker.applied() / voters - taker.led());
+    double owedRanges = Load.IDLE_WEIGHT * ((double) taker.replicas() / voters - taker.leaders());
+    return Math.max(taker.fullnessWithStandby(), taker.fullness() + owed + owedRanges);
+  }
+
+  double after(Load taker) {
+    Load with = taker.plus(traffic(), lead ? 1 : 0, replica ? 1 : 0);
+    return before(taker) + ofGiver(with) - ofGiver(taker);
+  }
+
+  boolean suits(Load taker) {
+    return lead ? taker.canLead() : taker.takesFrom(giver);
+  }
+}
