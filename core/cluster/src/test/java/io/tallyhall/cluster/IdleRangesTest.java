@@ -50,6 +50,21 @@ class IdleRangesTest {
   }
 
   @Test
+  void aDeadNodesSleepingRangesElectAFewAtATime() {
+    splitAndRest("first");
+    splitAndRest("second");
+    TestNode survivor = cluster.node("n2");
+    int asleep = survivor.host.sleeping();
+
+    cluster.node("n1").kill();
+    survivor.input(() -> survivor.cluster.connectionLost(survivor.host, "n1:1"));
+
+    assertThat(asleep - survivor.host.sleeping()).isBetween(1, 256);
+    int groups = survivor.host.views().size();
+    cluster.await("all are led", 500, () -> cluster.groups().size() == groups);
+  }
+
+  @Test
   void afterAPowerCutTheyTakeTurnsAtElectingAndKeepTheirLeaders() {
     splitAndRest("idle");
     Map<Long, Long> leaders = leaders();

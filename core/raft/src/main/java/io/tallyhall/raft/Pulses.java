@@ -132,12 +132,10 @@ public final class Pulses<R> implements PeerNodes {
     }
   }
 
-  /** The connection was reset or refused. That is no news of a node that is silent already. */
-  public void peerLost(long node) {
+  /** Those to which a reset connection is news. It is none if the node is silent already. */
+  public List<R> relyingOnLive(long node) {
     Link<R> link = links.get(node);
-    if (link != null && !isSilent(node)) {
-      link.relying.forEach(host::wake);
-    }
+    return link == null || isSilent(node) ? List.of() : List.copyOf(link.relying);
   }
 
   /** After each tick and flush, with {@link Raft#reliesOn}; with none for a dropped replica. */

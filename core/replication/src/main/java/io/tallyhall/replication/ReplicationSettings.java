@@ -11,7 +11,8 @@ package io.tallyhall.replication;
  *     the place that is kept for an urgent one
  * @param pinnedLogBytes further entries kept for a group while its image is being sent
  * @param leaderSearchesAtOnce how many leaderless replicas ask for votes or answers at one time,
- *     not counting those that a peer has called
+ *     not counting those that a peer has called; and how many sleepers a peer's failure wakes in a
+ *     tick
  */
 public record ReplicationSettings(
     long checkpointBytes,

@@ -329,7 +329,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   @Override
   public void wake(LocalReplica replica) {
     toStep.add(replica);
-    ticks.wake(replica);
+    ticks.called(replica);
   }
 
   @Override

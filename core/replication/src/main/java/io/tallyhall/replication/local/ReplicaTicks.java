@@ -25,6 +25,7 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
   private final HostContext host;
   private final Pulses<LocalReplica> pulses;
   private final LeaderSearches searches;
+  private final WakeQueue toWake;
   private final Set<LocalReplica> awake = new LinkedHashSet<>();
   private final SequencedMap<LocalReplica, Long> asleepSinceTick = new LinkedHashMap<>();
   private long ticks;
@@ -36,6 +37,7 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
     this.host = host;
     pulses = new Pulses<>(host.environment().random().nextLong(), this);
     searches = new LeaderSearches(host.settings().leaderSearchesAtOnce());
+    toWake = new WakeQueue(host.settings().leaderSearchesAtOnce());
   }
 
   public Pulses<LocalReplica> pulses() {
@@ -66,7 +68,9 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
     pulses.tick(++ticks);
     wakeAllIfClockLeapt();
     callRoll();
-    searches.fillPlaces(this::wake);
+    toWake.beginTick();
+    toWake.drain(LocalReplica::drive);
+    searches.fillPlaces(this::called);
     List.copyOf(awake).forEach(replica -> replica.drive().tick(ticks));
     tickedInTurn = true;
   }
@@ -114,29 +118,41 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
   /** Ends any wait for a turn to search for a leader. */
   public void tickOutOfTurn(LocalReplica replica) {
     if (searches.remove(replica)) {
-      wake(replica);
+      called(replica);
     }
   }
 
   /** The connection to that node was reset or refused. */
   public void peerLost(long node) {
-    pulses.peerLost(node);
     List.copyOf(awake).forEach(replica -> replica.drive().peerLost(node));
+    pulses.relyingOnLive(node).stream()
+        .filter(this::isAsleep)
+        .forEach(one -> toWake.add(one, node));
+    toWake.drain(LocalReplica::drive);
   }
 
   void forget(LocalReplica replica) {
     awake.remove(replica);
     asleepSinceTick.remove(replica);
     searches.remove(replica);
+    toWake.remove(replica);
     pulses.rely(replica, List.of());
     woken.add(replica);
   }
 
-  @Override
-  public void wake(LocalReplica replica) {
+  /** Before any call into the replica. */
+  void called(LocalReplica replica) {
     if (!replica.isRetired() && searches.mayTick(replica, ticks) && awake.add(replica)) {
       asleepSinceTick.remove(replica);
       woken.add(replica);
+      toWake.remove(replica).forEach(replica.raft()::peerLost);
+    }
+  }
+
+  @Override
+  public void wake(LocalReplica replica) {
+    if (isAsleep(replica)) {
+      toWake.add(replica);
     }
   }
 
@@ -155,7 +171,7 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
     long leaps = host.raftClock().leaps();
     if (leaps != clockLeaps) {
       clockLeaps = leaps;
-      List.copyOf(asleepSinceTick.keySet()).forEach(this::wake);
+      asleepSinceTick.keySet().forEach(toWake::add);
     }
   }
 
