@@ -192,8 +192,9 @@ final class AddressClaims {
   /** The move is durable before it counts, or a restart here could bring the holder back. */
   private void acceptIfVacant(Claim claim, Member claimant) {
     long silence = Math.min(book.silenceMillis(claimant.id()), timers.nowMillis() - startedMillis);
+    // The holder may have come back since the last round.
     boolean vacant =
-        claim.refusedRounds >= REFUSED_ROUNDS
+        (claim.refusedRounds >= REFUSED_ROUNDS && silence >= REFUSED_ROUNDS * ROUND_MILLIS)
             || (claim.silentRounds > SILENT_ROUNDS && silence >= SILENT_MILLIS);
     if (vacant && isHolder(claim) && own.standing() == Standing.MEMBER) {
       file.saveContact(

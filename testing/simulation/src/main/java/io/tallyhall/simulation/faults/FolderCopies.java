@@ -83,6 +83,7 @@ final class FolderCopies {
     }
     runUnderLoad(random.between(0, 2 * SECOND));
     boolean down = random.chance(0.4);
+    victim.setReplaceable(down);
     if (down) {
       victim.kill();
     }
@@ -99,6 +100,7 @@ final class FolderCopies {
           copy.kill();
           copy.dismiss();
         });
+    world.after(TAKEOVER, () -> victim.setReplaceable(false));
   }
 
   /** Some or all machines stop, and come back at new addresses with new seeds. */

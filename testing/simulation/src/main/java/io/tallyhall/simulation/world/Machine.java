@@ -3,6 +3,7 @@ package io.tallyhall.simulation.world;
 import static io.tallyhall.simulation.world.World.MICRO;
 import static io.tallyhall.simulation.world.World.MILLI;
 
+import io.tallyhall.cluster.identity.DisplacedException;
 import io.tallyhall.node.Node;
 import io.tallyhall.node.NodeSettings;
 import io.tallyhall.platform.Disk;
@@ -37,6 +38,7 @@ public final class Machine {
   private MemoryDisk disk;
   private ZoneTable zones;
   private @Nullable SimulatedProcess process;
+  private boolean replaceable;
   private boolean powered = true;
   private boolean retired;
   private boolean hasHadRot;
@@ -332,6 +334,11 @@ public final class Machine {
     if (cause instanceof Violation violation) {
       throw violation;
     }
+    if (replaceable && cause instanceof DisplacedException) {
+      world.reached("returned just as its copy took its place");
+      restartAfter(cause);
+      return;
+    }
     boolean planted =
         cause instanceof MemoryDisk.Crash || cause.getCause() instanceof MemoryDisk.SyncFailure;
     if (!planted) {
@@ -339,6 +346,11 @@ public final class Machine {
     }
     world.reached(cause.getCause() == null ? "died in a disk call" : "stopped by a disk error");
     restartAfter(cause);
+  }
+
+  /** Whether a copy of its folder may rightly take its place, which stops this run. */
+  public void setReplaceable(boolean byACopy) {
+    replaceable = byACopy;
   }
 
   private void restartAfter(Throwable cause) {
