@@ -52,14 +52,18 @@ final class LimitHistory {
   }
 
   /**
-   * As {@link #liveAt}, for a call that must have met a limit. If there was none, the times of the
-   * call and a change are crossed. A change is logged after it is made, so the next is tried first.
+   * As {@link #liveAt}, for a call that must have met a limit. If there was none, the call shares
+   * its millisecond with a DELETE, or its time is crossed with a change's, logged or in the backup.
    */
   List<Limit> metAt(long timeMs, Predicate<Limit> among) {
-    List<Limit> live = liveAt(timeMs, among);
-    if (!live.isEmpty()) {
-      return live;
-    }
+    List<Limit> met = liveAt(timeMs, among);
+    met = met.isEmpty() ? liveAt(timeMs - 1, among) : met;
+    met = met.isEmpty() ? liveAfterAChangeNear(timeMs, among) : met;
+    return met.isEmpty() ? deletedInTheBackupNear(timeMs, among) : met;
+  }
+
+  /** A change is logged after it is made, so the next is tried first. */
+  private List<Limit> liveAfterAChangeNear(long timeMs, Predicate<Limit> among) {
     long fromMs = timeMs - WorkBiller.MISDATED_MS;
     List<LimitSet> near = new ArrayList<>(List.of(setAt(timeMs)));
     near.addAll(changed.subMap(timeMs, false, timeMs + WorkBiller.MISDATED_MS, true).values());
@@ -69,6 +73,15 @@ final class LimitHistory {
         .filter(limits -> !limits.isEmpty())
         .findFirst()
         .orElse(List.of());
+  }
+
+  private List<Limit> deletedInTheBackupNear(long timeMs, Predicate<Limit> among) {
+    List<Limit> deleted = imaged.limits().stream().filter(among).toList();
+    long nearestMs =
+        deleted.stream()
+            .mapToLong(limit -> limit.msFromASwitch(timeMs))
+            .reduce(WorkBiller.MISDATED_MS, Math::min);
+    return deleted.stream().filter(limit -> limit.msFromASwitch(timeMs) == nearestMs).toList();
   }
 
   private LimitSet setAt(long timeMs) {

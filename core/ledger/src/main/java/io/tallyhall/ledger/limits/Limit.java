@@ -50,6 +50,17 @@ public record Limit(
     return (live || pauses.isOngoing()) && createdAtMs <= timeMs && !pauses.contains(timeMs);
   }
 
+  /** How far the instant is from its nearest known creation, deletion or return. */
+  public long msFromASwitch(long timeMs) {
+    long nearestMs = Math.abs(createdAtMs - timeMs);
+    for (Period pause : pauses.spans()) {
+      long endMs = pause.isEndless() ? pause.startMs() : pause.endMs();
+      nearestMs = Math.min(nearestMs, Math.abs(pause.startMs() - timeMs));
+      nearestMs = Math.min(nearestMs, Math.abs(endMs - timeMs));
+    }
+    return nearestMs;
+  }
+
   /** The next version. */
   public Limit changed(long newSize, boolean nowLive) {
     return changed(newSize, nowLive, version + 1);
