@@ -30,7 +30,7 @@ Three nodes with 10,000 ranges, 2 GB of heap each, on one 32-core machine that o
 | Only foreign routes queue to be forgotten | Each split takes 0.3 to 0.8 s. Idle: 6.4% of a core. After a power cut, **no leader in 140 s** | 10,000 replicas asked their peers every 150 ms, faster than those could answer |
 | Leaderless replicas take turns, 256 at a time | Ready in 32 s | Reports to the directory spelled out each stuck replica (a quarter of the time) |
 | Stuck replicas are reported in brief | The first charge after the rest still failed 15 times in 20 | While load set in, the split policy sorted all led ranges once for each of them |
-| Placement looks at the active replicas and 256 idle ones | No charge fails. Idle: 3.4 to 5.4%. Ready in 14 to 16 s | |
+| Placement looks at the active replicas and 256 idle ones | No charge fails. Idle: 3.4 to 5.4%. Ready in 14 to 23 s | |
 | A peer's failure wakes 256 sleepers in a tick | A range in use decides again 0.3 s after a kill. All 3,340 are led after 1.7 s, against 1.2 to 1.5 s when all woke at once | |
 
 The wrong guess was that heartbeats were the whole cost. Half of the steps were walks outside Raft, and each showed only once the one before it was gone.
@@ -46,7 +46,7 @@ Two first versions of the protocol lost to tests:
 | | Measured |
 |---|---|
 | An idle node with 10,000 replicas | 3.4 to 5.4% of a core: the decision thread 1.6%, and the rest the JVM's collector and compiler. With no ranges to speak of, the [decision thread took 2.0%](turns.md) |
-| Ready after all three are killed, with TLS | 15.5 and 16.4 s; 14.2 s with no warm-up. About 4 s is the start itself. 39 s and more while the machine's load was 90 |
+| Ready after all three are killed, with TLS | 15.6, 16.4 and 23 s; 14.2 s with no warm-up. About 4 s is the start itself. 39 s and more while the machine's load was 90 |
 | A charge after 2.5 s of rest, and after 0.15 s | 4.1 and 4.0 ms at the median of 12 |
 | All 3,340 ranges of a frozen node led again | 1.2 and 1.7 s, before the last step |
 

@@ -42,6 +42,7 @@ public final class Pulses<R> implements PeerNodes {
   private final long ownRun;
   private final Host<R> host;
   private final Map<Long, Link<R>> links = new LinkedHashMap<>();
+  private final Link<R> noLink = new Link<>();
   private final Map<R, List<Long>> reliedOn = new HashMap<>();
   private long tick;
 
@@ -62,20 +63,17 @@ public final class Pulses<R> implements PeerNodes {
 
   @Override
   public long runOf(long node) {
-    Link<R> link = links.get(node);
-    return link == null ? 0 : link.run;
+    return links.getOrDefault(node, noLink).run;
   }
 
   @Override
   public int silentTicks(long node) {
-    Link<R> link = links.get(node);
-    return link == null ? 0 : link.silentTicks;
+    return links.getOrDefault(node, noLink).silentTicks;
   }
 
   @Override
   public int unansweredTicks(long node) {
-    Link<R> link = links.get(node);
-    return link == null ? 0 : link.unansweredTicks;
+    return links.getOrDefault(node, noLink).unansweredTicks;
   }
 
   @Override
@@ -85,14 +83,12 @@ public final class Pulses<R> implements PeerNodes {
 
   @Override
   public long echoedTick(long node) {
-    Link<R> link = links.get(node);
-    return link == null ? 0 : link.echoedTick;
+    return links.getOrDefault(node, noLink).echoedTick;
   }
 
   @Override
   public boolean isSlow(long node) {
-    Link<R> link = links.get(node);
-    return link != null && link.slow;
+    return links.getOrDefault(node, noLink).slow;
   }
 
   /** Before the replicas get the same tick. */

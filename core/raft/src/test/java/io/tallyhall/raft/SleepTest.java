@@ -126,6 +126,23 @@ class SleepTest {
     assertThat(group.raft(1).servingTerm()).isEqualTo(1);
   }
 
+  /** It has had the leader's pulses all along, so it has no reason to call. */
+  @Test
+  void soIsAFollowerFilledThatSleptThroughAnEntryAndCouldNotAnswer() {
+    TestGroup group = asleep(3, 1);
+    group.blocked =
+        envelope ->
+            envelope.from() == 3
+                || (envelope.to() == 3 && !envelope.message().equals(Message.Question.IDLE));
+    group.commit(1, "missed");
+    group.run(2_000);
+    assertThat(isAsleep(group)).isTrue();
+
+    group.heal();
+
+    assertThat(group.await(() -> group.node(3).applied.contains("missed"))).isLessThan(1_000);
+  }
+
   @Test
   void aSleepingLeaderHandsOverAtOnce() {
     TestGroup group = asleep(3, 1);
