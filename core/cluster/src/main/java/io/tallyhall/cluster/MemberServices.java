@@ -48,8 +48,6 @@ final class MemberServices {
   /** A node that stays slow for this long gives away its replicas too. */
   private static final long SLOW_EVICTION_MILLIS = 60_000;
 
-  private static final double SLOWEST_COPY_PACE = 1 / 3.0;
-
   private final BaseServices base;
   private final ReplicaHost host;
   private final NodeFile file;
@@ -288,7 +286,6 @@ final class MemberServices {
     }
     meter.measure();
     checkSlowness();
-    paceCopies();
     availability.check();
     report();
     placing.failureDetector.tick();
@@ -307,14 +304,6 @@ final class MemberServices {
     if (slowNodeDetector.slow() != null) {
       placing.handover.stepAside();
     }
-  }
-
-  /** Copies use spare time, unless they are what will end an overload or restore a lost replica. */
-  private void paceCopies() {
-    boolean urgent =
-        meter.isOverloaded() || !base.replicas.peers().stream().allMatch(base.book::isReachable);
-    double spare = 1 - base.resources.busy();
-    host.paceSnapshots(urgent ? 1 : Math.max(SLOWEST_COPY_PACE, spare * spare));
   }
 
   private Departure departure() {

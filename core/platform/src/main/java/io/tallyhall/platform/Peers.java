@@ -13,7 +13,8 @@ public interface Peers {
     RAFT,
     SNAPSHOT,
     RANGE_MESSAGE,
-    PULSE
+    PULSE,
+    SNAPSHOT_ORDER
   }
 
   /** Runs on the decision thread, never inside a call to {@link #send}. */

@@ -15,7 +15,13 @@ public interface Workers {
     /** Sealing records, checkpoints and snapshots: one at a time, in order. */
     FLUSH,
     /** Merges: one at a time, in order. */
-    MERGE
+    MERGE,
+    /** Reading records for snapshots and backups: several at once. */
+    EXPORT;
+
+    public boolean runsSeveralAtOnce() {
+      return this == READ || this == EXPORT;
+    }
   }
 
   /** Work whose result is handed to the decision thread. */
@@ -26,4 +32,10 @@ public interface Workers {
   /** Exactly one callback runs later on the decision thread. Any other exception stops the node. */
   <T extends @Nullable Object> void submit(
       Lane lane, Job<T> job, Consumer<T> done, Consumer<IOException> failed);
+
+  /**
+   * From now on the lane's jobs go in small pieces, and rest that many times as long as they work.
+   * No job is delayed by as much as a second. Does nothing where work takes no processor time.
+   */
+  default void pace(Lane lane, double restPerWork) {}
 }

@@ -40,6 +40,8 @@ final class TestNode implements Peers, ReplicaListener {
   /** It runs for {@link #RUNS_FOR_MILLIS} in each such period. */
   int runsEveryMillis = 1;
 
+  boolean besideEarlierRelease;
+
   private final TestCluster cluster;
   private final Map<Topic, Listener> listeners = new EnumMap<>(Topic.class);
   private @Nullable ReplicaHost host;
@@ -186,6 +188,11 @@ final class TestNode implements Peers, ReplicaListener {
   @Override
   public long self() {
     return id;
+  }
+
+  @Override
+  public boolean allRead(Topic topic) {
+    return !besideEarlierRelease;
   }
 
   @Override

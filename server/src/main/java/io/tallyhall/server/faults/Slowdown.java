@@ -87,6 +87,11 @@ public final class Slowdown {
             done,
             failed);
       }
+
+      @Override
+      public void pace(Lane lane, double restPerWork) {
+        workers.pace(lane, restPerWork);
+      }
     };
   }
 

@@ -94,7 +94,7 @@ public final class PeerTransport implements Peers {
 
   @Override
   public boolean allRead(Topic topic) {
-    return topic != Topic.PULSE || format.inUse() >= ClusterFormat.RELEASE_0_4;
+    return topic.compareTo(Topic.PULSE) < 0 || format.inUse() >= ClusterFormat.RELEASE_0_4;
   }
 
   @Override

@@ -30,8 +30,10 @@ import io.tallyhall.replication.persistence.ReplicaLog;
 import io.tallyhall.replication.persistence.ReplicaLogRecord;
 import io.tallyhall.replication.persistence.SnapshotFiles;
 import io.tallyhall.replication.persistence.StartupReplay;
+import io.tallyhall.replication.snapshot.OrderMessage;
 import io.tallyhall.replication.snapshot.RecordRepair;
 import io.tallyhall.replication.snapshot.SnapshotMessage;
+import io.tallyhall.replication.snapshot.SnapshotOrders;
 import io.tallyhall.replication.snapshot.SnapshotReceiver;
 import io.tallyhall.replication.snapshot.SnapshotSender;
 import io.tallyhall.replication.state.AppliedState;
@@ -67,6 +69,7 @@ public final class ReplicaHost {
   private final Checkpointer checkpointer;
   private final RecordRepair repair;
   private final SnapshotSender sender;
+  private final SnapshotOrders orders;
   private final SnapshotReceiver receiver;
   private final ReplicaMaintenance maintenance;
   private final StateMemory memory;
@@ -87,7 +90,8 @@ public final class ReplicaHost {
     checkpointer = new Checkpointer(host, log, replicas, memory, snapshotFiles, replay);
     ticksToHearLeaders = replay.lostState() ? HEAR_LEADERS_MILLIS / Raft.TICK_MILLIS : 0;
     repair = new RecordRepair(host, replicas);
-    sender = new SnapshotSender(host, replicas, requests);
+    sender = new SnapshotSender(host, replicas);
+    orders = new SnapshotOrders(host, replicas, requests, sender);
     receiver = new SnapshotReceiver(host, replicas, snapshotFiles, repair, memory);
     maintenance = new ReplicaMaintenance(host, replicas, repair);
     vouches = new VouchHandler(host, replicas);
@@ -127,6 +131,7 @@ public final class ReplicaHost {
         Peers.Topic.PULSE,
         (from, bytes) -> replicas.ticks().pulses().hear(from, Pulse.decode(bytes)));
     listenUnlessLogHasGap(Peers.Topic.SNAPSHOT, this::receiveSnapshot);
+    listenUnlessLogHasGap(Peers.Topic.SNAPSHOT_ORDER, this::receiveOrder);
     host.records()
         .onDamage(
             () -> {
@@ -135,7 +140,7 @@ public final class ReplicaHost {
             });
     host.environment().timers().every(Raft.TICK_MILLIS, this::tick);
     host.environment().timers().every(ReplicaMaintenance.INTERVAL_MILLIS, maintenance::run);
-    host.environment().timers().every(ReplicaMaintenance.INTERVAL_MILLIS, sender::releaseLogs);
+    host.environment().timers().every(ReplicaMaintenance.INTERVAL_MILLIS, orders::releaseLogs);
     var leaderless = new LeaderlessLog(host, replicas);
     host.environment().timers().every(LeaderlessLog.INTERVAL_MILLIS, leaderless::run);
   }
@@ -162,6 +167,7 @@ public final class ReplicaHost {
     if (ticksToHearLeaders > 0 && !checkpointer.logHasGap()) {
       ticksToHearLeaders--;
     }
+    orders.advance();
     sender.tick();
     receiver.sweep();
     if (!stopping) {
@@ -175,7 +181,15 @@ public final class ReplicaHost {
     switch (message.kind()) {
       case OFFER, HEADER, RECORDS, IMAGE_PART, IMAGE, END, END_OF_RECORDS ->
           receiver.receive(from, message);
-      case ACK, CLOSED, WANTED -> sender.receive(from, message);
+      case ACK, CLOSED -> sender.receive(message);
+      case WANTED -> orders.wanted(message.group(), from);
+    }
+  }
+
+  private void receiveOrder(long from, byte[] bytes) {
+    switch (OrderMessage.decode(bytes)) {
+      case OrderMessage.Order order -> sender.take(from, order);
+      case OrderMessage.Report report -> orders.receive(report);
     }
   }
 
@@ -269,9 +283,14 @@ public final class ReplicaHost {
             .toList());
   }
 
-  /** Sends snapshots at that share of {@link ReplicationSettings#snapshotBytesPerSecond}. */
-  public void paceSnapshots(double share) {
-    sender.setPace(share);
+  /** From 0 to 1. A follower sends snapshots for its leader unless it is the fuller of the two. */
+  public void setFullness(double share) {
+    sender.setFullness(share);
+  }
+
+  /** Whether a group cannot commit until a snapshot that this node sends has arrived. */
+  public boolean sendsUrgentSnapshot() {
+    return sender.isUrgent();
   }
 
   public NodeRoom room() {

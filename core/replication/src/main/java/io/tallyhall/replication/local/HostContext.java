@@ -24,11 +24,6 @@ public record HostContext(
     return peers.self();
   }
 
-  /** Urgent offers came in the same cluster format as the messages about time. */
-  public boolean peersReadUrgentOffers() {
-    return raftClock.isWitnessed();
-  }
-
   public long nanos() {
     return environment.clock().nanos();
   }

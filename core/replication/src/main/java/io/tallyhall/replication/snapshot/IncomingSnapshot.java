@@ -80,8 +80,8 @@ final class IncomingSnapshot {
     return offer.transfer();
   }
 
-  long sender() {
-    return from;
+  long leader() {
+    return offer.leader(from);
   }
 
   boolean isOver() {

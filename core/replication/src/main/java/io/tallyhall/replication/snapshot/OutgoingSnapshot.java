@@ -9,7 +9,8 @@ import io.tallyhall.replication.StateMachine;
 import io.tallyhall.replication.local.HostContext;
 import io.tallyhall.replication.local.LocalReplica;
 import io.tallyhall.replication.local.RecordMarks;
-import io.tallyhall.replication.local.SnapshotRequests;
+import io.tallyhall.replication.snapshot.OrderMessage.Order;
+import io.tallyhall.replication.snapshot.OrderMessage.Stage;
 import io.tallyhall.replication.snapshot.SnapshotMessage.Kind;
 import io.tallyhall.replication.state.AppliedState;
 import io.tallyhall.replication.state.SnapshotHeader;
@@ -20,19 +21,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * One attempt to ship a replica's records and image to one node, while the replica goes on.
- *
- * <p>The log since the image is kept in memory for the receiver. If the records take so long that
- * too much gathers, the image is given up and they are delivered alone. The next attempt sends only
- * the newer records, so it is quicker.
- */
+/** One attempt to ship a replica's records and image to one node, while the replica goes on. */
 final class OutgoingSnapshot {
   private static final Logger LOG = LoggerFactory.getLogger(OutgoingSnapshot.class);
   private static final long RESEND_MILLIS = 250;
@@ -41,45 +37,83 @@ final class OutgoingSnapshot {
   /** For a receiver that still answers Raft's messages, and so is only slow. */
   private static final long SLOW_SILENCE_MILLIS = 8_000;
 
+  /** A follower soon hands back an order that it cannot begin, since the leader may do better. */
+  private static final long FOLLOWERS_START_MILLIS = 1_500;
+
+  /** The same for a read from its disk, and before the receiver gives up. */
+  private static final long FOLLOWERS_READ_MILLIS = 5_000;
+
   private record ImageChunk(Kind kind, byte[] payload) {}
 
   private final HostContext host;
   private final LocalReplica replica;
   private final long node;
   private final long transfer;
-  private final long term;
+  private final long leader;
+  private final long begunNanos;
   private final Runnable onProgress;
   private final Queue<SnapshotMessage> ready = new ArrayDeque<>();
   private final Queue<SnapshotMessage> unacknowledged = new ArrayDeque<>();
+  private Order order;
+  private Stage stage = Stage.RECORDS;
+
+  /** Known once the receiver has taken the offer. */
+  private OptionalLong receiversRecordsThrough = OptionalLong.empty();
+
   private @Nullable RecordExport export;
   private StateMachine.@Nullable Image image;
   private long chunks;
-  private long logBytesAllowed;
+  private long orderedNanos;
   private long heardNanos;
   private long progressNanos;
+  private long readingSinceNanos;
+  private boolean frozen;
   private boolean reading;
-  private boolean over;
 
   /** {@code onProgress} runs when a worker has made more to send. */
-  OutgoingSnapshot(
-      HostContext host, LocalReplica replica, long node, boolean urgent, Runnable onProgress) {
+  OutgoingSnapshot(HostContext host, LocalReplica replica, Order order, Runnable onProgress) {
     this.host = host;
     this.replica = replica;
-    this.node = node;
+    this.order = order;
+    this.node = order.receiver();
     this.onProgress = onProgress;
     this.transfer = host.environment().random().nextLong(1, Long.MAX_VALUE);
-    this.term = replica.raft().term();
-    this.heardNanos = host.nanos();
-    add(
-        Kind.OFFER,
-        urgent && host.peersReadUrgentOffers() ? SnapshotMessage.URGENT : SnapshotMessage.NOTHING);
+    this.leader = replica.raft().leader();
+    this.begunNanos = host.nanos();
+    this.orderedNanos = begunNanos;
+    this.heardNanos = begunNanos;
+    if (leader != host.self()) {
+      add(Kind.OFFER, SnapshotMessage.onBehalfOf(leader));
+    } else {
+      add(Kind.OFFER, order.urgent() ? SnapshotMessage.URGENT : SnapshotMessage.NOTHING);
+    }
+  }
+
+  Order order() {
+    return order;
+  }
+
+  long leader() {
+    return leader;
+  }
+
+  boolean isFor(Order other) {
+    return other.group() == order.group() && other.receiver() == node;
+  }
+
+  void renew(Order repeated) {
+    order = repeated;
+    orderedNanos = host.nanos();
   }
 
   void receive(SnapshotMessage message) {
     if (message.transfer() != transfer) {
       return;
     }
-    over |= message.kind() == Kind.CLOSED;
+    if (message.kind() == Kind.CLOSED) {
+      stage = Stage.CLOSED;
+      return;
+    }
     if (!unacknowledged.isEmpty() && message.number() < unacknowledged.element().number()) {
       // A receiver that a late offer made start over would answer like this for ever.
       return;
@@ -87,14 +121,20 @@ final class OutgoingSnapshot {
     heardNanos = host.nanos();
     while (!unacknowledged.isEmpty() && unacknowledged.element().number() < message.number()) {
       progressNanos = heardNanos;
-      if (unacknowledged.remove().kind() == Kind.OFFER && !isOver()) {
-        freeze(message.recordsThrough());
+      if (unacknowledged.remove().kind() == Kind.OFFER) {
+        receiversRecordsThrough = OptionalLong.of(message.recordsThrough());
       }
     }
   }
 
   /** Sends what the window and the allowance permit, and returns the bytes sent. */
   long send(long allowance) {
+    if (!frozen
+        && receiversRecordsThrough.isPresent()
+        && replica.raft().applied().index() >= order.index()) {
+      freeze(receiversRecordsThrough.getAsLong());
+    }
+
     long sent = 0;
     if (!unacknowledged.isEmpty() && host.hasPassed(RESEND_MILLIS, progressNanos)) {
       progressNanos = host.nanos();
@@ -117,40 +157,35 @@ final class OutgoingSnapshot {
     return sent;
   }
 
-  boolean isOver() {
-    return over
-        || replica.isRetired()
-        || (export == null
-            && replica.raft().logBytes() > logBytesAllowed + host.settings().pinnedLogBytes())
-        || replica.raft().term() != term
-        || replica.raft().leader() != host.self()
-        || !replica.raft().membership().contains(node)
-        || isUnanswered();
-  }
-
-  boolean isUnanswered() {
-    long allowed = replica.raft().hears(node) ? SLOW_SILENCE_MILLIS : SILENCE_MILLIS;
-    return !unacknowledged.isEmpty() && host.hasPassed(allowed, heardNanos);
-  }
-
-  SnapshotRequests.Request request() {
-    return new SnapshotRequests.Request(replica.group(), node);
-  }
-
-  /** Lets the log go, and with it the image, if the records are taking too long. */
-  void releaseLogIfTooLong() {
-    if (export != null && (image == null || replica.raft().logBytes() > logBytesAllowed)) {
-      image = null;
-      replica.drive().snapshotEnded(node);
+  Stage stage() {
+    if (stage.isFinal()) {
+      return stage;
     }
+    if (replica.isRetired()
+        || replica.raft().leader() != leader
+        || !replica.raft().membership().contains(node)
+        || host.hasPassed(SnapshotSender.LEASE_MILLIS, orderedNanos)) {
+      return Stage.FAILED;
+    }
+    long silence = order.receiverIsHeard() ? SLOW_SILENCE_MILLIS : SILENCE_MILLIS;
+    if (!unacknowledged.isEmpty() && host.hasPassed(silence, heardNanos)) {
+      return Stage.UNANSWERED;
+    }
+    if (leader != host.self() && isStuck()) {
+      return receiversRecordsThrough.isEmpty() ? Stage.UNANSWERED : Stage.FAILED;
+    }
+    return stage;
   }
 
   void close() {
-    over = true;
+    stage = Stage.FAILED;
     closeExport();
-    if (!replica.isRetired()) {
-      replica.drive().snapshotEnded(node);
-    }
+  }
+
+  private boolean isStuck() {
+    return frozen
+        ? reading && host.hasPassed(FOLLOWERS_READ_MILLIS, readingSinceNanos)
+        : host.hasPassed(FOLLOWERS_START_MILLIS, begunNanos);
   }
 
   /** The image and the export begin in one instant, so the records are complete for the image. */
@@ -159,7 +194,7 @@ final class OutgoingSnapshot {
     Raft raft = replica.raft();
     replica.markRecords();
     RecordMarks.Mark since = replica.recordMarks().atOrBefore(receiversRecordsThrough);
-    logBytesAllowed = raft.logBytes() + host.settings().keptLogBytes();
+    frozen = true;
     var header =
         new SnapshotHeader(
             raft.applied(),
@@ -175,10 +210,12 @@ final class OutgoingSnapshot {
   }
 
   private void readMore() {
+    readingSinceNanos = host.nanos();
     if (export != null) {
       reading = true;
       export.next(this::recordsRead, this::failed);
     } else if (image != null) {
+      stage = Stage.IMAGE;
       reading = true;
       encode(image);
       image = null;
@@ -191,22 +228,24 @@ final class OutgoingSnapshot {
       add(Kind.RECORDS, chunk.get());
     } else {
       closeExport();
-      if (image == null) {
+      if (!order.withImage()) {
+        image = null;
         add(Kind.END_OF_RECORDS, SnapshotMessage.NOTHING);
       }
     }
     onProgress.run();
   }
 
-  private void encode(StateMachine.Image frozen) {
+  private void encode(StateMachine.Image state) {
     Workers.Job<List<ImageChunk>> job =
         () -> {
           List<ImageChunk> cut = new ArrayList<>();
-          frozen.encode(piece -> cut(piece, cut));
+          state.encode(piece -> cut(piece, cut));
           return cut;
         };
     Consumer<List<ImageChunk>> done =
         cut -> {
+          reading = false;
           cut.forEach(chunk -> add(chunk.kind(), chunk.payload()));
           add(Kind.END, SnapshotMessage.NOTHING);
           onProgress.run();
@@ -224,7 +263,7 @@ final class OutgoingSnapshot {
 
   private void failed(IOException failure) {
     LOG.warn("Cannot read group {} for a snapshot: {}", replica.group(), failure.getMessage());
-    over = true;
+    stage = Stage.FAILED;
   }
 
   private void closeExport() {

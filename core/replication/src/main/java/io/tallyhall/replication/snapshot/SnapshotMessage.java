@@ -20,7 +20,7 @@ public record SnapshotMessage(Kind kind, long group, long transfer, long number,
 
   public static final byte[] NOTHING = {};
 
-  /** The payload of an urgent offer, from cluster format 3. */
+  /** The payload of an urgent offer. */
   static final byte[] URGENT = {1};
 
   /** The order is part of the wire format. */
@@ -56,6 +56,16 @@ public record SnapshotMessage(Kind kind, long group, long transfer, long number,
   /** Of an OFFER: the group cannot commit without this snapshot. */
   boolean isUrgent() {
     return Arrays.equals(payload, URGENT);
+  }
+
+  /** The payload of a follower's offer, from cluster format 4. */
+  static byte[] onBehalfOf(long leader) {
+    return new ByteWriter().fixed64(leader).toArray();
+  }
+
+  /** Of an OFFER from that node: the leader that has ordered the snapshot. */
+  long leader(long sender) {
+    return payload.length == Long.BYTES ? new ByteReader(payload).fixed64() : sender;
   }
 
   /** Of an ACK: the entry through which the receiver has every record. */

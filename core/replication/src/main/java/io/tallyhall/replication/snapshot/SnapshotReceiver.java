@@ -82,10 +82,10 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
     }
   }
 
-  /** Gives up on what has ended, and on what comes from a node that no longer leads. */
+  /** Gives up on what has ended, and on what was ordered by a node that no longer leads. */
   public void sweep() {
     importedThrough.keySet().removeIf(group -> replicas.get(group) == null);
-    closeIf((group, snapshot) -> snapshot.isOver() || !isLeader(snapshot.sender(), group));
+    closeIf((group, snapshot) -> snapshot.isOver() || !isLeader(snapshot.leader(), group));
   }
 
   /** What was imported so far may be among the records that were lost. */
@@ -95,7 +95,7 @@ public final class SnapshotReceiver implements IncomingSnapshot.Destination {
   }
 
   private @Nullable IncomingSnapshot admit(long from, SnapshotMessage offer) {
-    if (!isLeader(from, offer.group())) {
+    if (!isLeader(offer.leader(from), offer.group())) {
       return null;
     }
     sweep();

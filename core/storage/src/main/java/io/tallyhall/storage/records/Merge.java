@@ -16,6 +16,9 @@ final class Merge {
   final List<RecordFile> inputs;
   final long records;
 
+  /** The store's {@link RecentRecords#filedRecords} when the merge was chosen. */
+  final long filedBefore;
+
   private final long id;
   private final FileBatch batch;
   private final List<BadBlock> badBlocks = new ArrayList<>();
@@ -23,7 +26,8 @@ final class Merge {
   private final MergedRows rows = new MergedRows();
   private @Nullable RecordFileWriter writer;
 
-  Merge(List<RecordFile> inputs, long id, FileBatch batch) {
+  Merge(List<RecordFile> inputs, long filedBefore, long id, FileBatch batch) {
+    this.filedBefore = filedBefore;
     this.inputs = inputs;
     this.id = id;
     this.batch = batch;

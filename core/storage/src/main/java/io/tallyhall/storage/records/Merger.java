@@ -32,11 +32,18 @@ final class Merger {
   private final StorageSettings settings;
   private final Catalog catalog;
   private final StoreRoom room;
+  private final RecentRecords recent;
   private final List<Merge> merges = new ArrayList<>();
   private long pastBeforeMs = Long.MIN_VALUE;
   private boolean stepping;
 
-  Merger(Environment environment, StorageSettings settings, Catalog catalog, StoreRoom room) {
+  Merger(
+      Environment environment,
+      StorageSettings settings,
+      Catalog catalog,
+      StoreRoom room,
+      RecentRecords recent) {
+    this.recent = recent;
     this.environment = environment;
     this.settings = settings;
     this.catalog = catalog;
@@ -45,6 +52,16 @@ final class Merger {
 
   int running() {
     return merges.size();
+  }
+
+  /** Reaches 1 once a merge has been overtaken by half as many new records as it has. */
+  double arrears() {
+    double most = 0;
+    for (Merge merge : merges) {
+      double allowed = Math.max((double) merge.records, OPEN_GROWTH * settings.tableRecords()) / 2;
+      most = Math.max(most, (recent.filedRecords() - merge.filedBefore) / allowed);
+    }
+    return Math.min(1, most);
   }
 
   void setTime(long nowMs) {
@@ -110,7 +127,11 @@ final class Merger {
       return;
     }
     Merge merge =
-        new Merge(inputs, catalog.reserveIds(1), new FileBatch(environment, settings.blockBytes()));
+        new Merge(
+            inputs,
+            recent.filedRecords(),
+            catalog.reserveIds(1),
+            new FileBatch(environment, settings.blockBytes()));
     catalog.retain(inputs);
     room.addMerging(merge.memoryBytes());
     merges.add(merge);

@@ -90,7 +90,7 @@ public final class RecordExport {
     }
     reading = true;
     workers.submit(
-        Workers.Lane.READ,
+        Workers.Lane.EXPORT,
         () -> read.apply(files),
         chunk -> {
           reading = false;

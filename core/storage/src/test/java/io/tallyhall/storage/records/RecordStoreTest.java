@@ -98,6 +98,39 @@ class RecordStoreTest {
   }
 
   @Test
+  void flushesAreInArrearsOnlyOnceTablesQueue() {
+    int table = StorageSettings.TINY.tableRecords();
+    putWithoutWorkers(table);
+    assertThat(node.store.flushArrears()).isZero();
+    putWithoutWorkers(3 * table);
+    assertThat(node.store.flushArrears()).isOne();
+    node.machine.workers().runAll();
+    assertThat(node.store.flushArrears()).isZero();
+  }
+
+  @Test
+  void aMergeIsInArrearsOnceNewRecordsOvertakeIt() {
+    while (node.store.stats().merges() == 0) {
+      putWithoutWorkers(1);
+      node.machine.workers().runOne(Workers.Lane.FLUSH);
+    }
+    assertThat(node.store.mergeArrears()).isZero();
+    for (int i = 0; i < 8 * StorageSettings.TINY.tableRecords(); i++) {
+      putWithoutWorkers(1);
+      node.machine.workers().runOne(Workers.Lane.FLUSH);
+    }
+    assertThat(node.store.mergeArrears()).isOne();
+    node.machine.workers().runAll();
+    assertThat(node.store.mergeArrears()).isZero();
+  }
+
+  private void putWithoutWorkers(int records) {
+    for (int i = 0; i < records; i++) {
+      node.put(node.anyPosition(), node.now());
+    }
+  }
+
+  @Test
   void aFullDiskRefusesNewWorkButEvictsNothingAndThenRecovers() throws IOException {
     node.machine.disk().setCapacity(3_000);
     Map<Position, String> records = node.putMany(1_000);

@@ -170,7 +170,8 @@ public final class SimulatedProcess implements Workers, Clock {
   @Override
   public <T extends @Nullable Object> void submit(
       Lane lane, Job<T> job, Consumer<T> done, Consumer<IOException> failed) {
-    long start = Math.max(world.elapsed(), lane == Lane.READ ? 0 : laneClearAt[lane.ordinal()]);
+    long start =
+        Math.max(world.elapsed(), lane.runsSeveralAtOnce() ? 0 : laneClearAt[lane.ordinal()]);
     long work = start + machine.diskDelay(random) / 2;
     long end = work + machine.diskDelay(random) / 2 + (lane == Lane.MERGE ? 5 * MILLI : 0);
     laneClearAt[lane.ordinal()] = end;
