@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderless replicas here that know of no leader
  * @param recovering replicas here that may not vote yet
  * @param clockErrorMs how far this machine's clock is ahead of the agreed time
+ * @param price see {@link io.tallyhall.cluster.load.Load}
  * @param slow null unless this node is much slower than its peers
  */
 public record NodeStats(
@@ -22,6 +23,8 @@ public record NodeStats(
     int peers,
     boolean clockKnown,
     long clockErrorMs,
+    double price,
+    double fullness,
     @Nullable SlowResource slow,
     StateStats state,
     RecordStore.Stats records) {}

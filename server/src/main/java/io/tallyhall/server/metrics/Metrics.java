@@ -117,6 +117,11 @@ public final class Metrics {
     gauge("ready", "1 if this node has caught up", () -> state().ready() ? 1 : 0);
     gauge("replicas", "Replicas on this node", () -> state().stats().replicas());
     gauge("replicas_asleep", "Those that are idle", () -> state().stats().sleeping());
+    gauge("price", "Time for the same work, over a usual machine's", () -> state().stats().price());
+    gauge(
+        "fullness",
+        "Work at this node's price, which placement evens out",
+        () -> state().stats().fullness());
     gauge("leaders", "Ranges that this node leads", () -> state().stats().leaders());
     gauge(
         "leaderless_replicas",
