@@ -7,8 +7,10 @@
  * The last is what lets a parent tell which splits an earlier run of it may have applied, so here
  * a node that has restarted makes a recovering child.
  *
- * Three settings add the ways to lead, or to vote, that skip part of an election or of recovery.
+ * These settings add the ways to lead, or to vote, that skip part of an election or of recovery.
  * HANDOVER: a leader tells a successor to stand, in a message that may arrive at any later time.
+ * STRIDE: only its multiples are stood for, and a handover in a term between makes a leader at once.
+ * With EARLIER, nodes first run a release that stands for any term, until all are upgraded.
  * VOUCH: a node is lost for good, and an operator has a restarted one stop waiting for it.
  * With VOUCH=2 node 0 restarts on its own disk. If it then waits for a better log, it asks again
  * after the loss and settles for the best that is left, though another node's disk may be old.
@@ -25,6 +27,12 @@
 
 #ifndef HANDOVER
 #define HANDOVER 0
+#endif
+#ifndef STRIDE
+#define STRIDE 1
+#endif
+#ifndef EARLIER
+#define EARLIER 0
 #endif
 #ifndef VOUCH
 #define VOUCH 0
@@ -95,6 +103,13 @@ byte electedWith[TERMS + 1];  /* the log of each term's leader when elected, plu
 /* One handover in a run. Its sender keeps its vote in that term for the successor, until it restarts. */
 byte handoverTerm, handoverFrom, handoverTo;
 bool handoverInFlight, voteKept;
+bool earlierRelease = EARLIER;
+#define NEXT_ELECTION(t) (((t) / STRIDE + 1) * STRIDE)
+#ifndef BROKEN_STANDS_BETWEEN_ELECTIONS
+#define STANDS_FOR(n) (earlierRelease -> node[n].term + 1 : NEXT_ELECTION(node[n].term))
+#else
+#define STANDS_FOR(n) (node[n].term + 1)
+#endif
 
 /* The seal: what node 0's disk held when it stopped, and who still keeps the value. */
 bool sealed, depositInFlight, runHasSeal, sealReturned, holderIsOwedAQuestion;
@@ -146,11 +161,12 @@ inline applySplit(n) {
   fi
 }
 
-#define MAY_STAND(n) (TAKES_PART(n) && node[n].role != LEADER && node[n].term < TERMS \
-  && node[n].bar == 0 && STANDS(n, node[n].last))
+#define MAY_LEAD(n) (TAKES_PART(n) && node[n].role != LEADER && node[n].bar == 0 \
+  && STANDS(n, node[n].last))
+#define MAY_STAND(n) (MAY_LEAD(n) && STANDS_FOR(n) <= TERMS)
 
-inline stand(n) {
-  node[n].term++;
+inline stand(n, inTerm) {
+  node[n].term = inTerm;
   node[n].role = CANDIDATE;
   node[n].support = BIT(n)
 }
@@ -168,9 +184,33 @@ inline vote(n, c) {
   node[c].support = node[c].support | BIT(n)
 }
 
+/* A restart ends whatever the earlier release was standing for. */
+inline upgrade() {
+  earlierRelease = false;
+  for (i : 0 .. NODES - 1) {
+    if
+    :: node[i].role == CANDIDATE -> follow(i, 0)
+    :: else
+    fi
+  }
+  skip
+}
+
+#ifndef BROKEN_SUCCESSOR_LACKS_THE_LOG
+#define HAS_THE_LOG(p, n) (node[p].last == node[n].last)
+#else
+#define HAS_THE_LOG(p, n) true
+#endif
+#define IN_TERM(p, n) ((p) < NODES -> (TAKES_PART((p) % NODES) && node[(p) % NODES].term == node[n].term) << (p) : 0)
+#if EARLIER && !defined(BROKEN_SUCCESSION_PROBES_NO_QUORUM)
+#define PROBED(n) QUORUM(IN_TERM(0, n) | IN_TERM(1, n) | IN_TERM(2, n) | IN_TERM(3, n) | IN_TERM(4, n), node[n].last)
+#else
+#define PROBED(n) true
+#endif
+
 #define MAY_HAND_OVER(n, p) (HANDOVER && handoverTerm == 0 && node[n].role == LEADER \
-  && node[n].term < TERMS && HAS(committed, node[n].last) && node[p].last == node[n].last \
-  && TAKES_PART(p) && STANDS(p, node[n].last))
+  && node[n].term < TERMS && HAS(committed, node[n].last) && HAS_THE_LOG(p, n) \
+  && TAKES_PART(p) && STANDS(p, node[n].last) && !earlierRelease && PROBED(n))
 
 inline handOver(n, p) {
   handoverTerm = node[n].term + 1;
@@ -181,13 +221,18 @@ inline handOver(n, p) {
   follow(n, handoverTerm)
 }
 
-#define MAY_TAKE_OVER(n) (handoverInFlight && (n) == handoverTo && MAY_STAND(n) \
+#define MAY_TAKE_OVER(n) (handoverInFlight && (n) == handoverTo && MAY_LEAD(n) \
   && node[n].term < handoverTerm)
 
 inline takeOver(n) {
+#ifndef BROKEN_SUCCESSION_NAMES_NO_RUN
   handoverInFlight = false;
-  node[n].term = handoverTerm - 1;
-  stand(n);
+#endif
+  stand(n, handoverTerm);
+  if
+  :: handoverTerm % STRIDE != 0 -> lead(n)
+  :: else
+  fi;
 #ifdef BROKEN_HANDOVER_IS_A_VOTE
   node[n].support = node[n].support | BIT(handoverFrom)
 #endif
@@ -259,10 +304,10 @@ inline remove(n, p) {
 #define MAY_GO_ALONE(n) (ALONE && lost != 0 && VOTERS_OF(n) == (BIT(n) | lost) \
   && (HAS(committed, entry[node[n].last].change) \
     || (VOTERS == 3 && entry[node[n].last].previous == 0 && FORMER_AGREES(n))) \
-  && node[n].role != LEADER && TERM_HEARD(n) < TERMS && entries <= ENTRIES && LEARNER_AGREES(n))
+  && node[n].role != LEADER && NEXT_ELECTION(TERM_HEARD(n)) <= TERMS && entries <= ENTRIES && LEARNER_AGREES(n))
 
 inline goAlone(n) {
-  node[n].term = TERM_HEARD(n) + 1;
+  node[n].term = NEXT_ELECTION(TERM_HEARD(n));
   append(n, BIT(n), LEARNERS_OF(n), 0);
   follow(n, 0)
 }
@@ -305,7 +350,9 @@ inline restart(n, oldLast) {
   restarted = restarted | BIT(n);
   committedAtRestart[n] = committed;
   voteKept = voteKept && n != handoverFrom;
+#ifndef BROKEN_SUCCESSION_NAMES_NO_RUN
   handoverInFlight = handoverInFlight && n != handoverTo;
+#endif
   node[n].role = ASKING;
   node[n].last = oldLast;
   node[n].term = (KEEPS_ITS_DISK(n) -> node[n].term : entry[oldLast].term);
@@ -499,13 +546,14 @@ inline finishAsking(n) {
 
 proctype replica(byte me) {
   end: do
-  :: d_step { MAY_STAND(me) -> stand(me) }
+  :: d_step { MAY_STAND(me) -> e = STANDS_FOR(me); stand(me, e) }
   :: d_step { node[me].role == CANDIDATE && QUORUM(node[me].support, node[me].last) -> lead(me) }
   :: d_step { MAY_APPEND(me) -> append(me, VOTERS_OF(me), LEARNERS_OF(me), SWAPPING_OF(me)) }
   :: d_step { MAY_CHANGE(me) && LEARNERS_OF(me) != 0 ->
        append(me, VOTERS_OF(me) | LEARNERS_OF(me), 0, 0) }
   :: d_step { node[me].role == LEADER && QUORUM(node[me].support, node[me].last) -> commit(me) }
   :: d_step { MAY_TAKE_OVER(me) -> takeOver(me) }
+  :: d_step { me == 0 && earlierRelease -> upgrade() }
   :: d_step { MAY_GO_ALONE(me) -> goAlone(me) }
   :: atomic { MAY_BE_LOST -> d_step { lose(me) }; break }
   :: d_step { MAY_RESTART && !KEEPS_ITS_DISK(me) -> restart(me, 0); applySplit(me) }

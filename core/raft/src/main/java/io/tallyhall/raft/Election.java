@@ -47,6 +47,7 @@ final class Election {
   private int backingTicksLeft;
   private long lostLeader = Raft.NOBODY;
   private int suspicionTicksLeft;
+  private int nominatedTicksLeft;
   private boolean isPreCandidate;
   private int quietTicks;
 
@@ -113,7 +114,10 @@ final class Election {
 
   /** Whether ticks would change nothing for as long as the leader is heard. */
   boolean isSettled() {
-    return backingTicksLeft == 0 && suspicionTicksLeft == 0 && !leaderTimeout.isRaised();
+    return backingTicksLeft == 0
+        && suspicionTicksLeft == 0
+        && nominatedTicksLeft == 0
+        && !leaderTimeout.isRaised();
   }
 
   /** A successor is heard from after two round trips, and its transfer took at least one. */
@@ -128,6 +132,7 @@ final class Election {
   void reset() {
     withdraw();
     suspicionTicksLeft = 0;
+    nominatedTicksLeft = 0;
     leader = Raft.NOBODY;
     waitTicks(Timeouts.VOTE, Timeouts.VOTE_JITTER);
   }
@@ -142,6 +147,7 @@ final class Election {
       backed = Raft.NOBODY;
     }
     suspicionTicksLeft = Math.max(suspicionTicksLeft - 1, 0);
+    nominatedTicksLeft = Math.max(nominatedTicksLeft - 1, 0);
     preVotes.tick();
     answers.tick();
     leaderTimeout.tick(leader != Raft.NOBODY && quietTicks < leaderTimeout.promptWithin());
@@ -214,7 +220,7 @@ final class Election {
     answers.put(from, reply.granted());
     if (!reply.granted()) {
       preVotes.put(from, false);
-    } else if (reply.preVote() && leader == Raft.NOBODY && reply.term() == durability.term() + 1) {
+    } else if (reply.preVote() && leader == Raft.NOBODY && reply.term() == nextTerm()) {
       countPreVote(from);
     } else if (!reply.preVote() && !votes.isEmpty() && reply.term() == durability.term()) {
       votes.add(from);
@@ -226,18 +232,29 @@ final class Election {
    * forgotten it, and no peer would have told it. The caller has already taken on its term.
    */
   void takeOver(Handover handover) {
-    if (handover.successorIncarnation() == self.incarnation()
-        && durability.vote().equals(new Vote(handover.term(), Raft.NOBODY))
-        && log.contains(handover.last())
-        && mayStand()) {
+    if (isOpenTo(handover)) {
       durability.commit(handover.last().index());
       campaign(handover.term());
     }
   }
 
-  /** It has asked for votes, and has not yet tired of waiting for them. */
+  /** Only to the run that it names, and only once. */
+  boolean isOpenTo(Handover handover) {
+    return handover.successorIncarnation() == self.incarnation()
+        && durability.vote().equals(new Vote(handover.term(), Raft.NOBODY))
+        && log.contains(handover.last())
+        && mayStand();
+  }
+
+  void nominatedIn(long term) {
+    if (term == durability.term()) {
+      nominatedTicksLeft = Timeouts.NOMINATION;
+    }
+  }
+
+  /** Its leader has nominated it, or it has asked for votes and has not yet tired of waiting. */
   boolean isCandidate() {
-    return !votes.isEmpty() && !isPreCandidate;
+    return nominatedTicksLeft > 0 || (!votes.isEmpty() && !isPreCandidate);
   }
 
   boolean isWon() {
@@ -272,7 +289,7 @@ final class Election {
   private void countPreVote(long from) {
     preVotes.put(from, true);
     if (isPreCandidate && log.membership().isQuorum(preVotes::granted)) {
-      campaign(durability.term() + 1);
+      campaign(nextTerm());
     }
   }
 
@@ -325,8 +342,12 @@ final class Election {
     return new SplittableRandom(node ^ self.group()).nextLong();
   }
 
+  private long nextTerm() {
+    return Terms.nextElection(durability.term());
+  }
+
   private VoteRequest request(boolean preVote) {
-    long term = durability.term() + (preVote ? 1 : 0);
+    long term = preVote ? nextTerm() : durability.term();
     return new VoteRequest(term, self.incarnation(), log.last(), preVote);
   }
 

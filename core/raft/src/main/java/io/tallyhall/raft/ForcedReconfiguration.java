@@ -113,7 +113,7 @@ final class ForcedReconfiguration {
 
   /** In a term of its own, which nobody else can win without this replica's vote. */
   void dropTheOther() {
-    long term = Math.max(durability.term(), highestTermHeard) + 1;
+    long term = Terms.nextElection(Math.max(durability.term(), highestTermHeard));
     var id = new LogId(term, log.lastIndex() + 1);
     durability.vote(term, self.node());
     durability.append(

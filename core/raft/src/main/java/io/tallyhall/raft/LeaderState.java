@@ -25,6 +25,9 @@ final class LeaderState {
   /** The first entry of this term. Nothing commits by counting until it does. */
   private final long firstIndex;
 
+  /** With this applied, the state has all that earlier leaders may have committed. */
+  private final long servesFromIndex;
+
   private long committedAtLastBeat;
   private long committedAtBeatBefore;
   private int ticksLed;
@@ -33,12 +36,19 @@ final class LeaderState {
   private int idleTicks;
 
   private long idleAtIndex;
-  private @Nullable Progress successor;
-  private int transferTicks;
-  private int mostTransferTicks;
+  private @Nullable Transfer transfer;
 
-  /** {@code electionTicks} is how long the election took, and so at least one round trip. */
-  LeaderState(long self, RaftLog log, Durability durability, RaftHost host, int electionTicks) {
+  /**
+   * @param electionTicks how long the election took, and so at least one round trip
+   * @param inherited the last leader has said that the whole log is committed
+   */
+  LeaderState(
+      long self,
+      RaftLog log,
+      Durability durability,
+      RaftHost host,
+      int electionTicks,
+      boolean inherited) {
     this.self = self;
     this.term = durability.term();
     this.log = log;
@@ -51,16 +61,17 @@ final class LeaderState {
       propose(Entry.NO_OP, new byte[0]);
     }
     firstIndex = log.lastIndex();
+    servesFromIndex = inherited ? log.committed() : firstIndex;
     committedAtLastBeat = log.committed();
     committedAtBeatBefore = log.committed();
   }
 
   boolean isServing() {
-    return log.applied() >= firstIndex;
+    return log.applied() >= servesFromIndex;
   }
 
   boolean canPropose() {
-    return isServing() && (successor == null || !successor.hasAnsweredProbe());
+    return isServing() && (transfer == null || transfer.takesProposals());
   }
 
   long propose(int kind, byte[] command) {
@@ -118,30 +129,20 @@ final class LeaderState {
   }
 
   private boolean beginTransfer(long node, int mostTicks) {
-    if (!isServing() || successor != null || !log.membership().isVoter(node)) {
+    if (!isSettled() || !log.membership().isVoter(node)) {
       return false;
     }
-    successor = requireNonNull(find(node));
-    successor.probe();
-    transferTicks = 0;
-    mostTransferTicks = mostTicks;
+    transfer = new Transfer(term, requireNonNull(find(node)), followers, log, host, mostTicks);
     return true;
   }
 
-  /** How long the transfer has taken; at least a round trip once the successor is ready. */
-  int transferTicks() {
-    return transferTicks;
+  /** A commit in this term supersedes any earlier leader's change of members. */
+  private boolean isSettled() {
+    return log.applied() >= firstIndex && transfer == null;
   }
 
-  /** The chosen successor, once it has answered, and all is applied here and logged there. */
-  @Nullable Progress readySuccessor() {
-    long last = log.lastIndex();
-    return successor != null
-            && successor.hasAnsweredProbe()
-            && successor.countedIndex() == last
-            && log.applied() == last
-        ? successor
-        : null;
+  @Nullable Transfer transfer() {
+    return transfer;
   }
 
   boolean isCaughtUp(long node) {
@@ -176,7 +177,14 @@ final class LeaderState {
       follower.accepted(reply);
       storeWitnessed(follower.witnessedIndex());
       advanceCommit();
+      if (transfer != null && log.membership().isQuorum(this::hasAnsweredProbe)) {
+        transfer.quorumAnswered();
+      }
     }
+  }
+
+  private boolean hasAnsweredProbe(long voter) {
+    return voter == self || requireNonNull(find(voter)).hasAnsweredProbe();
   }
 
   void asleep(long from, Asleep reply) {
@@ -215,8 +223,8 @@ final class LeaderState {
       committedAtBeatBefore = committedAtLastBeat;
       committedAtLastBeat = log.committed();
     }
-    if (successor != null && !tickTransfer(successor)) {
-      successor = null;
+    if (transfer != null && !(transfer.tick(heartbeat) && hears(transfer.successor().node()))) {
+      transfer = null;
     }
     ticksLed = Math.min(ticksLed + 1, Timeouts.LONGEST);
     boolean prompt = hasQuorum(log.membership(), quorumTimeout.promptWithin());
@@ -226,20 +234,14 @@ final class LeaderState {
         || hasQuorum(log.membership(), quorumTimeout.ticks());
   }
 
-  /** False once the transfer is to be given up. The probe shows how long a round trip is. */
-  private boolean tickTransfer(Progress chosen) {
-    if (!chosen.hasAnsweredProbe()) {
-      mostTransferTicks =
-          Math.min(mostTransferTicks + Timeouts.TRANSFER_ROUND_TRIPS, Timeouts.LONGEST);
-    }
-    return ++transferTicks < mostTransferTicks && hears(chosen.node());
-  }
-
   void requestHeartbeats() {
     followers.forEach(Progress::requestHeartbeat);
   }
 
   void flush() {
+    if (transfer != null) {
+      transfer.flush();
+    }
     for (Progress follower : followers) {
       if (!isIdle() || !follower.flushIdle()) {
         follower.wake();
@@ -280,7 +282,7 @@ final class LeaderState {
   }
 
   private boolean isQuiet() {
-    return log.lastIndex() == idleAtIndex && log.applied() == idleAtIndex && successor == null;
+    return log.lastIndex() == idleAtIndex && log.applied() == idleAtIndex && transfer == null;
   }
 
   long droppableThrough(long index, long keepBytes) {
@@ -322,11 +324,7 @@ final class LeaderState {
   }
 
   private boolean propose(Membership next) {
-    // Serving implies a commit in this term, which supersedes any earlier leader's change.
-    if (!isServing()
-        || successor != null
-        || log.isChangingMembership()
-        || !hasAvailableQuorum(next)) {
+    if (!isSettled() || log.isChangingMembership() || !hasAvailableQuorum(next)) {
       return false;
     }
     durability.append(Entry.of(next));

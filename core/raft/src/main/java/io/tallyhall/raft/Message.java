@@ -40,6 +40,21 @@ public sealed interface Message {
   /** The leader has stepped down, all of {@code last} committed: the receiver is to stand. */
   record Handover(long term, long successorIncarnation, LogId last) implements Message {}
 
+  /** The leader of {@code term} means to hand over to the receiver, and may send callers ahead. */
+  record Nomination(long term) implements Message {}
+
+  /**
+   * As a handover, but the receiver is to lead at once, in a term that nobody can stand for.
+   *
+   * @param transferTicks how long the sender took over it, and so at least a round trip
+   * @param offered the sender had its time witnessed by offers
+   */
+  record Succession(Handover handover, int transferTicks, boolean offered) implements Message {
+    boolean showsQuickLinks() {
+      return offered && transferTicks <= Timeouts.QUICK_WITNESS;
+    }
+  }
+
   /** Asks what the receiver knows of the group. */
   record Question(long incarnation, long round) implements Message {
     /** Matches no incarnation, for a report that is only to tell a replica of its removal. */

@@ -7,6 +7,7 @@ import io.tallyhall.raft.Message.Accepted;
 import io.tallyhall.raft.Message.Append;
 import io.tallyhall.raft.Message.Asleep;
 import io.tallyhall.raft.Message.Handover;
+import io.tallyhall.raft.Message.Nomination;
 import io.tallyhall.raft.Message.Offer;
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Rejected;
@@ -14,6 +15,7 @@ import io.tallyhall.raft.Message.Report;
 import io.tallyhall.raft.Message.SealGrant;
 import io.tallyhall.raft.Message.SealRequest;
 import io.tallyhall.raft.Message.Sleep;
+import io.tallyhall.raft.Message.Succession;
 import io.tallyhall.raft.Message.TimeAnswer;
 import io.tallyhall.raft.Message.TimeQuestion;
 import io.tallyhall.raft.Message.VoteReply;
@@ -38,6 +40,8 @@ final class MessageCodec {
   private static final int TIME_ANSWER = 13;
   private static final int SLEEP = 14;
   private static final int ASLEEP = 15;
+  private static final int NOMINATION = 16;
+  private static final int SUCCESSION = 17;
 
   private MessageCodec() {}
 
@@ -76,8 +80,12 @@ final class MessageCodec {
         out.u8(VOTE_REPLY).varint(m.term()).fixed64(m.candidateIncarnation());
         out.bool(m.granted()).bool(m.preVote());
       }
-      case Handover m ->
-          m.last().write(out.u8(HANDOVER).varint(m.term()).fixed64(m.successorIncarnation()));
+      case Handover m -> writeHandover(m, out.u8(HANDOVER));
+      case Nomination m -> out.u8(NOMINATION).varint(m.term());
+      case Succession m -> {
+        writeHandover(m.handover(), out.u8(SUCCESSION));
+        out.u8(m.transferTicks()).bool(m.offered());
+      }
       case SealRequest m -> out.u8(SEAL_REQUEST).fixed64(m.incarnation());
       case SealGrant m -> out.u8(SEAL_GRANT).fixed64(m.incarnation()).fixed64(m.value());
       case Question m -> writeQuestion(m, out.u8(QUESTION));
@@ -105,7 +113,9 @@ final class MessageCodec {
           new Rejected(in.varint(), in.varint(), in.fixed64(), LogId.read(in), in.bool());
       case VOTE_REQUEST -> new VoteRequest(in.varint(), in.fixed64(), LogId.read(in), in.bool());
       case VOTE_REPLY -> new VoteReply(in.varint(), in.fixed64(), in.bool(), in.bool());
-      case HANDOVER -> new Handover(in.varint(), in.fixed64(), LogId.read(in));
+      case HANDOVER -> readHandover(in);
+      case NOMINATION -> new Nomination(in.varint());
+      case SUCCESSION -> new Succession(readHandover(in), in.u8(), in.bool());
       case QUESTION -> readQuestion(in);
       case REPORT ->
           new Report(
@@ -129,6 +139,14 @@ final class MessageCodec {
 
   private static Accepted readAccepted(ByteReader in) {
     return new Accepted(in.varint(), in.varint(), in.fixed64(), in.varint(), in.bool());
+  }
+
+  private static void writeHandover(Handover handover, ByteWriter out) {
+    handover.last().write(out.varint(handover.term()).fixed64(handover.successorIncarnation()));
+  }
+
+  private static Handover readHandover(ByteReader in) {
+    return new Handover(in.varint(), in.fixed64(), LogId.read(in));
   }
 
   private static void writeQuestion(Question question, ByteWriter out) {

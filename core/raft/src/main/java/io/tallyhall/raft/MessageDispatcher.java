@@ -6,6 +6,7 @@ import io.tallyhall.raft.Message.Accepted;
 import io.tallyhall.raft.Message.Append;
 import io.tallyhall.raft.Message.Asleep;
 import io.tallyhall.raft.Message.Handover;
+import io.tallyhall.raft.Message.Nomination;
 import io.tallyhall.raft.Message.Offer;
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Rejected;
@@ -13,6 +14,7 @@ import io.tallyhall.raft.Message.Report;
 import io.tallyhall.raft.Message.SealGrant;
 import io.tallyhall.raft.Message.SealRequest;
 import io.tallyhall.raft.Message.Sleep;
+import io.tallyhall.raft.Message.Succession;
 import io.tallyhall.raft.Message.TimeAnswer;
 import io.tallyhall.raft.Message.TimeQuestion;
 import io.tallyhall.raft.Message.VoteReply;
@@ -115,6 +117,11 @@ final class MessageDispatcher {
       case Handover handover -> {
         role.observe(handover.term());
         election.takeOver(handover);
+      }
+      case Nomination nomination -> election.nominatedIn(nomination.term());
+      case Succession succession -> {
+        role.observe(succession.handover().term());
+        role.succeed(succession);
       }
       case Question question -> {
         heldSeals.askedBy(from, question);

@@ -5,6 +5,11 @@ public interface PeerNodes {
   /** Whether every node reads pulses and the messages about sleep. Once true, it stays so. */
   boolean allowSleep();
 
+  /** The same for nominations and successions, which came with the same release. */
+  default boolean readSuccessions() {
+    return allowSleep();
+  }
+
   /** Drawn anew at each start of this node. */
   long ownRun();
 

@@ -188,7 +188,7 @@ final class Progress {
   }
 
   boolean hasAnsweredProbe() {
-    return acceptedRound >= probeRound;
+    return counts && acceptedRound >= probeRound;
   }
 
   void lost() {

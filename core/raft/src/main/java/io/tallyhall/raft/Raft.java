@@ -71,7 +71,7 @@ public interface Raft {
    */
   @Nullable Entry nextCommitted();
 
-  /** It has just asked for votes, or has won them and does not serve yet. */
+  /** It has been nominated, has just asked for votes, or leads and does not serve yet. */
   boolean isAboutToLead();
 
   /** True while serving, unless leadership is being handed over. */
@@ -121,9 +121,9 @@ public interface Raft {
   boolean swap(long learner, long voter);
 
   /**
-   * Checks that {@code node} still answers, then stops proposals and, once all are committed and
-   * applied, hands it leadership. Gives up after half a second and three round trips. False, with
-   * nothing done, unless it is a voter that {@link #isCaughtUp}.
+   * Checks that {@code node} and a quorum still answer, then stops proposals and, once all are
+   * committed and applied, hands it leadership. Gives up after half a second and three round trips.
+   * False, with nothing done, unless it is a voter that {@link #isCaughtUp}.
    */
   boolean transferTo(long node);
 

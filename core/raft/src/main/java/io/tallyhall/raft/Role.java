@@ -7,6 +7,7 @@ import io.tallyhall.raft.Message.Append;
 import io.tallyhall.raft.Message.Handover;
 import io.tallyhall.raft.Message.Question;
 import io.tallyhall.raft.Message.Sleep;
+import io.tallyhall.raft.Message.Succession;
 import io.tallyhall.raft.RaftStart.Mode;
 import java.util.Collection;
 import java.util.List;
@@ -55,7 +56,7 @@ final class Role {
 
   void begin(RaftStart start) {
     switch (start.mode()) {
-      case LEADING -> lead();
+      case LEADING -> lead(null);
       case FOLLOWING -> election.heardFrom(start.vote().votedFor());
       case RECOVERING, DAMAGED -> {}
     }
@@ -196,12 +197,12 @@ final class Role {
       stepDown();
     }
     if (leadership != null) {
-      Progress successor = leadership.readySuccessor();
-      if (successor == null) {
+      Transfer transfer = leadership.transfer();
+      if (transfer == null || !transfer.isDone()) {
         leadership.flush();
         witnesses.flush();
       } else {
-        handOver(successor, leadership.transferTicks());
+        handOver(transfer);
       }
       return;
     }
@@ -296,25 +297,43 @@ final class Role {
       election.standIfAlone();
     }
     if (election.isWon()) {
-      lead();
+      lead(null);
     }
   }
 
-  private void lead() {
-    int electionTicks = election.leaderlessTicks();
-    election.heardFrom(self.node());
-    firstTermLed = Math.min(firstTermLed, durability.term());
-    witnesses.beginTerm();
-    leadership = new LeaderState(self.node(), log, durability, host, electionTicks);
+  /** Leads with no votes and no sync. The caller has already taken on the term. */
+  void succeed(Succession succession) {
+    Handover handover = succession.handover();
+    if (election.isOpenTo(handover)) {
+      durability.vote(handover.term(), self.node());
+      durability.commit(handover.last().index());
+      lead(succession);
+    }
   }
 
-  /** The vote is synced while the handover travels, and is given when the successor asks. */
-  private void handOver(Progress successor, int transferTicks) {
+  private void lead(@Nullable Succession succession) {
+    int electionTicks =
+        succession == null ? election.leaderlessTicks() : succession.transferTicks();
+    election.heardFrom(self.node());
+    firstTermLed = Math.min(firstTermLed, durability.term());
+    witnesses.beginTerm(succession != null && succession.showsQuickLinks());
+    leadership =
+        new LeaderState(self.node(), log, durability, host, electionTicks, succession != null);
+  }
+
+  /** If the successor must stand, the vote is synced while the handover travels. */
+  private void handOver(Transfer transfer) {
+    Progress successor = transfer.successor();
+    long term =
+        transfer.needsNoVotes() ? durability.term() + 1 : Terms.nextElection(durability.term());
+    boolean offered = witnesses.offers();
     stepDown();
-    durability.vote(durability.term() + 1, successor.node());
-    election.awaitSuccessor(successor.node(), transferTicks);
+    durability.vote(term, successor.node());
+    election.awaitSuccessor(successor.node(), transfer.ticks());
+    var handover = new Handover(term, successor.incarnation(), log.last());
     durability.sendNow(
-        successor.node(), new Handover(durability.term(), successor.incarnation(), log.last()));
+        successor.node(),
+        transfer.needsNoVotes() ? new Succession(handover, transfer.ticks(), offered) : handover);
   }
 
   /** Null unless this replica follows a leader that sends it no heartbeats. */

@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
  * later term. A follower that makes a quorum with the leader knows that by itself, so it gets the
  * entry with the offer, at no round trip. Any other gets it once the leader has stored it.
  *
- * <p>Over slow links nothing looks recent. So a term begins by <b>asking first</b>: the host starts
- * a request only after a quorum has shown that the leader's time is no earlier than the request.
+ * <p>Over slow links nothing looks recent. So an elected leader begins by <b>asking first</b>: the
+ * host starts a request only after a quorum has shown that the leader's time is no earlier than the
+ * request.
  */
 final class TimeWitnesses {
   /** More than nodes that agree on the time differ by, and less than a stamp may be off. */
@@ -63,9 +64,13 @@ final class TimeWitnesses {
     return witnessMillis - leaderMillis <= MAX_LAG_MILLIS;
   }
 
-  void beginTerm() {
+  /** {@code quickLinks}: the last leader has just shown that an offer would be found recent. */
+  void beginTerm(boolean quickLinks) {
     confirmations.clear();
     offering = false;
+    if (quickLinks) {
+      offerUnlessLatelySlow();
+    }
     confirmed = asked;
     wanted = NO_QUESTION;
     questionDue = true;
@@ -144,7 +149,13 @@ final class TimeWitnesses {
     stuckTicks = 0;
     if (ticks - question.tick() > Timeouts.QUICK_WITNESS) {
       noteSlowness();
-    } else if (ticks >= slowUntilTick) {
+    } else {
+      offerUnlessLatelySlow();
+    }
+  }
+
+  private void offerUnlessLatelySlow() {
+    if (ticks >= slowUntilTick) {
       offering = true;
       leapsBeforeOffering = host.clock().leaps();
     }

@@ -41,6 +41,9 @@ final class Timeouts {
   /** Not in ticks: one for the probe, and two to drain entries whose time is witnessed first. */
   static final int TRANSFER_ROUND_TRIPS = 3;
 
+  /** How long a nomination lasts. Each heartbeat renews it. */
+  static final int NOMINATION = 2 * HEARTBEAT;
+
   /** How long a leader waits for a quorum to witness an entry before it steps down. */
   static final int WITNESS = 20;
 

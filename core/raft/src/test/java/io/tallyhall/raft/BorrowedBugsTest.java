@@ -33,7 +33,7 @@ class BorrowedBugsTest {
     group.isolate(2);
     group.commit(1, "only on 1 and 3");
     group.nodes.forEach(TestNode::crash);
-    group.node(2).disk.write(new Vote(5, 2));
+    group.node(2).disk.write(new Vote(Terms.nextElection(100), 2));
     group.node(2).crash(1);
     group.heal();
     for (long node : List.of(1L, 2L)) {
@@ -44,7 +44,7 @@ class BorrowedBugsTest {
     TestNode leader = group.awaitLeader();
 
     assertThat(leader.id).isEqualTo(1);
-    assertThat(leader.raft().term()).isEqualTo(6);
+    assertThat(leader.raft().term()).isEqualTo(Terms.nextElection(Terms.nextElection(100)));
   }
 
   @Test

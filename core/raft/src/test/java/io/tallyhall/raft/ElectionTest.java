@@ -25,7 +25,7 @@ class ElectionTest {
       }
 
       assertThat(group.await(() -> group.leader().isPresent())).as("seed " + seed).isLessThan(300);
-      splitVotes += group.awaitLeader().raft().term() > 2 ? 1 : 0;
+      splitVotes += group.awaitLeader().raft().term() > Terms.nextElection(1) ? 1 : 0;
     }
     // Four survivors can tie when two pre-votes cross; the next round settles it.
     assertThat(splitVotes).isLessThanOrEqualTo(voters == 3 ? 0 : SEEDS / 100);
@@ -80,7 +80,7 @@ class ElectionTest {
     TestGroup group = withCrashedLeader(3, 1);
     group.nodes.forEach(node -> node.syncMillis = 700);
 
-    assertThat(group.awaitLeader().raft().term()).isEqualTo(2);
+    assertThat(group.awaitLeader().raft().term()).isEqualTo(Terms.nextElection(1));
   }
 
   @Test
@@ -100,8 +100,9 @@ class ElectionTest {
   }
 
   @Test
-  void aHandoverDrainsFirstAndTakesAFewHops() {
+  void aHandoverBesideAnEarlierReleaseDrainsFirstAndTakesAFewHops() {
     var group = new TestGroup(3);
+    group.sleeps = false;
     group.node(1).propose("in flight");
 
     assertThat(group.raft(1).transferTo(2)).isTrue();

@@ -94,7 +94,7 @@ class MembershipTest {
     group.run(2_000);
 
     group.heal();
-    group.await(() -> group.raft(1).applied().term() == 2);
+    group.await(() -> group.raft(1).applied().term() == Terms.nextElection(1));
 
     assertThat(group.raft(1).membership().voters()).containsExactly(1L, 2L, 3L);
   }

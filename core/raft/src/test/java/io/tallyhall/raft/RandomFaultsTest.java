@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Run more with {@code -Draft.seeds=100000}, starting from {@code -Draft.firstSeed}. */
 class RandomFaultsTest {
@@ -14,21 +14,21 @@ class RandomFaultsTest {
   private static final long SEEDS = Long.getLong("raft.seeds", 500);
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 5})
-  void aGroupIsSafeUnderFaultsAndMakesProgressAfterThem(int voters) {
+  @CsvSource({"3, false", "5, false", "3, true", "5, true"})
+  void aGroupIsSafeUnderFaultsAndMakesProgressAfterThem(int voters, boolean earlierRelease) {
     List<String> failures =
         LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS)
             .parallel()
-            .mapToObj(seed -> failureOf(voters, seed))
+            .mapToObj(seed -> failureOf(voters, earlierRelease, seed))
             .flatMap(Optional::stream)
             .toList();
 
     assertThat(failures).isEmpty();
   }
 
-  private static Optional<String> failureOf(int voters, long seed) {
+  private static Optional<String> failureOf(int voters, boolean earlierRelease, long seed) {
     try {
-      new RandomGroupRun(voters, seed).run();
+      new RandomGroupRun(voters, seed).run(earlierRelease);
       return Optional.empty();
     } catch (AssertionError | RuntimeException failure) {
       return Optional.of("\nseed " + seed + ": " + failure + " at " + failure.getStackTrace()[0]);

@@ -34,7 +34,9 @@ final class RandomGroupRun {
     sparesPairs = voters > 3 || group.chance(75);
   }
 
-  void run() {
+  /** Beside an earlier release, groups do not sleep and successors are elected. */
+  void run(boolean earlierRelease) {
+    group.sleeps = !earlierRelease;
     group.lossPercent = random.nextInt(4) * 5;
     group.snapshotMillis = 1 << random.nextInt(12);
     group.jitterMillis = 1 << random.nextInt(7);

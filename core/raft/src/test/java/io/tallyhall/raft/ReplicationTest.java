@@ -123,7 +123,7 @@ class ReplicationTest {
     group.heal();
 
     assertThat(group.awaitLeader().snapshotsShipped).isEqualTo(1);
-    assertThat(group.raft(1).term()).isEqualTo(2);
+    assertThat(group.raft(1).term()).isEqualTo(Terms.nextElection(1));
   }
 
   @Test

@@ -36,6 +36,7 @@ class RestartRecoveryTest {
 
   @Test
   void aHandoverThatOutlivesItsSendersDiskElectsNobody() {
+    group.sleeps = false;
     TestDisk oldCopy = group.node(1).disk.copy();
     List<Envelope> sent = group.record();
     group.blocked = envelope -> envelope.message() instanceof Message.Handover;
