@@ -110,6 +110,34 @@ class ConcurrencyLimiterTest {
   }
 
   @Test
+  void aSuccessorHasRoomAndAPaceBeforeItsCallsCome() {
+    List<FlowController.Connection> callers = open(200);
+
+    assertThat(limiter.expect(now, 120_000, 200)).isTrue();
+
+    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(4_500, 8_000));
+    assertThat(flood("hot", 100)).isEqualTo(9_000);
+  }
+
+  @Test
+  void aPaceForCallsThatNeverCameIsTakenBack() {
+    FlowController.Connection caller = open(1).getFirst();
+    limiter.expect(now, 120_000, 200);
+    assertThat(caller.update().paceMicros()).isPositive();
+
+    IntStream.range(0, 7).forEach(_ -> nextInterval());
+
+    assertThat(caller.update().paceMicros()).isZero();
+  }
+
+  @Test
+  void aSliceThatIsExpectedSetsNoPace() {
+    FlowController.Connection caller = open(1).getFirst();
+    assertThat(limiter.expect(now, 4_000, 200)).isFalse();
+    assertThat(caller.update().paceMicros()).isZero();
+  }
+
+  @Test
   void thePaceOutlastsAStall() {
     List<FlowController.Connection> callers = open(200);
     paceAfter(25, callers, 24);
