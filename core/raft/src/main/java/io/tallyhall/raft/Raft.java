@@ -74,6 +74,11 @@ public interface Raft {
   /** It has been nominated, has just asked for votes, or leads and does not serve yet. */
   boolean isAboutToLead();
 
+  /**
+   * On a leader that is handing over: the node that new calls should go to. Else {@link #NOBODY}.
+   */
+  long successor();
+
   /** True while serving, unless leadership is being handed over. */
   boolean canPropose();
 

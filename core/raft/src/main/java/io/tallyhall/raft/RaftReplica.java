@@ -323,6 +323,13 @@ final class RaftReplica implements Raft {
   }
 
   @Override
+  public long successor() {
+    LeaderState leadership = role.leadership();
+    Transfer transfer = leadership == null ? null : leadership.transfer();
+    return transfer != null && transfer.sendsCallersOn() ? transfer.successor().node() : NOBODY;
+  }
+
+  @Override
   public long servingTerm() {
     LeaderState leadership = role.leadership();
     return leadership != null && leadership.isServing() ? term() : 0;

@@ -9,6 +9,11 @@ public interface Replica {
   /** False while leadership is being handed over, or the log has no room. */
   boolean canPropose();
 
+  /** Whether new calls should go to the successor, which the range's route already names. */
+  default boolean isHandingOver() {
+    return false;
+  }
+
   /**
    * Whether a new request must wait for {@link #afterTimeIsConfirmed}. Usually it need not, because
    * the followers check this node's time as they take the entry.

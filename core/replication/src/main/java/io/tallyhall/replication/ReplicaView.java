@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  *     directory, where they mean nothing
  * @param generation rises with every applied split and membership change; founding groups have 1
  * @param leader {@link Peers#NOBODY} if none is known
+ * @param successor who is about to take over, if that is this node or its choice; else {@link
+ *     Peers#NOBODY}
  * @param voters as applied, so they belong to {@code generation}
  * @param electors the voters; without a leader, as the log has them, committed or not
  * @param serving this replica leads and {@link StateMachine#lead} has been called
@@ -23,6 +25,7 @@ public record ReplicaView(
     long generation,
     long term,
     long leader,
+    long successor,
     List<Long> voters,
     List<Long> learners,
     List<Long> electors,

@@ -128,14 +128,17 @@ public final class RouteCache {
 
   /**
    * A descriptor from this cache, with addresses for clients. Learners are named, so that clients
-   * can connect to them.
+   * can connect to them. A leader that is handing over names its successor, in its own term, so
+   * that it can take that back.
    */
   public Route route(RangeDescriptor range) {
     Hint hint = requireNonNull(hints.get(range.group()));
     if (hint.route != null && hint.routeBookChanges == book.changes()) {
       return hint.route;
     }
-    Member leader = book.member(range.leader());
+    ReplicaView local = replicas.view(range.group());
+    boolean handsOver = local != null && local.serving() && local.successor() != Peers.NOBODY;
+    Member leader = book.member(handsOver ? local.successor() : range.leader());
     List<String> addresses = book.members(range.nodes()).stream().map(Member::binary).toList();
     Route route =
         new Route(

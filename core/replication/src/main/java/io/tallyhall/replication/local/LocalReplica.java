@@ -17,6 +17,7 @@ import io.tallyhall.raft.Seal;
 import io.tallyhall.raft.Vote;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.Replica;
+import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.persistence.ReplicaLogRecord;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Appended;
 import io.tallyhall.replication.persistence.ReplicaLogRecord.Committed;
@@ -71,6 +72,9 @@ public final class LocalReplica implements Replica, RaftHost {
 
   /** The term in which the machine was told to lead, or 0 while it follows. */
   private long leadingTerm;
+
+  /** As of the last step, after which the view that names the successor is reported. */
+  private boolean handingOver;
 
   private long lastReshapingIndex;
   private long lastTicket;
@@ -132,6 +136,11 @@ public final class LocalReplica implements Replica, RaftHost {
     return leadingTerm != 0 && leadingTerm == raft.servingTerm();
   }
 
+  /** See {@link ReplicaView#successor}. */
+  long successor() {
+    return raft.isAboutToLead() ? host.self() : raft.successor();
+  }
+
   /** Whether this leader has logged a split or a change of members, and not yet applied it. */
   boolean isReshaping() {
     return isServing() && lastReshapingIndex > raft.applied().index();
@@ -153,6 +162,11 @@ public final class LocalReplica implements Replica, RaftHost {
   @Override
   public boolean canPropose() {
     return isServing() && raft.canPropose() && host.replicaLog().hasRoom();
+  }
+
+  @Override
+  public boolean isHandingOver() {
+    return handingOver;
   }
 
   @Override
@@ -251,6 +265,7 @@ public final class LocalReplica implements Replica, RaftHost {
   /** Applies a share of what is committed. Returns true if it stopped at a split. */
   public boolean step() {
     boolean split = applySome();
+    handingOver = raft.successor() != Raft.NOBODY;
     if (leadingTerm != raft.servingTerm()) {
       follow();
       leadIfServing();

@@ -38,6 +38,7 @@ public final class ReplicaViews {
         state == null ? 0 : state.config().generation(),
         raft.term(),
         raft.leader(),
+        replica.successor(),
         members.voters(),
         members.learners(),
         (state != null && raft.leader() == Raft.NOBODY ? raft.membership() : members).voters(),
