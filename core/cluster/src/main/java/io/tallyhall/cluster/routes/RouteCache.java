@@ -137,8 +137,8 @@ public final class RouteCache {
       return hint.route;
     }
     ReplicaView local = replicas.view(range.group());
-    boolean handsOver = local != null && local.serving() && local.successor() != Peers.NOBODY;
-    Member leader = book.member(handsOver ? local.successor() : range.leader());
+    long successor = local != null && local.serving() ? local.successor() : Peers.NOBODY;
+    Member leader = book.member(successor != Peers.NOBODY ? successor : range.leader());
     List<String> addresses = book.members(range.nodes()).stream().map(Member::binary).toList();
     Route route =
         new Route(
