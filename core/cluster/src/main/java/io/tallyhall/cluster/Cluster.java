@@ -10,9 +10,11 @@ import io.tallyhall.cluster.directory.RestoreMark;
 import io.tallyhall.cluster.directory.SharedSettings;
 import io.tallyhall.cluster.identity.IdentityGuard;
 import io.tallyhall.cluster.identity.SoleReplicaCheck;
+import io.tallyhall.cluster.load.ComingTraffic;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.ResourceMeter;
+import io.tallyhall.cluster.load.Traffic;
 import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.JoinService;
 import io.tallyhall.cluster.membership.NodeFile;
@@ -47,6 +49,7 @@ public final class Cluster implements ReplicaListener {
   private final SoleReplicaCheck soleReplicas;
   private final JoinService joinService;
   private final RouteAnnouncer announcer;
+  private final ComingTraffic coming;
   private Consumer<List<Route>> routeListener = _ -> {};
   private @Nullable MemberServices member;
 
@@ -76,7 +79,9 @@ public final class Cluster implements ReplicaListener {
             base.timers,
             base.routes,
             () -> member != null && member.isBusy(),
+            group -> traffic(group).rate(),
             changed -> routeListener.accept(changed));
+    this.coming = new ComingTraffic(base.book.selfId(), this::traffic);
     this.joinService =
         new JoinService(environment, settings.bootstrap(), base.transport, base.rpc, file);
   }
@@ -156,6 +161,7 @@ public final class Cluster implements ReplicaListener {
     if (member != null) {
       member.changed(replica);
     }
+    coming.changed(replica);
   }
 
   @Override
@@ -163,6 +169,7 @@ public final class Cluster implements ReplicaListener {
     base.replicas.dropped(last.group());
     base.routes.observe(last);
     announcer.dropped(last.group());
+    coming.dropped(last.group());
     if (member != null) {
       member.dropped(last.group());
     }
@@ -226,6 +233,15 @@ public final class Cluster implements ReplicaListener {
   /** Gives the routes that this node's callers should hear of unasked. */
   public void watchRoutes(Consumer<List<Route>> listener) {
     routeListener = listener;
+  }
+
+  /** Gives the traffic of the ranges that this node is about to lead, before it comes. */
+  public void watchComingTraffic(Consumer<Traffic> listener) {
+    coming.watch(listener);
+  }
+
+  private Traffic traffic(long group) {
+    return member == null ? Traffic.NONE : member.traffic(group);
   }
 
   public boolean isReady() {

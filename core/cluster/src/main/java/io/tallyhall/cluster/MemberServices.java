@@ -14,6 +14,7 @@ import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
+import io.tallyhall.cluster.load.Traffic;
 import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.NodeFile;
 import io.tallyhall.cluster.messaging.RouteAnnouncer;
@@ -243,6 +244,10 @@ final class MemberServices {
 
   boolean isBusy() {
     return meter.actual().led() >= RouteAnnouncer.LEAST_RATE;
+  }
+
+  Traffic traffic(long group) {
+    return meter.traffic(group);
   }
 
   boolean isReady() {

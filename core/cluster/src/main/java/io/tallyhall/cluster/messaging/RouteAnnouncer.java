@@ -7,13 +7,15 @@ import io.tallyhall.platform.Peers;
 import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongToDoubleFunction;
 
 /**
  * Tells a busy node's callers of changes to the ranges that it leads: a split's children, a replica
@@ -23,6 +25,9 @@ public final class RouteAnnouncer {
   /** Below this many requests a second, redirects cost less than telling every caller. */
   public static final double LEAST_RATE = 2_000;
 
+  /** For changed ranges that have fewer together, a frame to every caller at once is the dearer. */
+  private static final double LEAST_CHANGED_RATE = 500;
+
   private static final long GATHER_MILLIS = 1;
 
   /** Bounds how many announcements a connection gets. */
@@ -31,30 +36,40 @@ public final class RouteAnnouncer {
   private final Timers timers;
   private final RouteCache routes;
   private final BooleanSupplier isBusy;
+  private final LongToDoubleFunction rateOf;
   private final Consumer<List<Route>> callers;
-  private final Set<Long> led = new HashSet<>();
+
+  /** The ranges served here, each with the successor that its route names, or nobody. */
+  private final Map<Long, Long> led = new HashMap<>();
+
   private final Set<Long> changed = new LinkedHashSet<>();
   private boolean scheduled;
 
   public RouteAnnouncer(
-      Timers timers, RouteCache routes, BooleanSupplier isBusy, Consumer<List<Route>> callers) {
+      Timers timers,
+      RouteCache routes,
+      BooleanSupplier isBusy,
+      LongToDoubleFunction rateOf,
+      Consumer<List<Route>> callers) {
     this.timers = timers;
     this.routes = routes;
     this.isBusy = isBusy;
+    this.rateOf = rateOf;
     this.callers = callers;
   }
 
   public void changed(ReplicaView view) {
-    boolean ours = view.serving() || led.contains(view.group());
-    if (view.group() == Groups.DIRECTORY || !ours || view.leader() == Peers.NOBODY) {
+    if (view.group() == Groups.DIRECTORY || view.leader() == Peers.NOBODY) {
       return;
     }
-    boolean newlyLed = view.serving() && led.add(view.group());
-    if (!view.serving()) {
-      led.remove(view.group());
-    }
-    // A range that was handed over has been announced by its former leader.
-    if ((!newlyLed || view.term() == 1) && changed.size() < DirectoryProtocol.PAGE) {
+    Long named =
+        view.serving() ? led.put(view.group(), view.successor()) : led.remove(view.group());
+    // A range that was handed over has been announced by its former leader, as a rule beforehand.
+    boolean isNews =
+        named == null
+            ? view.serving() && view.term() == 1
+            : view.serving() || named != view.leader();
+    if (isNews && changed.size() < DirectoryProtocol.PAGE) {
       changed.add(view.group());
       if (!scheduled) {
         scheduled = true;
@@ -70,7 +85,8 @@ public final class RouteAnnouncer {
   private void announce() {
     scheduled = !changed.isEmpty();
     if (scheduled) {
-      if (isBusy.getAsBoolean()) {
+      if (isBusy.getAsBoolean()
+          && changed.stream().mapToDouble(rateOf::applyAsDouble).sum() >= LEAST_CHANGED_RATE) {
         callers.accept(
             changed.stream().map(routes::get).filter(Objects::nonNull).map(routes::route).toList());
       }
