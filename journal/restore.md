@@ -46,6 +46,12 @@ excess may be true overage. The last commit after such a cut can therefore still
 
 `--limits` has no times. Of all the times that fit the work, it takes one that bills no overage and leaves the least of the new plan free.
 
+## Other zone rules
+
+Two simulation seeds read 1,363 and 28 as overage that the old cluster had allowed. In both, the period was opened after the backup, and the command's zone table put its boundary 2 to 4 s
+from where the old leader's had, so the start of one period's work fell into its neighbour. Neither the backup nor the logs have that boundary, and the old nodes need not agree on it, so
+the oracle now excuses the keys between the two boundaries, and no others. A logged grant does have its `period_start`. It was used only if it matched exactly, and now names the nearest period.
+
 ## A grant that a backup has spent and lacks
 
 Home is copied before its holders, so a holder could have spent a grant that home's image lacked. The limit was raised to the usage, and the repeated grant came on top: 1,001,000 for 501,000.

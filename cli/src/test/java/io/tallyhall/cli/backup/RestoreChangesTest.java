@@ -22,12 +22,14 @@ import io.tallyhall.ledger.backup.WorkLine;
 import io.tallyhall.node.backup.BackupRequest;
 import io.tallyhall.platform.Zones;
 import java.io.IOException;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -143,6 +145,23 @@ class RestoreChangesTest {
     MemoryAccess copy = restore(new Restore.Options(work, List.of(row), false, Zones.UTC_ONLY));
 
     assertThat(bills(copy, rig.nowMs())).isEqualTo(bills(source, rig.nowMs()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"-5, 1000", "5, 58000"})
+  void aGrantKeepsItsPeriodUnderOtherZoneRules(int offsetSeconds, long grantedAtMs)
+      throws IOException {
+    change(put(PeriodKind.MINUTE, 100));
+    rig.backUp(false);
+    long startMs = (rig.nowMs() / 60_000 + 3) * 60_000;
+    source.pause(startMs + grantedAtMs - rig.nowMs());
+    change(grant("top-up", 50));
+    source.pause(60_000);
+    Zones other = _ -> ZoneOffset.ofTotalSeconds(offsetSeconds);
+
+    MemoryAccess copy = restore(new Restore.Options(work, List.of(), false, other, null, changes));
+
+    assertThat(bills(copy, startMs + 30_000)).containsExactly(List.of(150L, 0L, 0L));
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.tallyhall.ledger.RestoreItem;
 import io.tallyhall.ledger.backup.MissingChanges.Missing;
 import io.tallyhall.ledger.budget.PastChange;
 import io.tallyhall.ledger.limits.Limit;
+import io.tallyhall.ledger.limits.Period;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -130,15 +131,19 @@ final class ChangeReplay {
           "the workspace had no limit named %s then; add its PUT".formatted(grant.name()));
     }
     Long startMs = grant.periodStartMs();
-    if (startMs != null) {
-      List<Limit> candidates = new ArrayList<>(met);
-      candidates.addAll(budgets.limitSet().namesakes(grant.name()));
-      for (Limit limit : candidates) {
-        if (budgets.periodAround(limit.id(), startMs).startMs() == startMs) {
-          return budgets.at(limit.id(), startMs);
-        }
+    int id = met.getFirst().id();
+    if (startMs == null) {
+      return budgets.at(id, grant.timeMs());
+    }
+    List<Limit> candidates = new ArrayList<>(met);
+    candidates.addAll(budgets.limitSet().namesakes(grant.name()));
+    for (Limit limit : candidates) {
+      if (budgets.periodAround(limit.id(), startMs).startMs() == startMs) {
+        return budgets.at(limit.id(), startMs);
       }
     }
-    return budgets.at(met.getFirst().id(), grant.timeMs());
+    // The old cluster's zone rules may have put that start a little earlier or later.
+    Period around = budgets.periodAround(id, startMs);
+    return budgets.at(id, around.isEndless() ? startMs : around.boundaryNear(startMs));
   }
 }

@@ -168,8 +168,20 @@ final class RestoredUsage {
                 limit,
                 periodOf(row),
                 false,
-                key -> racedAny(key, changes) ? key.mostWork() : key.possibleOverage(neverCut));
+                key ->
+                    racedAny(key, changes) || hadAnotherPeriod(key, limit, row)
+                        ? key.mostWork()
+                        : key.possibleOverage(neverCut));
     require(row.overage() <= most, where, "its keys' overage is", 0, most, row);
+  }
+
+  /** The restore's zone rules place a period that the backup lacks, and may differ by seconds. */
+  private boolean hadAnotherPeriod(RestoredKey key, Limit limit, LimitUsage row) {
+    Long timeMs = key.timeMs();
+    return isDisputed(limit)
+        && timeMs != null
+        && !periodAt(limit, timeMs)
+            .equals(periodAt(limit, row.periodStartMs() / 2 + row.periodEndMs() / 2));
   }
 
   private static boolean racedAny(RestoredKey key, List<Change> changes) {
