@@ -19,6 +19,11 @@ import java.util.function.BooleanSupplier;
 public final class FullUntilExpiry {
   private static final long PAST_THE_RETENTION = 26 * 3_600 * SECOND;
 
+  /**
+   * A corrected clock that the store first sees after the leap would begin its ten minutes then.
+   */
+  private static final long UNTIL_THE_TIME_IS_NOTED = 20 * SECOND;
+
   private final World world;
   private final SimulatedCluster cluster;
   private final Machine victim;
@@ -55,6 +60,7 @@ public final class FullUntilExpiry {
     askForStatus();
     // A retirement that began before the healing may still switch it off.
     demand.accept("reporting a full disk", () -> reported || victim.isRetired());
+    world.runFor(UNTIL_THE_TIME_IS_NOTED);
     List<String> records = disk.list().stream().filter(n -> n.startsWith("records-")).toList();
     cluster.skipTime(PAST_THE_RETENTION);
     demand.accept(
