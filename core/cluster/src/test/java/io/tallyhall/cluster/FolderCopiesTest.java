@@ -8,9 +8,11 @@ import io.tallyhall.cluster.identity.DisplacedException;
 import io.tallyhall.cluster.membership.BootstrapSettings;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class FolderCopiesTest {
   private TestCluster cluster;
@@ -90,6 +92,24 @@ class FolderCopiesTest {
     cluster.await("the original is back", 10_000, original::isReady);
     cluster.run(3_000);
     assertOnlyTheOriginalsCount(List.of(copy));
+  }
+
+  static IntStream downtimes() {
+    return IntStream.iterate(1_030, millis -> millis < 7_000, millis -> millis + 130);
+  }
+
+  @ParameterizedTest
+  @MethodSource("downtimes")
+  void anOriginalThatReturnsDuringAClaimIsKeptOrWaits(int downMillis) {
+    TestNode copy = copiesOfANewCluster(3, 1, false).getFirst();
+    TestNode original = cluster.node("n1");
+    original.kill();
+    copy.start();
+    cluster.run(downMillis);
+    original.start();
+    cluster.run(15_000);
+
+    assertThat(List.of(original, copy)).filteredOn(TestNode::isReady).hasSize(1);
   }
 
   @Test

@@ -23,6 +23,9 @@ final class FolderCopies {
   /** By then a copy has given up waiting for its seeds, and a stopped holder has been replaced. */
   private static final long TAKEOVER = 15 * SECOND;
 
+  /** A returning node learns within this that a peer was just then accepting its copy. */
+  private static final long RETURN_RACE = 3 * SECOND;
+
   private static final double CHANCE = 0.25;
 
   private final World world;
@@ -83,12 +86,13 @@ final class FolderCopies {
     }
     runUnderLoad(random.between(0, 2 * SECOND));
     boolean down = random.chance(0.4);
-    victim.setReplaceable(down);
     if (down) {
       victim.kill();
     }
     copies.values().forEach(copy -> world.after(random.between(0, SECOND), copy::start));
     runUnderLoad(random.between(3 * SECOND, TAKEOVER));
+    victim.setReplaceable(down);
+    world.after(RETURN_RACE, () -> victim.setReplaceable(false));
     victim.start();
     restartBesideItsCopy(random.pick(originals), copies);
     copies.forEach(
@@ -100,7 +104,6 @@ final class FolderCopies {
           copy.kill();
           copy.dismiss();
         });
-    world.after(TAKEOVER, () -> victim.setReplaceable(false));
   }
 
   /** Some or all machines stop, and come back at new addresses with new seeds. */
