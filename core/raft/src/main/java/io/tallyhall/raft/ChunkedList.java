@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ChunkedList<T> {
   private static final int CHUNK = 64;
+  private static final Object[] NONE = {};
 
   private final List<@Nullable Object[]> chunks = new ArrayList<>();
 
@@ -22,6 +23,11 @@ final class ChunkedList<T> {
 
   private int size;
 
+  /** The chunk that was last added to, which most reads are for, and its place in the list. */
+  private @Nullable Object[] newest = NONE;
+
+  private int newestPlace = -1;
+
   int size() {
     return size;
   }
@@ -29,19 +35,25 @@ final class ChunkedList<T> {
   @SuppressWarnings("unchecked")
   T get(int index) {
     int at = head + Objects.checkIndex(index, size);
-    return (T) requireNonNull(chunks.get(at / CHUNK)[at % CHUNK]);
+    return (T) requireNonNull(chunk(at / CHUNK)[at % CHUNK]);
   }
 
   void add(T item) {
     int at = head + size++;
-    if (at / CHUNK == chunks.size()) {
-      chunks.add(new Object[CHUNK]);
+    if (at / CHUNK != newestPlace) {
+      newestPlace = at / CHUNK;
+      if (newestPlace == chunks.size()) {
+        chunks.add(new Object[CHUNK]);
+      }
+      newest = chunks.get(newestPlace);
     }
-    chunks.get(at / CHUNK)[at % CHUNK] = item;
+    newest[at % CHUNK] = item;
   }
 
   void dropFirst(int count) {
     chunks.subList(0, (head + count) / CHUNK).clear();
+    newest = NONE;
+    newestPlace = -1;
     head = (head + count) % CHUNK;
     size -= count;
     if (head > 0) {
@@ -54,5 +66,9 @@ final class ChunkedList<T> {
       int at = head + size - 1;
       chunks.get(at / CHUNK)[at % CHUNK] = null;
     }
+  }
+
+  private @Nullable Object[] chunk(int place) {
+    return place == newestPlace ? newest : chunks.get(place);
   }
 }

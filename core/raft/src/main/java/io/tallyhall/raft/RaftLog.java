@@ -34,7 +34,18 @@ final class RaftLog {
 
   private LogId base;
   private long baseEnd;
+
+  // Nearly every question is about the log's end. These answer it without a walk to a cold entry.
+  private long lastIndex;
+  private long lastTerm;
+  private long lastEnd;
+  private Membership lastMembership;
+
+  /** The entries from here on have {@link #lastTerm}. Earlier ones may have it too. */
+  private long lastTermFrom;
+
   private long stored;
+  private long highestTicket;
   private long synced;
   private long committed;
   private long applied;
@@ -42,6 +53,8 @@ final class RaftLog {
   RaftLog(RaftStart start) {
     base = start.base();
     memberships.add(start.membership());
+    lastMembership = start.membership();
+    findEnd();
     start.entries().forEach(this::append);
     stored = lastIndex();
     synced = lastIndex();
@@ -58,7 +71,7 @@ final class RaftLog {
   }
 
   long lastIndex() {
-    return base.index() + slots.size();
+    return lastIndex;
   }
 
   LogId last() {
@@ -94,6 +107,9 @@ final class RaftLog {
 
   /** At least one entry if there is any, and no more once they come to {@code maxBytes}. */
   List<Entry> entriesAfter(long index, long maxBytes) {
+    if (index == lastIndex - 1 && maxBytes > 0) {
+      return List.of(slot(lastIndex).entry);
+    }
     List<Entry> entries = new ArrayList<>();
     for (long at = index; at < lastIndex() && bytesBetween(index, at) < maxBytes; at++) {
       entries.add(slot(at + 1).entry);
@@ -118,8 +134,15 @@ final class RaftLog {
     }
     long end = endOf(previous) + entry.command().length + ENTRY_OVERHEAD_BYTES;
     slots.add(new Slot(entry, end));
+    lastIndex = entry.index();
+    lastEnd = end;
+    if (entry.term() != lastTerm) {
+      lastTerm = entry.term();
+      lastTermFrom = lastIndex;
+    }
     if (entry.kind() == Entry.MEMBERSHIP) {
-      memberships.add(entry.membership());
+      lastMembership = entry.membership();
+      memberships.add(lastMembership);
     }
   }
 
@@ -132,6 +155,7 @@ final class RaftLog {
     while (stored < Math.min(index, lastIndex())) {
       Slot next = slot(++stored);
       next.ticket = write.applyAsLong(next.entry);
+      highestTicket = next.ticket;
     }
   }
 
@@ -146,6 +170,9 @@ final class RaftLog {
   }
 
   void markSynced(long ticket) {
+    if (highestTicket <= ticket) {
+      synced = stored;
+    }
     while (synced < stored && slot(synced + 1).ticket <= ticket) {
       synced++;
     }
@@ -168,10 +195,13 @@ final class RaftLog {
   }
 
   Membership membership() {
-    return memberships.getLast();
+    return lastMembership;
   }
 
   Membership membershipAt(long index) {
+    if (lastMembership.since().index() <= index) {
+      return lastMembership;
+    }
     int at = memberships.size() - 1;
     while (at > 0 && memberships.get(at).since().index() > index) {
       at--;
@@ -206,6 +236,7 @@ final class RaftLog {
       memberships.clear();
       memberships.add(membership);
       base = last;
+      findEnd();
       synced = last.index();
       stored = synced;
     }
@@ -216,6 +247,7 @@ final class RaftLog {
   private void truncateAfter(long index) {
     slots.keepFirst(offset(index));
     memberships.removeIf(membership -> membership.since().index() > index);
+    findEnd();
     synced = Math.min(synced, index);
     stored = Math.min(stored, index);
   }
@@ -226,13 +258,29 @@ final class RaftLog {
     baseEnd = endOf(index);
     slots.dropFirst(offset(index));
     base = newBase;
+    lastTermFrom = Math.max(lastTermFrom, index);
+  }
+
+  private void findEnd() {
+    lastIndex = base.index() + slots.size();
+    boolean hasEntries = slots.size() > 0;
+    lastTerm = hasEntries ? slot(lastIndex).entry.term() : base.term();
+    lastEnd = hasEntries ? slot(lastIndex).end : baseEnd;
+    lastTermFrom = lastIndex;
+    lastMembership = memberships.getLast();
   }
 
   private long termAt(long index) {
+    if (index >= lastTermFrom && index <= lastIndex) {
+      return lastTerm;
+    }
     return index == base.index() ? base.term() : slot(index).entry.term();
   }
 
   private long endOf(long index) {
+    if (index == lastIndex) {
+      return lastEnd;
+    }
     return index <= base.index() ? baseEnd : slot(index).end;
   }
 
