@@ -172,6 +172,7 @@ public final class Server {
             paths.workers(
                 new WorkerThreads(
                     thread,
+                    thread::logLane,
                     nanos -> {
                       thread.syncEnded(nanos);
                       metrics.timeLogWrite(nanos);

@@ -59,7 +59,8 @@ final class DrivenStore implements AutoCloseable, Clock, AgreedClock {
   private final boolean cold;
   private final Thread owner = Thread.currentThread();
   private final Queue<Runnable> callbacks = new ConcurrentLinkedQueue<>();
-  private final WorkerThreads threads = new WorkerThreads(this::callBack, _ -> {});
+  private final WorkerThreads threads =
+      new WorkerThreads(this::callBack, worker -> worker, _ -> {});
   private final byte[] payload = new byte[Keys.PAYLOAD_BYTES];
   private final KeyRecords.Lookup expectAbsent = new Check(-1, () -> {});
   private final Position[] group = new Position[32];

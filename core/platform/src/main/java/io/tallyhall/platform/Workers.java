@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public interface Workers {
   /** Work in different lanes never waits for each other. */
   enum Lane {
-    /** Log writes and syncs: one at a time, in order. */
+    /** Log writes and syncs. The next is submitted only after the callback of the last. */
     LOG,
     /** Record look-ups that someone waits for: several at once. */
     READ,

@@ -2,8 +2,11 @@ package io.tallyhall.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.platform.inmemory.ManualClock;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +105,40 @@ class DecisionThreadTest {
     waiting.submit(new DecisionThread.Batch(1, () -> events.add("late request")));
     waiting.syncEnded(1_000);
     expect("synced", "apply", "late request", "turn");
+  }
+
+  @Test
+  void turnsAndSocketsGoOnWhileTheThreadIsStuckInASync() throws InterruptedException {
+    var direct = new DecisionThread(new ManualClock(), new Linger(0, 8));
+    Executor lane = direct.logLane(_ -> events.add("worker"));
+    Runnable sayWho = () -> events.add(Thread.currentThread().getName());
+    Semaphore disk = new Semaphore(0);
+    for (int i = 0; i < 100; i++) {
+      direct.syncEnded(1_000);
+    }
+    direct.start(new Recorded(false));
+
+    for (int stall = 0; stall < 20; stall++) {
+      direct.execute(
+          () ->
+              lane.execute(
+                  () -> {
+                    sayWho.run();
+                    disk.acquireUninterruptibly();
+                  }));
+      expect("decision");
+      direct.sockets().execute(sayWho);
+      expect("decision-2");
+      direct.execute(() -> lane.execute(sayWho));
+      expect("worker");
+
+      disk.release();
+      do {
+        direct.execute(sayWho);
+      } while ("decision-2".equals(events.poll(1, TimeUnit.MINUTES)));
+      direct.sockets().execute(sayWho);
+      expect("decision");
+    }
   }
 
   @Test
