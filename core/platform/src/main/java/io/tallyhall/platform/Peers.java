@@ -1,5 +1,7 @@
 package io.tallyhall.platform;
 
+import java.util.Arrays;
+
 /**
  * Messages between nodes by identity, with {@link Network}'s lack of guarantees. What is sent to
  * one peer in one turn shares a frame. Identities are positive and never reused.
@@ -20,6 +22,11 @@ public interface Peers {
   /** Runs on the decision thread, never inside a call to {@link #send}. */
   interface Listener {
     void receive(long from, byte[] message);
+
+    /** A message inside its frame. A busy listener reads it there. */
+    default void receive(long from, byte[] frame, int offset, int length) {
+      receive(from, Arrays.copyOfRange(frame, offset, offset + length));
+    }
   }
 
   long self();
@@ -42,6 +49,11 @@ public interface Peers {
   }
 
   void send(long node, Topic topic, byte[] message);
+
+  /** Sends the first {@code length} bytes, which the caller may then use again. */
+  default void send(long node, Topic topic, byte[] buffer, int length) {
+    send(node, topic, Arrays.copyOf(buffer, length));
+  }
 
   void listen(Topic topic, Listener listener);
 }

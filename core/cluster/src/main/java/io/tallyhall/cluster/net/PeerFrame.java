@@ -1,13 +1,12 @@
 package io.tallyhall.cluster.net;
 
+import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.platform.Peers;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
- * All that one node sends another on one lane in one turn.
+ * The head of all that one node sends another on one lane in one turn. The messages follow it.
  *
  * <pre>
  * version:1 cluster:8 from:8 to:8 length:4 greeting (topic:1 length:4 message)*
@@ -19,55 +18,72 @@ import java.util.List;
  * @param to {@link Peers#NOBODY} for whoever has the address
  * @param greeting the sender's {@link Member}, or empty
  */
-record PeerFrame(int version, long cluster, long from, long to, byte[] greeting, List<Part> parts) {
+record PeerFrame(int version, long cluster, long from, long to, byte[] greeting) {
+  static final int PART_HEADER_BYTES = 1 + Integer.BYTES;
+  static final byte[] NO_GREETING = {};
+
   private static final int HEADER_BYTES = 29;
-  private static final List<Peers.Topic> TOPICS = List.of(Peers.Topic.values());
+  private static final Peers.Topic[] TOPICS = Peers.Topic.values();
 
-  record Part(Peers.Topic topic, byte[] message) {
-    int size() {
-      return 1 + Integer.BYTES + message.length;
-    }
+  /** Takes a message where it lies in the frame. */
+  interface PartReader {
+    void read(Peers.Topic topic, int offset, int length);
   }
 
-  byte[] encode() {
-    int size = HEADER_BYTES + greeting.length;
-    for (Part part : parts) {
-      size += part.size();
+  static void addPart(ByteWriter parts, Peers.Topic topic, byte[] message, int length) {
+    parts.u8(topic.ordinal());
+    for (int shift = Integer.SIZE - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+      parts.u8(length >>> shift);
     }
-    ByteBuffer out = ByteBuffer.allocate(size);
-    out.put((byte) version).putLong(cluster).putLong(from).putLong(to);
-    out.putInt(greeting.length).put(greeting);
-    for (Part part : parts) {
-      out.put((byte) part.topic().ordinal()).putInt(part.message().length).put(part.message());
-    }
-    return out.array();
+    parts.raw(message, 0, length);
   }
 
+  byte[] encode(ByteWriter parts) {
+    return ByteBuffer.allocate(HEADER_BYTES + greeting.length + parts.size())
+        .put((byte) version)
+        .putLong(cluster)
+        .putLong(from)
+        .putLong(to)
+        .putInt(greeting.length)
+        .put(greeting)
+        .put(parts.array(), 0, parts.size())
+        .array();
+  }
+
+  /** Also checks the parts' bounds, so that none is acted on unless all are whole. */
   static PeerFrame decode(byte[] bytes) {
     check(bytes.length >= HEADER_BYTES, "a frame is shorter than its header");
     ByteBuffer in = ByteBuffer.wrap(bytes);
     PeerFrame frame =
         new PeerFrame(
-            Byte.toUnsignedInt(in.get()),
-            in.getLong(),
-            in.getLong(),
-            in.getLong(),
-            take(in),
-            new ArrayList<>());
-    while (in.hasRemaining()) {
-      int topic = in.get();
-      check(topic >= 0 && topic < TOPICS.size(), "a frame has an unknown topic");
-      frame.parts().add(new Part(TOPICS.get(topic), take(in)));
-    }
+            Byte.toUnsignedInt(in.get()), in.getLong(), in.getLong(), in.getLong(), greeting(in));
+    frame.readParts(bytes, (_, _, _) -> {});
     return frame;
   }
 
-  private static byte[] take(ByteBuffer in) {
+  /** {@code bytes} are those that this was decoded from. */
+  void readParts(byte[] bytes, PartReader reader) {
+    ByteBuffer in = ByteBuffer.wrap(bytes).position(HEADER_BYTES + greeting.length);
+    while (in.hasRemaining()) {
+      int topic = in.get();
+      check(topic >= 0 && topic < TOPICS.length, "a frame has an unknown topic");
+      int length = length(in);
+      reader.read(TOPICS[topic], in.position(), length);
+      in.position(in.position() + length);
+    }
+  }
+
+  private static byte[] greeting(ByteBuffer in) {
+    int length = length(in);
+    byte[] greeting = length == 0 ? NO_GREETING : new byte[length];
+    in.get(greeting);
+    return greeting;
+  }
+
+  private static int length(ByteBuffer in) {
     int length = in.remaining() < Integer.BYTES ? -1 : in.getInt();
     check(length >= 0 && length <= in.remaining(), "a frame ends too early");
-    byte[] value = new byte[length];
-    in.get(value);
-    return value;
+    return length;
   }
 
   private static void check(boolean condition, String problem) {

@@ -1,13 +1,12 @@
 package io.tallyhall.cluster.net;
 
+import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.api.bytes.MalformedException;
 import io.tallyhall.platform.Network;
 import io.tallyhall.platform.Peers;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -27,35 +26,21 @@ public final class PeerTransport implements Peers {
   private static final Logger LOG = LoggerFactory.getLogger(PeerTransport.class);
   private static final long GREETING_MILLIS = 1_000;
 
-  /** A larger array can stall the thread that allocates it. */
-  private static final int FULL_FRAME_BYTES = 240 << 10;
-
   private static final int BULKY_CALL_BYTES = 64 << 10;
-  private static final byte[] NO_GREETING = {};
 
   /** Takes what was sent to this address and not to an identity. */
   interface GuestListener {
     void receive(Member sender, byte[] message);
   }
 
-  private static final class Outbox {
-    final long node;
-    final Network.Lane lane;
-    final List<PeerFrame.Part> parts = new ArrayList<>();
-    int bytes;
-
-    Outbox(long node, Network.Lane lane) {
-      this.node = node;
-      this.lane = lane;
-    }
-  }
-
   private final Network network;
   private final AddressBook book;
   private final ClusterFormat format;
   private final Map<Topic, Listener> listeners = new EnumMap<>(Topic.class);
-  private final Map<Long, Outbox> urgent = new LinkedHashMap<>();
-  private final Map<Long, Outbox> bulk = new LinkedHashMap<>();
+  private final Outboxes urgent =
+      new Outboxes((node, parts) -> transmit(node, Network.Lane.URGENT, parts));
+  private final Outboxes bulk =
+      new Outboxes((node, parts) -> transmit(node, Network.Lane.BULK, parts));
   private final Queue<Runnable> toSelf = new ArrayDeque<>();
   private GuestListener guests = (_, _) -> {};
   private Consumer<Member> sightings = _ -> {};
@@ -122,31 +107,31 @@ public final class PeerTransport implements Peers {
 
   @Override
   public void send(long node, Topic topic, byte[] message) {
-    PeerFrame.Part part = new PeerFrame.Part(topic, message);
+    send(node, topic, message, message.length);
+  }
+
+  @Override
+  public void send(long node, Topic topic, byte[] buffer, int length) {
     if (node == self()) {
-      toSelf.add(() -> deliver(node, part));
+      byte[] message = Arrays.copyOf(buffer, length);
+      toSelf.add(() -> deliver(node, topic, message, 0, length));
       return;
     }
     boolean bulky =
-        topic == Topic.SNAPSHOT || (topic == Topic.CLUSTER && message.length > BULKY_CALL_BYTES);
-    Network.Lane lane = bulky ? Network.Lane.BULK : Network.Lane.URGENT;
-    Outbox outbox = (bulky ? bulk : urgent).computeIfAbsent(node, _ -> new Outbox(node, lane));
-    if (outbox.bytes + part.size() > FULL_FRAME_BYTES) {
-      transmit(outbox);
-    }
-    outbox.parts.add(part);
-    outbox.bytes += part.size();
+        topic == Topic.SNAPSHOT || (topic == Topic.CLUSTER && length > BULKY_CALL_BYTES);
+    (bulky ? bulk : urgent).add(node, topic, buffer, length);
   }
 
   void sendAsGuest(String address, byte[] message) {
     if (address.equals(book.self().peer())) {
       toSelf.add(() -> guests.receive(book.self(), message));
     } else {
-      List<PeerFrame.Part> parts = List.of(new PeerFrame.Part(Topic.CLUSTER, message));
+      var parts = new ByteWriter();
+      PeerFrame.addPart(parts, Topic.CLUSTER, message, message.length);
       network.send(
           address,
           Network.Lane.URGENT,
-          new PeerFrame(format.inUse(), cluster, self(), NOBODY, greeting(), parts).encode());
+          new PeerFrame(format.inUse(), cluster, self(), NOBODY, greeting()).encode(parts));
     }
   }
 
@@ -163,19 +148,19 @@ public final class PeerTransport implements Peers {
 
   /** Sends one frame to each peer on each lane that has something waiting. */
   public void flush() {
-    flush(urgent);
-    flush(bulk);
+    urgent.flush();
+    bulk.flush();
   }
 
   public void receive(byte[] bytes) {
     try {
-      accept(PeerFrame.decode(bytes));
+      accept(PeerFrame.decode(bytes), bytes);
     } catch (MalformedException e) {
       drop(String.valueOf(e.getMessage()));
     }
   }
 
-  private void accept(PeerFrame frame) {
+  private void accept(PeerFrame frame, byte[] bytes) {
     Member sender =
         frame.greeting().length == 0 ? null : RecordJson.read(frame.greeting(), Member.class);
     boolean ours = cluster != NO_CLUSTER && frame.cluster() == cluster;
@@ -198,11 +183,13 @@ public final class PeerTransport implements Peers {
     }
     if (fromAMember && frame.to() == self()) {
       book.heard(frame.from());
-      for (PeerFrame.Part part : frame.parts()) {
-        deliver(frame.from(), part);
-      }
+      frame.readParts(
+          bytes, (topic, offset, length) -> deliver(frame.from(), topic, bytes, offset, length));
     } else if (sender != null && frame.to() == NOBODY) {
-      frame.parts().forEach(part -> guests.receive(sender, part.message()));
+      frame.readParts(
+          bytes,
+          (_, offset, length) ->
+              guests.receive(sender, Arrays.copyOfRange(bytes, offset, offset + length)));
     }
   }
 
@@ -214,31 +201,23 @@ public final class PeerTransport implements Peers {
     return greeting;
   }
 
-  private void deliver(long from, PeerFrame.Part part) {
-    Listener listener = listeners.get(part.topic());
+  private void deliver(long from, Topic topic, byte[] frame, int offset, int length) {
+    Listener listener = listeners.get(topic);
     if (listener != null) {
-      listener.receive(from, part.message());
+      listener.receive(from, frame, offset, length);
     }
   }
 
-  private void flush(Map<Long, Outbox> outboxes) {
-    if (!outboxes.isEmpty()) {
-      outboxes.values().forEach(this::transmit);
-      outboxes.clear();
-    }
-  }
-
-  private void transmit(Outbox outbox) {
-    Member to = book.member(outbox.node);
-    if (to != null && cluster != NO_CLUSTER && !outbox.parts.isEmpty()) {
-      byte[] hello = book.takeGreetingTurn(to.id(), GREETING_MILLIS) ? greeting() : NO_GREETING;
+  private void transmit(long node, Network.Lane lane, ByteWriter parts) {
+    Member to = book.member(node);
+    if (to != null && cluster != NO_CLUSTER) {
+      byte[] hello =
+          book.takeGreetingTurn(node, GREETING_MILLIS) ? greeting() : PeerFrame.NO_GREETING;
       network.send(
           to.peer(),
-          outbox.lane,
-          new PeerFrame(format.inUse(), cluster, self(), to.id(), hello, outbox.parts).encode());
+          lane,
+          new PeerFrame(format.inUse(), cluster, self(), node, hello).encode(parts));
     }
-    outbox.parts.clear();
-    outbox.bytes = 0;
   }
 
   private void drop(String reason) {

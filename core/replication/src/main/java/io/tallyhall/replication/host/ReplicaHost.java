@@ -126,7 +126,7 @@ public final class ReplicaHost {
   private void start() {
     host.replicaLog().write(new ReplicaLogRecord.StoreSaved(host.records().version()));
     replicas.applyCommitted();
-    listenUnlessLogHasGap(Peers.Topic.RAFT, new RaftInbox(host, replicas));
+    host.peers().listen(Peers.Topic.RAFT, new RaftInbox(host, replicas, checkpointer::logHasGap));
     listenUnlessLogHasGap(
         Peers.Topic.PULSE,
         (from, bytes) -> replicas.ticks().pulses().hear(from, Pulse.decode(bytes)));

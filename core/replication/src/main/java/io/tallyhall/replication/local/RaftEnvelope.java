@@ -13,18 +13,19 @@ import org.jspecify.annotations.Nullable;
  *     tell whether one of its own replicas is about to split into it
  */
 public record RaftEnvelope(long group, @Nullable Position first, Message message) {
-  public byte[] encode(ByteWriter scratch) {
-    scratch.clear();
-    scratch.fixed64(group).bool(first != null);
+  void write(ByteWriter out) {
+    out.fixed64(group).bool(first != null);
     if (first != null) {
-      first.write(scratch);
+      first.write(out);
     }
-    message.write(scratch);
-    return scratch.toArray();
+    message.write(out);
   }
 
   public static RaftEnvelope decode(byte[] bytes) {
-    ByteReader in = new ByteReader(bytes);
+    return read(new ByteReader(bytes));
+  }
+
+  static RaftEnvelope read(ByteReader in) {
     return new RaftEnvelope(in.fixed64(), in.bool() ? Position.read(in) : null, Message.read(in));
   }
 }

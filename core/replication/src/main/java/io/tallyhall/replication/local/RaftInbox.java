@@ -1,24 +1,37 @@
 package io.tallyhall.replication.local;
 
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.raft.Membership;
 import io.tallyhall.raft.Message;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each Raft message to its replica, and decides what a message for no replica means. */
 public final class RaftInbox implements Peers.Listener {
   private final HostContext host;
   private final ReplicaRegistry replicas;
+  private final BooleanSupplier isDeaf;
 
-  public RaftInbox(HostContext host, ReplicaRegistry replicas) {
+  /** Messages are dropped while {@code isDeaf} holds. */
+  public RaftInbox(HostContext host, ReplicaRegistry replicas, BooleanSupplier isDeaf) {
+    this.isDeaf = isDeaf;
     this.host = host;
     this.replicas = replicas;
   }
 
   @Override
   public void receive(long from, byte[] bytes) {
-    RaftEnvelope envelope = RaftEnvelope.decode(bytes);
+    receive(from, bytes, 0, bytes.length);
+  }
+
+  @Override
+  public void receive(long from, byte[] frame, int offset, int length) {
+    if (isDeaf.getAsBoolean()) {
+      return;
+    }
+    RaftEnvelope envelope = RaftEnvelope.read(new ByteReader(frame, offset, length));
     Message message = envelope.message();
     replicas.ticks().pulses().hear(from, message);
     LocalReplica replica = replicas.get(envelope.group());
@@ -30,7 +43,7 @@ public final class RaftInbox implements Peers.Listener {
     if (replica != null) {
       deliver(replica, from, envelope);
     } else {
-      receiveForNoReplica(envelope, new EarlyMessages.Held(from, message, bytes.length));
+      receiveForNoReplica(envelope, new EarlyMessages.Held(from, message, length));
     }
   }
 

@@ -339,7 +339,9 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
 
   @Override
   public void send(long node, RaftEnvelope envelope) {
-    host.peers().send(node, Peers.Topic.RAFT, envelope.encode(scratch));
+    scratch.clear();
+    envelope.write(scratch);
+    host.peers().send(node, Peers.Topic.RAFT, scratch.array(), scratch.size());
   }
 
   @Override
