@@ -74,6 +74,9 @@ final class LeaderSearches {
 
   /** Returns whether it was waiting. */
   boolean remove(LocalReplica replica) {
+    if (searchingSince.isEmpty() && placed.isEmpty() && restingUntil.isEmpty()) {
+      return false;
+    }
     searchingSince.remove(replica);
     placed.remove(replica);
     return restingUntil.remove(replica) != null;

@@ -83,6 +83,17 @@ public final class LocalReplica implements Replica, RaftHost {
   private boolean retired;
   private boolean sealed;
 
+  // What the node looks up for a busy replica in every turn is kept here, and not in hash tables.
+
+  /** The {@link ReplicaQueue}s that it is in. */
+  int queues;
+
+  /** Whether {@link ReplicaTicks} ticks it. */
+  boolean ticked;
+
+  /** The last view that {@link ReplicaViews} reported. */
+  @Nullable ReplicaView reported;
+
   LocalReplica(
       long group, RaftStart start, @Nullable AppliedState state, HostContext host, Owner owner) {
     this.group = group;

@@ -27,12 +27,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -57,8 +55,9 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
   private final ReplicaViews views;
   private final Long2ObjectMap<LocalReplica> byGroup = new Long2ObjectLinkedOpenHashMap<>();
   private final Map<Long, Membership> tombstones;
-  private final LinkedHashSet<LocalReplica> toStep = new LinkedHashSet<>();
-  private Set<LocalReplica> changed = new LinkedHashSet<>();
+  private final ReplicaQueue toStep = new ReplicaQueue(ReplicaQueue.Purpose.STEP);
+  private final ReplicaQueue unfinished = new ReplicaQueue(ReplicaQueue.Purpose.FINISH);
+  private final ReplicaQueue changed = new ReplicaQueue(ReplicaQueue.Purpose.RECOUNT);
   private final ReplicaTicks ticks;
   private final Queue<Bounds> takenByNewSplits = new ArrayDeque<>();
   private final EarlyMessages earlyMessages;
@@ -118,10 +117,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
    * Hands over, once, each replica that has been started, stepped or retired since the last call.
    */
   void drainChanged(Consumer<LocalReplica> action) {
-    if (!changed.isEmpty()) {
-      changed.forEach(action);
-      changed = new LinkedHashSet<>();
-    }
+    changed.drain(action);
   }
 
   public EarlyMessages earlyMessages() {
@@ -154,7 +150,10 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
 
   /** Has every replica's view reported in the next step. */
   public void reportAll() {
-    toStep.addAll(byGroup.values());
+    for (LocalReplica replica : byGroup.values()) {
+      replica.reported = null;
+      toStep.add(replica);
+    }
   }
 
   /**
@@ -162,14 +161,12 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
    * turn's end all do, and send nothing of their own accord, since more may come to say at once.
    */
   public void step(boolean endsTurn) {
-    List<LocalReplica> unfinished = new ArrayList<>();
-    while (!toStep.isEmpty()) {
-      LocalReplica replica = toStep.removeFirst();
+    for (LocalReplica replica; (replica = toStep.poll()) != null; ) {
       if (!replica.isRetired() && step(replica, endsTurn)) {
         unfinished.add(replica);
       }
     }
-    toStep.addAll(unfinished);
+    unfinished.drain(toStep::add);
     if (endsTurn) {
       ticks.endTurn();
     }
@@ -194,7 +191,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     views.report(replica);
     if (split) {
       // Behind its children, so that their routes are known when it turns their requests away.
-      toStep.addLast(replica);
+      toStep.moveToEnd(replica);
     }
     return !split && (!endsTurn || replica.hasUnapplied());
   }
@@ -288,6 +285,7 @@ public final class ReplicaRegistry implements LocalReplica.Owner {
     LocalReplica replaced = byGroup.put(group, replica);
     if (replaced != null) {
       retire(replaced);
+      replica.reported = replaced.reported;
     }
     if (state != null) {
       tombstones.remove(group);

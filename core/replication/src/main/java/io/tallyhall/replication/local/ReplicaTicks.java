@@ -84,10 +84,10 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
     for (LocalReplica replica : List.copyOf(awake)) {
       pulses.rely(replica, replica.raft().reliesOn());
       if (replica.isAsleep()) {
-        awake.remove(replica);
+        stopTicking(replica);
         asleepSinceTick.put(replica, ticks);
       } else if (replica.raft().leader() == Raft.NOBODY && searches.endsTurn(replica, ticks)) {
-        awake.remove(replica);
+        stopTicking(replica);
       }
     }
   }
@@ -100,7 +100,7 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
               Comparator.<LocalReplica, Boolean>comparing(one -> one.group() != Groups.DIRECTORY)
                   .thenComparing(one -> one.raft().vote().votedFor() != host.self()))
           .forEach(searches::enqueue);
-      awake.clear();
+      List.copyOf(awake).forEach(this::stopTicking);
     }
   }
 
@@ -132,7 +132,7 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
   }
 
   void forget(LocalReplica replica) {
-    awake.remove(replica);
+    stopTicking(replica);
     asleepSinceTick.remove(replica);
     searches.remove(replica);
     toWake.remove(replica);
@@ -142,7 +142,9 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
 
   /** Before any call into the replica. */
   void called(LocalReplica replica) {
-    if (!replica.isRetired() && searches.mayTick(replica, ticks) && awake.add(replica)) {
+    if (!replica.ticked && !replica.isRetired() && searches.mayTick(replica, ticks)) {
+      replica.ticked = true;
+      awake.add(replica);
       asleepSinceTick.remove(replica);
       woken.add(replica);
       toWake.remove(replica).forEach(replica.raft()::peerLost);
@@ -164,6 +166,11 @@ public final class ReplicaTicks implements Pulses.Host<LocalReplica> {
   @Override
   public void send(long node, Pulse pulse) {
     host.peers().send(node, Peers.Topic.PULSE, pulse.encode());
+  }
+
+  private void stopTicking(LocalReplica replica) {
+    replica.ticked = false;
+    awake.remove(replica);
   }
 
   /** A leap ends a leader's term, which should not be left to its next request. */

@@ -7,14 +7,11 @@ import io.tallyhall.replication.ReplicaListener;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.persistence.DamagedGroups;
 import io.tallyhall.replication.state.AppliedState;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Describes replicas, and tells the listener when a description changes. */
 public final class ReplicaViews {
-  private final Map<Long, ReplicaView> reported = new HashMap<>();
   private final DamagedGroups damage;
   private @Nullable ReplicaListener listener;
 
@@ -24,7 +21,6 @@ public final class ReplicaViews {
 
   public void listen(ReplicaListener listener) {
     this.listener = listener;
-    reported.clear();
   }
 
   public ReplicaView of(LocalReplica replica) {
@@ -53,15 +49,15 @@ public final class ReplicaViews {
       return;
     }
     ReplicaView now = of(replica);
-    if (!now.equals(reported.get(replica.group()))) {
-      reported.put(replica.group(), now);
+    if (!now.equals(replica.reported)) {
+      replica.reported = now;
       listener.changed(now);
     }
   }
 
   /** Also for a replica never reported: the listener may know it from a listing. */
   public void dropped(LocalReplica replica) {
-    ReplicaView last = reported.remove(replica.group());
+    ReplicaView last = replica.reported;
     if (listener != null) {
       listener.dropped(last == null ? of(replica) : last);
     }
