@@ -39,6 +39,20 @@ class SuccessionTest {
   }
 
   @Test
+  void aSuccessorServesOnlyOnceItHasAppliedTheLastEntry() {
+    var group = new TestGroup(3);
+    group.node(1).propose("last");
+    Envelope succession = heldBackSuccession(group);
+    Raft successor = group.raft(2);
+
+    successor.receive(1, succession.message());
+
+    assertThat(successor.servingTerm()).isZero();
+    assertThat(successor.nextCommitted()).isNotNull();
+    assertThat(successor.servingTerm()).isEqualTo(2);
+  }
+
+  @Test
   void aNominationLapsesWithItsTransfer() {
     var group = new TestGroup(3);
     group.blocked = envelope -> envelope.from() == 2;

@@ -47,6 +47,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,7 @@ public final class ReplicaHost {
   private final SnapshotOrders orders;
   private final SnapshotReceiver receiver;
   private final ReplicaMaintenance maintenance;
+  private final Handovers handovers = new Handovers();
   private final StateMemory memory;
   private final VouchHandler vouches;
   private long clockTicks;
@@ -93,7 +95,7 @@ public final class ReplicaHost {
     sender = new SnapshotSender(host, replicas);
     orders = new SnapshotOrders(host, replicas, requests, sender);
     receiver = new SnapshotReceiver(host, replicas, snapshotFiles, repair, memory);
-    maintenance = new ReplicaMaintenance(host, replicas, repair);
+    maintenance = new ReplicaMaintenance(host, replicas, repair, handovers);
     vouches = new VouchHandler(host, replicas);
   }
 
@@ -340,7 +342,12 @@ public final class ReplicaHost {
 
   /** False unless this node serves the group and that voter {@link #hasCaughtUp}. */
   public boolean transferLeadership(long group, long node) {
-    return ifServing(group, replica -> replica.drive().transferTo(node));
+    return transferLeadership(group, voter -> voter == node);
+  }
+
+  /** The same for any voter that suits. */
+  public boolean transferLeadership(long group, LongPredicate suits) {
+    return ifServing(group, replica -> handovers.begin(replica, suits));
   }
 
   /** See {@link Raft#isAboutToLead}. */

@@ -6,14 +6,11 @@ import io.tallyhall.replication.local.LocalReplica;
 import io.tallyhall.replication.local.ReplicaRegistry;
 import io.tallyhall.replication.snapshot.RecordRepair;
 import io.tallyhall.storage.Shortage;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +39,7 @@ public final class ReplicaMaintenance {
   private final HostContext host;
   private final ReplicaRegistry replicas;
   private final RecordRepair repair;
+  private final Handovers handovers;
   private final Map<LocalReplica, Observations> observations = new LinkedHashMap<>();
 
   /** All but the replicas that sleep, have settled, and have no log left to trim. */
@@ -49,7 +47,9 @@ public final class ReplicaMaintenance {
 
   private long roundsWithoutRoom;
 
-  public ReplicaMaintenance(HostContext host, ReplicaRegistry replicas, RecordRepair repair) {
+  ReplicaMaintenance(
+      HostContext host, ReplicaRegistry replicas, RecordRepair repair, Handovers handovers) {
+    this.handovers = handovers;
     this.host = host;
     this.replicas = replicas;
     this.repair = repair;
@@ -67,7 +67,7 @@ public final class ReplicaMaintenance {
     for (LocalReplica replica : all) {
       trimLog(replica, Math.max(allowance / all.size(), replica.raft().logBytes() + spare));
       if (outOfRoom) {
-        handOver(replica, host.room()::hasMoreRoom, false);
+        handovers.begin(replica, host.room()::hasMoreRoom);
       }
       replica.markRecords();
       stopLeadingIfDamaged(replica);
@@ -140,23 +140,10 @@ public final class ReplicaMaintenance {
     } else if (replica.raft().needsSnapshotsToCommit()) {
       // It cannot give them.
       replica.drive().resign();
+    } else if (++observed.roundsLedDamaged > QUICK_HANDOVER_ROUNDS) {
+      handovers.beginPatiently(replica);
     } else {
-      handOver(replica, _ -> true, ++observed.roundsLedDamaged > QUICK_HANDOVER_ROUNDS);
-    }
-  }
-
-  private void handOver(LocalReplica replica, LongPredicate suits, boolean patiently) {
-    List<Long> voters = new ArrayList<>(replica.raft().membership().voters());
-    Collections.shuffle(voters, host.environment().random());
-    for (long voter : voters) {
-      if (voter != host.self()
-          && replica.isServing()
-          && suits.test(voter)
-          && (patiently
-              ? replica.drive().transferPatientlyTo(voter)
-              : replica.drive().transferTo(voter))) {
-        return;
-      }
+      handovers.begin(replica, _ -> true);
     }
   }
 
