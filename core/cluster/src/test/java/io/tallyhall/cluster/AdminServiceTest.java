@@ -37,16 +37,22 @@ class AdminServiceTest {
     }
   }
 
-  @Test
-  void theChildrensLeadershipIsSpreadAtOnce() {
+  /** A workspace that is split ahead of its load, beside others that have that much. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30_000})
+  void theChildrensLeadershipIsSpreadAtOnce(int othersRate) {
     TestCluster cluster = TestCluster.ready(3);
+    if (othersRate > 0) {
+      cluster.demand.setSkewed(2_000, othersRate);
+      cluster.run(10_000);
+    }
     cluster.admin(cluster.node("n1"), split(32, 0), Ranges.class);
     cluster.run(400);
 
     Map<String, Long> led =
         cluster.ranges("hot").stream()
             .collect(Collectors.groupingBy(RangeInfo::leader, Collectors.counting()));
-    assertThat(led.values()).hasSize(3).allMatch(count -> count >= 9);
+    assertThat(led.values()).containsExactlyInAnyOrder(10L, 11L, 11L);
   }
 
   @Test

@@ -121,11 +121,30 @@ public final class Balancer implements Splitter.Spreading {
   }
 
   @Override
-  public void spread() {
-
+  public void spread(long slice) {
+    dealIfIdle(slice);
     slicedHereMillis = timers.nowMillis();
     sliceWaits = true;
     stepSoon();
+  }
+
+  /** No plan moves the slices of a split ahead of its load, which would then all arrive here. */
+  private void dealIfIdle(long slice) {
+    ReplicaView view = replicas.view(slice);
+    if (!active || view == null || !view.serving() || requireNonNull(view.bounds()).width() >= 1) {
+      return;
+    }
+    if (!meter.isKnown(slice)) {
+      timers.after(STEP_GAP_MILLIS, () -> dealIfIdle(slice));
+    } else if (meter.traffic(slice).rate() < Load.IDLE_WEIGHT) {
+      handover.deal(view);
+      leaveAlone(slice);
+    }
+  }
+
+  private void leaveAlone(long group) {
+    handedOver.add(group);
+    timers.after(HANDOVER_MILLIS, () -> handedOver.remove(group));
   }
 
   @Override
@@ -208,8 +227,7 @@ public final class Balancer implements Splitter.Spreading {
           if (handover.to(offer.group(), taker)) {
             log(plan);
             meter.expect(offer.group(), offer.traffic(), false, true, HANDOVER_MILLIS);
-            handedOver.add(offer.group());
-            timers.after(HANDOVER_MILLIS, () -> handedOver.remove(offer.group()));
+            leaveAlone(offer.group());
             stepSoon();
           }
         };

@@ -40,7 +40,7 @@ public final class Splitter {
   /** Where slices go. */
   public interface Spreading {
     /** A split has made a slice on this node. */
-    void spread();
+    void spread(long slice);
 
     /** Whether every slice here has a taker, or should stay. */
     boolean isReadyForASlice();
@@ -204,7 +204,10 @@ public final class Splitter {
         .filter(range -> range != null && range.bounds().isSlice())
         .forEach(
             slice ->
-                hook.sliceMade(slice.group(), slice.bounds(), requireNonNull(spreading)::spread));
+                hook.sliceMade(
+                    slice.group(),
+                    slice.bounds(),
+                    () -> requireNonNull(spreading).spread(slice.group())));
   }
 
   /** First the workspace's own edges. Then slices from the top, so that its home stays here. */
