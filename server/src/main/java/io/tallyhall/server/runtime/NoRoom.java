@@ -14,20 +14,35 @@ import java.nio.file.FileSystemException;
 import java.util.List;
 
 /**
- * Tells ENOSPC and EDQUOT from other errors. The JDK keeps only the C library's words for an error,
- * which depend on the language and the library, so that library is asked for its words for these.
+ * Tells a full disk, and a want of file descriptors, from other errors. The JDK keeps only the C
+ * library's words for an error, which depend on the language and the library, so that library is
+ * asked for its words for these.
  */
 final class NoRoom {
   private static final int ENOSPC = 28;
   private static final int EDQUOT = System.getProperty("os.name").equals("Linux") ? 122 : 69;
   private static final List<String> WORDS = List.of(strerror(ENOSPC), strerror(EDQUOT));
+  private static final int ENFILE = 23;
+  private static final int EMFILE = 24;
+  private static final List<String> NO_FILE_WORDS = List.of(strerror(ENFILE), strerror(EMFILE));
 
   private NoRoom() {}
 
+  /** Asking the C library opens a file, so it must be done while one is free. */
+  static void load() {}
+
   static boolean caused(IOException failure) {
+    return says(failure, WORDS);
+  }
+
+  static boolean forAnotherFileCaused(IOException failure) {
+    return says(failure, NO_FILE_WORDS);
+  }
+
+  private static boolean says(IOException failure, List<String> words) {
     String reason =
         failure instanceof FileSystemException named ? named.getReason() : failure.getMessage();
-    return reason != null && WORDS.stream().anyMatch(reason::contains);
+    return reason != null && words.stream().anyMatch(reason::contains);
   }
 
   private static String strerror(int errno) {
