@@ -125,6 +125,7 @@ DOCTORED: list[tuple[str, str, Doctor]] = [
     ),
     ("statuses", "a refusal with 200", lambda s: setattr(s.calls["denial"], "code", 200)),
     ("statuses", "no Retry-After", lambda s: setattr(s.calls["refused"], "retry_after", None)),
+    ("statuses", "a bare 429", lambda s: setattr(s.calls["denial"], "retry_after", None)),
     ("statuses", "a wait of -1", lambda s: setattr(s.calls["denial"], "retry_after", "-1")),
     ("echo", "another key", amend("charge", key="b")),
     ("echo", "another workspace in a refusal", amend("refused", workspace="x")),

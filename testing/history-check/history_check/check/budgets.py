@@ -10,6 +10,7 @@ from .report import Report
 from .spending import Work
 
 _JUST_EXPIRED_SECONDS = 2
+_SHARED_READING_SECONDS = 3
 
 
 def judge(ledgers: Ledgers, keys: list[Key], attempts: list[Attempt], report: Report) -> None:
@@ -25,6 +26,8 @@ def judge(ledgers: Ledgers, keys: list[Key], attempts: list[Attempt], report: Re
             _judge_capped(ledgers, key, report)
     for attempt in attempts:
         span = Span(attempt.sent, attempt.ended)
+        if attempt.code == 429:
+            _judge_wait(ledgers, attempt, report)
         if attempt.status == "no_limit":
             _judge_no_limit(ledgers, attempt, span, report)
         elif attempt.op == "check" and attempt.answered:
@@ -82,6 +85,22 @@ def _judge_denied(
         resets_at = denial.answer["resets_at"]
         right = (seconds(resets_at) if resets_at else FOREVER) in (ledger.end for ledger in full)
         report.expect("periods", right, "resets_at is not the end of the period", denial)
+
+
+def _judge_wait(ledgers: Ledgers, denial: Attempt, report: Report) -> None:
+    """A denial must say when to come back, if the amounts fit the next period of every limit."""
+    span = Span(denial.sent - _SHARED_READING_SECONDS, denial.ended)
+    amounts = denial.request["amounts"]
+    waiting_helps = all(
+        limit.calendar.period(denial.sent)[1] != FOREVER
+        and change.op == "put"
+        and amounts[limit.meter] <= change.request["limit"]
+        for limit in ledgers.capping(*amounts)
+        for change in limit.during(span)
+    )
+    if waiting_helps:
+        report.count("statuses", "a denial that a reset ends")
+        report.expect("statuses", denial.retry_after is not None, "no Retry-After", denial)
 
 
 def _judge_shortfall(ledgers: Ledgers, key: Key, report: Report) -> None:
