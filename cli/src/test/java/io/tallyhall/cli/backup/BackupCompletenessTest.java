@@ -163,6 +163,7 @@ class BackupCompletenessTest {
     List<Position> keys = keysInFolder();
     assertThatThrownBy(() -> backUp(ofRelease02())).hasMessageContaining("runs release 0.2.0");
     assertThat(keysInFolder()).isEqualTo(keys);
+    assertRestores();
   }
 
   @Test

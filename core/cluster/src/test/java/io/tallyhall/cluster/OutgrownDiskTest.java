@@ -26,6 +26,14 @@ class OutgrownDiskTest {
   }
 
   @Test
+  void aLoneNodeGainsReplicasAsOthersJoin() {
+    restartWithSeeds(cluster.plan(1).startAll().node("n1"), "n1:1", "n2:1");
+    cluster.plan(2).startAll();
+
+    cluster.await("every group has three voters", 20_000, () -> cluster.isWhole(3));
+  }
+
+  @Test
   void anotherNameForItsOwnAddressIsNoOtherSeed() {
     TestNode lone = cluster.plan(1).startAll().node("n1");
     cluster.aliases.put("localhost:1", "n1:1");

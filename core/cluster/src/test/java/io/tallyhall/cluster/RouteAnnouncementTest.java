@@ -25,6 +25,23 @@ class RouteAnnouncementTest {
     assertThat(leader.ranges.ledRate()).isLessThan(30_000);
     assertThat(cluster.ranges("hot"))
         .hasSize(32)
+        .allMatch(range -> announced.containsKey(range.id()))
+        .filteredOn(range -> range.replicas().contains(leader.name))
+        .isNotEmpty()
+        .allMatch(range -> (range.leader() + ":2").equals(announced.get(range.id()).leader()));
+  }
+
+  @Test
+  void anOverloadedLeadersSplitIsLedByAllThreeReplicasInAMomentAndCallersAreTold() {
+    TestNode leader = leaderOfHotRange(80_000, true);
+    leader.ranges.overloaded = true;
+    cluster.run(300);
+    cluster.ask(leader, new AdminRequest.Split("hot", 32, true, 0));
+    cluster.await("it has split", 1_000, () -> announced.size() == 32);
+    cluster.run(250);
+
+    assertThat(leader.ranges.ledRate()).isLessThan(30_000);
+    assertThat(cluster.ranges("hot"))
         .allMatch(range -> (range.leader() + ":2").equals(announced.get(range.id()).leader()));
   }
 
@@ -60,10 +77,8 @@ class RouteAnnouncementTest {
     cluster.demand.set("hot", rate, 0);
     cluster.run(5_000);
     TestNode leader = cluster.leaderOf(Position.home("hot")).orElseThrow();
-    cluster.nodes.forEach(
-        node ->
-            node.cluster.watchRoutes(
-                routes -> routes.forEach(route -> announced.put(route.range(), route))));
+    leader.cluster.watchRoutes(
+        routes -> routes.forEach(route -> announced.put(route.range(), route)));
     return leader;
   }
 }

@@ -26,7 +26,7 @@ public interface RaftClock {
         }
       };
 
-  /** Whether every node reads the messages about time. Once true, it stays so. */
+  /** False only for {@link #UNUSED}. */
   boolean isWitnessed();
 
   /** The clock that this node stamps entries with, even while that is in doubt. */

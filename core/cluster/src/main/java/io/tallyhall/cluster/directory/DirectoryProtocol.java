@@ -82,7 +82,7 @@ public final class DirectoryProtocol {
    * A replica that cannot take full part, and the members that it waits for.
    *
    * @param descriptor as the replica knows it, since only leaders publish theirs; null if empty
-   * @param electors see {@link ReplicaView#electors}; null from a node of 0.2.0
+   * @param electors see {@link ReplicaView#electors}
    */
   public record StuckReplica(
       long group,
@@ -90,7 +90,7 @@ public final class DirectoryProtocol {
       List<Long> unheard,
       boolean damaged,
       @Nullable RangeDescriptor descriptor,
-      @Nullable List<Long> electors) {
+      List<Long> electors) {
 
     public StuckReplica inBriefAs(long otherGroup) {
       return new StuckReplica(otherGroup, waitsFor, unheard, damaged, null, electors);

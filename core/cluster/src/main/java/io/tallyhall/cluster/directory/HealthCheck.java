@@ -184,10 +184,7 @@ public final class HealthCheck {
       RangeDescriptor group, List<StuckOn> stuck) {
     for (StuckOn each : stuck) {
       List<Long> pair = each.stuck().electors();
-      if (pair != null
-          && pair.size() == 2
-          && pair.contains(each.node())
-          && !downAmong(pair).isEmpty()) {
+      if (pair.size() == 2 && pair.contains(each.node()) && !downAmong(pair).isEmpty()) {
         return Optional.of(explainPair(group, downAmong(pair), each.node()));
       }
     }

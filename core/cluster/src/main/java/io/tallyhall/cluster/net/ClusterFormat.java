@@ -23,6 +23,9 @@ public final class ClusterFormat {
    */
   static final int OLDEST = 3;
 
+  /** A node of 0.3.0 starts at this version, and keeps it until it hears of a later one. */
+  private static final int OLDEST_GREETING = 2;
+
   private static final Logger LOG = LoggerFactory.getLogger(ClusterFormat.class);
   private static final int MAX_REFUSED = 4_096;
 
@@ -74,6 +77,8 @@ public final class ClusterFormat {
     } else if (sender.format() < inUse) {
       return "it reads format %d and the cluster uses %d; upgrade it"
           .formatted(sender.format(), inUse);
+    } else if (frameVersion < OLDEST_GREETING) {
+      return "its frame has format %d, which its release never sends".formatted(frameVersion);
     } else if (frameVersion > newest) {
       return "it uses format %d and this release reads %d; upgrade this node"
           .formatted(frameVersion, newest);

@@ -81,7 +81,7 @@ class DiagnosisTest {
   }
 
   private static StuckReplica stuck(ReplicaView.Wait wait, boolean damaged, Long... unheard) {
-    return new StuckReplica(RANGE, wait, List.of(unheard), damaged, null, null);
+    return new StuckReplica(RANGE, wait, List.of(unheard), damaged, null, List.of());
   }
 
   private void up(long node, StuckReplica stuck) {

@@ -47,10 +47,17 @@ class PeerTransportTest {
     for (int length = 0; length < frame.length; length++) {
       receiver.receive(Arrays.copyOf(frame, length));
     }
-    frame[0] = (byte) (ClusterFormat.NEWEST + 1);
-    receiver.receive(frame);
+    for (int version : List.of(0, 1, ClusterFormat.NEWEST + 1)) {
+      frame[0] = (byte) version;
+      receiver.receive(frame);
+    }
     // Only a greeting can show that an older frame comes from a release that reads a later one.
+    receiver.send(1, Peers.Topic.CLUSTER, new byte[] {0});
+    receiver.flush();
+    sender.receive(frames.getLast());
+    frame();
     byte[] ungreeted = frame();
+    assertThat(PeerFrame.decode(ungreeted).greeting()).isEmpty();
     for (int version : List.of(ClusterFormat.OLDEST - 1, ClusterFormat.NEWEST + 1)) {
       ungreeted[0] = (byte) version;
       receiver.receive(ungreeted);
@@ -92,7 +99,7 @@ class PeerTransportTest {
 
   private PeerTransport links(long id, long cluster) {
     AddressBook book = new AddressBook(clock, member(id));
-    book.learn(List.of(member(2)));
+    book.learn(List.of(member(1), member(2)));
     PeerTransport links =
         new PeerTransport(
             (_, lane, frame) -> {

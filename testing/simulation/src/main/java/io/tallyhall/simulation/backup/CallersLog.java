@@ -2,6 +2,7 @@ package io.tallyhall.simulation.backup;
 
 import static io.tallyhall.simulation.world.World.MILLI;
 
+import io.tallyhall.api.Amounts;
 import io.tallyhall.api.Answer;
 import io.tallyhall.api.Op;
 import io.tallyhall.api.Request;
@@ -48,27 +49,32 @@ public final class CallersLog {
 
   /** Leaves out work that may have met a change whose answer never came, and which no log has. */
   public void addWork(WorkspaceHistory workspace) {
-    long unloggedFrom =
-        workspace.changes().stream()
-            .filter(change -> change.doneAt() >= lostAt)
-            .filter(
-                change ->
-                    change.acknowledged() != null
-                        || change.request() instanceof Request.LimitChange)
-            .mapToLong(WorkspaceHistory.Change::sentAt)
-            .reduce(lostAt, Math::min);
     for (KeyOutcome key : workspace.keys()) {
       Request.Decide admission = key.admission;
       Long timeMs = key.decidedAtMs;
       if (admission != null
           && timeMs != null
           && wasFinished(key)
-          && key.decisionSeenAt < unloggedFrom) {
+          && key.decisionSeenAt < unloggedFrom(workspace, admission.amounts())) {
         Op op = key.isHold() ? Op.COMMIT : admission.op();
         String name = admission.key();
         lines.put(key, new WorkLine(name, workspace.name(), name, key.reported(), timeMs, op));
       }
     }
+  }
+
+  /** When the first such change was sent to a limit on one of these meters. */
+  private long unloggedFrom(WorkspaceHistory workspace, Amounts amounts) {
+    List<String> names =
+        workspace.limits().keySet().stream()
+            .filter(limit -> amounts.toMap().containsKey(limit.spec().meter()))
+            .map(WorkspaceHistory.Limit::name)
+            .toList();
+    return workspace.changes().stream()
+        .filter(change -> change.doneAt() >= lostAt && names.contains(change.limitName()))
+        .filter(it -> it.acknowledged() != null || it.request() instanceof Request.LimitChange)
+        .mapToLong(WorkspaceHistory.Change::sentAt)
+        .reduce(lostAt, Math::min);
   }
 
   public List<WorkLine> lines() {
