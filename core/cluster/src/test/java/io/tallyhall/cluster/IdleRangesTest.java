@@ -23,13 +23,15 @@ class IdleRangesTest {
   void moreOfThemAddNeitherTrafficNorWork() {
     splitAndRest("first");
     cluster.demand.set("busy", 100, 0);
+    // Heartbeats grow while the load sets in, however many ranges there are.
+    cluster.run(10_000);
     long bytes = growthOf(node -> node.bytes);
     long lookups = growthOf(node -> node.ranges.lookups);
 
     splitAndRest("second");
     splitAndRest("third");
 
-    assertThat(growthOf(node -> node.bytes)).isLessThan(bytes * 5 / 4);
+    assertThat(growthOf(node -> node.bytes)).isLessThan(bytes * 11 / 10);
     assertThat(growthOf(node -> node.ranges.lookups)).isLessThan(lookups * 5 / 4);
   }
 

@@ -227,9 +227,11 @@ class PlacementTest {
     TestCluster cluster = TestCluster.ready(3);
     TestNode node = cluster.node("n2");
     node.ranges.full = true;
+    node.disk.setCapacity(node.disk.usedBytes());
     cluster.await("it leads nothing", 5_000, () -> node.cluster.load().leaders() == 0);
 
     node.ranges.full = false;
+    node.disk.setCapacity(Long.MAX_VALUE);
     cluster.await("it leads again", 10_000, () -> node.cluster.load().leaders() >= 3);
   }
 
