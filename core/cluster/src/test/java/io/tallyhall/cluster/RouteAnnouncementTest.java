@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 class RouteAnnouncementTest {
   private final TestCluster cluster = new TestCluster();
   private final Map<Long, Route> announced = new HashMap<>();
+  private final Map<Long, Route> byAnyNode = new HashMap<>();
 
   @Test
   void callersAreToldOfEachSliceAndOfItsLeader() {
@@ -26,9 +27,8 @@ class RouteAnnouncementTest {
     assertThat(cluster.ranges("hot"))
         .hasSize(32)
         .allMatch(range -> announced.containsKey(range.id()))
-        .filteredOn(range -> range.replicas().contains(leader.name))
-        .isNotEmpty()
-        .allMatch(range -> (range.leader() + ":2").equals(announced.get(range.id()).leader()));
+        .as("a slice that moves on is announced by the node that it leaves")
+        .allMatch(range -> (range.leader() + ":2").equals(byAnyNode.get(range.id()).leader()));
   }
 
   @Test
@@ -66,7 +66,7 @@ class RouteAnnouncementTest {
   void aQuietNodeAnnouncesNothing() {
     TestNode leader = leaderOfHotRange(100, false);
     cluster.admin(leader, new AdminRequest.Split("hot", 32, true, 0), AdminReply.Ranges.class);
-    assertThat(announced).isEmpty();
+    assertThat(byAnyNode).isEmpty();
   }
 
   private TestNode leaderOfHotRange(int rate, boolean balance) {
@@ -77,8 +77,17 @@ class RouteAnnouncementTest {
     cluster.demand.set("hot", rate, 0);
     cluster.run(5_000);
     TestNode leader = cluster.leaderOf(Position.home("hot")).orElseThrow();
-    leader.cluster.watchRoutes(
-        routes -> routes.forEach(route -> announced.put(route.range(), route)));
+    for (TestNode node : cluster.nodes) {
+      node.cluster.watchRoutes(
+          routes -> {
+            for (Route route : routes) {
+              byAnyNode.put(route.range(), route);
+              if (node.equals(leader)) {
+                announced.put(route.range(), route);
+              }
+            }
+          });
+    }
     return leader;
   }
 }
