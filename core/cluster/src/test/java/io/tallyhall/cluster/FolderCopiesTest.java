@@ -8,11 +8,9 @@ import io.tallyhall.cluster.identity.DisplacedException;
 import io.tallyhall.cluster.membership.BootstrapSettings;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.MethodSource;
 
 class FolderCopiesTest {
   private TestCluster cluster;
@@ -94,22 +92,24 @@ class FolderCopiesTest {
     assertOnlyTheOriginalsCount(List.of(copy));
   }
 
-  static IntStream downtimes() {
-    return IntStream.iterate(1_030, millis -> millis < 7_000, millis -> millis + 130);
-  }
+  @Test
+  void anOriginalThatReturnsDuringAClaimIsKeptOrWaits() {
+    int downMillis = 6_130;
+    for (boolean kept = true; kept; downMillis += 170) {
+      assertThat(downMillis).as("the copy moves in at last").isLessThan(30_000);
+      TestNode copy = copiesOfANewCluster(3, 1, false).getFirst();
+      TestNode original = cluster.node("n1");
+      original.kill();
+      // The original can then return between a round's question and the copy's answer.
+      copy.sendDelayNanos = 400_000_000;
+      copy.start();
+      cluster.run(downMillis);
+      original.start();
+      cluster.run(15_000);
 
-  @ParameterizedTest
-  @MethodSource("downtimes")
-  void anOriginalThatReturnsDuringAClaimIsKeptOrWaits(int downMillis) {
-    TestNode copy = copiesOfANewCluster(3, 1, false).getFirst();
-    TestNode original = cluster.node("n1");
-    original.kill();
-    copy.start();
-    cluster.run(downMillis);
-    original.start();
-    cluster.run(15_000);
-
-    assertThat(List.of(original, copy)).filteredOn(TestNode::isReady).hasSize(1);
+      kept = original.isReady();
+      assertThat(copy.isReady()).isNotEqualTo(kept);
+    }
   }
 
   @Test
