@@ -23,7 +23,7 @@ import java.util.*;
 public final class ApplyHarness {
   static final com.sun.management.ThreadMXBean THREADS = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
   static final java.nio.ByteBuffer JUNK = java.nio.ByteBuffer.allocateDirect(128 << 20);
-  static final ByteWriter PAYLOAD = new ByteWriter();
+  static final CommandRows ROWS = new CommandRows();
   static final MemTable TABLE = new MemTable(1 << 18, 77);
   static final long START = 1_800_000_000_000L;
   static final int WARM_MS = 14_000;
@@ -99,7 +99,7 @@ public final class ApplyHarness {
       long before = THREADS.getCurrentThreadAllocatedBytes(), start = System.nanoTime();
       if (leader) found += lookUp(ledger, batch, group);
       long looked = System.nanoTime();
-      StepBatch.applyEncoded(entry, ledger, version1);
+      StepBatch.applyEncoded(entry, ledger, ROWS, version1);
       long took = System.nanoTime() - looked;
       allocated += THREADS.getCurrentThreadAllocatedBytes() - before;
       look += Math.min(looked - start, 3_000_000);
@@ -141,7 +141,7 @@ public final class ApplyHarness {
     for (int warm = 0; warm < 6; warm++) {
       List<byte[]> pieces = new ArrayList<>();
       ledger.freeze().encode(pieces::add);
-      LedgerImage.restore(Bounds.ALL, (_, _, _) -> {}, version1, pieces.iterator()).split(children);
+      LedgerImage.restore(Bounds.ALL, (_, _, _, _) -> {}, version1, pieces.iterator()).split(children);
     }
     long t2 = THREADS.getCurrentThreadCpuTime();
     List<Ledger> made = ledger.split(children);
@@ -176,10 +176,8 @@ public final class ApplyHarness {
     mine.read();
   }
 
-  static void store(Position position, long endedAtMs, KeyRecord record) {
-    PAYLOAD.clear();
-    record.write(endedAtMs, PAYLOAD);
-    TABLE.put(position, endedAtMs, PAYLOAD.array(), PAYLOAD.size());
+  static void store(Position at, long endedAtMs, byte[] payload, int length) {
+    TABLE.put(at, endedAtMs, payload, length);
   }
 
   static void rotate() {

@@ -10,6 +10,7 @@ import java.util.HexFormat;
  * key, ordered as one unsigned number.
  */
 public record Position(long workspace, long keyHigh, long keyLow) implements Comparable<Position> {
+  public static final int BYTES = 3 * Long.BYTES;
   public static final Position MIN = new Position(0, 0, 0);
   public static final Position MAX = new Position(-1, -1, -1);
 

@@ -35,6 +35,10 @@ public final class ByteReader {
   }
 
   public long varint() {
+    return at < end && buffer[at] >= 0 ? buffer[at++] : longVarint();
+  }
+
+  private long longVarint() {
     long value = 0;
     for (int next = at, shift = 0; shift < Long.SIZE; shift += 7) {
       if (next >= end) {
@@ -54,9 +58,13 @@ public final class ByteReader {
   public int upTo(int max) {
     long value = varint();
     if (value < 0 || value > max) {
-      throw new MalformedException(value + " is outside 0 to " + max);
+      throw outside(value, max);
     }
     return (int) value;
+  }
+
+  private static MalformedException outside(long value, int max) {
+    return new MalformedException(value + " is outside 0 to " + max);
   }
 
   /** A count of things of at least a byte each, so a forged one cannot exhaust memory. */
@@ -72,6 +80,10 @@ public final class ByteReader {
     int length = count();
     int from = take(length);
     return Arrays.copyOfRange(buffer, from, from + length);
+  }
+
+  public void skip(int length) {
+    take(length);
   }
 
   /** Passes over what {@link #bytes} or {@link #string} would read. */

@@ -21,7 +21,7 @@ record ClaimCommands(
     Accounts accounts,
     Holds holds,
     Claims claims,
-    Ledger.RecordSink records,
+    KeyRules rules,
     long timeMs,
     boolean overageIsDebt) {
 
@@ -111,10 +111,10 @@ record ClaimCommands(
       case Hold hold -> holds.put(hold);
       case KeyRecord record when claim.kind() == Claim.Kind.SETTLEMENT -> {
         holds.remove(pending.position());
-        records.put(pending.position(), timeMs, record);
+        rules.store(pending.position(), timeMs, record);
       }
       // These records take their decided_at from the time under which they are stored.
-      case KeyRecord record -> records.put(pending.position(), claim.timeMs(), record);
+      case KeyRecord record -> rules.store(pending.position(), claim.timeMs(), record);
     }
   }
 }

@@ -18,67 +18,24 @@ import io.tallyhall.ledger.limits.LimitSet;
 import io.tallyhall.ledger.limits.Period;
 import org.jspecify.annotations.Nullable;
 
-/** Commands as they stand in the log. */
+/** Commands as they stand in the log. Those about a key are read by {@link CommandRow}. */
 public final class CommandCodec {
-  /** The order is part of the disk format. */
-  private enum Tag {
-    CHARGE,
-    RESERVE,
-    VERSION_1_COMMIT,
-    RELEASE,
-    EXTEND,
-    REVIEW,
-    CLOSE,
-    VERSION_1_PUT,
-    VERSION_1_DELETE,
-    GRANT,
-    ADOPT,
-    SETTLE,
-    GIVE,
-    RECEIVE,
-    PUT,
-    OPEN,
-    COMMIT,
-    DELETE,
-    OWNED_RESERVE,
-    RECORD,
-    RESTORE,
-    MAY_CLAIM,
-    ROUND,
-    JUDGE,
-    COPY,
-    UPGRADE,
-    OWE
-  }
-
-  private static final Tag[] TAGS = Tag.values();
-  private static final byte[] NO_KEY = new byte[0];
-
   private CommandCodec() {}
 
   public static void write(Command command, ByteWriter out) {
     switch (command) {
-      case Command.Admit admit -> {
-        start(tagOf(admit), admit.position(), out).varint(admit.rank());
-        admit.cost().write(out);
-        if (admit.ttlMs() != 0) {
-          out.varint(admit.ttlMs()).bytes(admit.key());
-        }
-        if (tagOf(admit) == Tag.OWNED_RESERVE) {
-          out.string(admit.owner());
-        }
-        admit.proof().write(out);
-      }
+      case Command.Admit a ->
+          writeAdmit(
+              a.position(), a.rank(), a.cost(), a.ttlMs(), a.key(), a.owner(), a.proof(), out);
       case Command.RecordWork work -> {
         work.cost().write(start(Tag.RECORD, work.position(), out).varint(work.rank()));
         work.proof().write(out);
       }
       case Command.Commit commit -> {
         Tag tag = commit.version1() ? Tag.VERSION_1_COMMIT : Tag.COMMIT;
-        commit.asked().write(start(tag, commit.position(), out));
-        commit.proof().write(out.bool(commit.keptOpen()));
+        writeCommit(tag, commit.position(), commit.asked(), commit.keptOpen(), commit.proof(), out);
       }
-      case Command.Release(Position position) -> start(Tag.RELEASE, position, out);
+      case Command.Release(Position position) -> writeRelease(position, out);
       case Command.Extend(Position position, long ttlMs) ->
           start(Tag.EXTEND, position, out).varint(ttlMs);
       case Command.Review(Position position) -> start(Tag.REVIEW, position, out);
@@ -119,23 +76,51 @@ public final class CommandCodec {
     }
   }
 
-  public static Command read(ByteReader in) {
-    Tag tag = in.oneOf(TAGS);
-    return tag == Tag.MAY_CLAIM ? readMayClaim(in) : read(tag, in);
-  }
-
-  private static Command readMayClaim(ByteReader in) {
-    DenialGrounds grounds = DenialGrounds.read(in);
-    if (read(in.oneOf(TAGS), in) instanceof Command.OnKey onKey) {
-      return new Command.MayClaim(onKey, grounds);
+  /** A {@link Command.Admit}. A charge leaves out the key and the owner. */
+  public static void writeAdmit(
+      Position position,
+      int rank,
+      Cost cost,
+      long ttlMs,
+      byte[] key,
+      String owner,
+      Proof proof,
+      ByteWriter out) {
+    Tag tag = tagOf(ttlMs, owner);
+    cost.write(start(tag, position, out).varint(rank));
+    if (tag != Tag.CHARGE) {
+      out.varint(ttlMs).bytes(key);
     }
-    throw new MalformedException("only a command about a key may become a claim");
+    if (tag == Tag.OWNED_RESERVE) {
+      out.string(owner);
+    }
+    proof.write(out);
   }
 
-  private static Command read(Tag tag, ByteReader in) {
-    Position at = Position.read(in);
+  /** A {@link Command.Commit} that is no retry. */
+  public static void writeCommit(Position position, Cost asked, Proof proof, ByteWriter out) {
+    writeCommit(Tag.COMMIT, position, asked, false, proof, out);
+  }
+
+  private static void writeCommit(
+      Tag tag, Position position, Cost asked, boolean keptOpen, Proof proof, ByteWriter out) {
+    asked.write(start(tag, position, out));
+    proof.write(out.bool(keptOpen));
+  }
+
+  public static void writeRelease(Position position, ByteWriter out) {
+    start(Tag.RELEASE, position, out);
+  }
+
+  public static Command read(ByteReader in) {
+    CommandRow row = new CommandRow();
+    row.read(in);
+    return row.toCommand();
+  }
+
+  /** The rest of a command that is about no key. */
+  static Command read(Tag tag, Position at, ByteReader in) {
     return switch (tag) {
-      case MAY_CLAIM -> throw new MalformedException("a claim lies within a claim");
       case ROUND ->
           new Command.Round(
               at, in.string(), Budget.read(in), in.varint(), TransferTotals.readTotal(in));
@@ -151,28 +136,7 @@ public final class CommandCodec {
       case COPY -> new Command.Copy(at, in.string(), in.varint(), in.list(Verdict::read));
       case UPGRADE -> new Command.Upgrade();
       case OWE -> new Command.Owe(at, in.string(), Units.read(in));
-      case CHARGE ->
-          new Command.Admit(
-              at, in.upTo(Integer.MAX_VALUE), Cost.read(in), 0, NO_KEY, "", Proof.read(in));
-      case RESERVE, OWNED_RESERVE ->
-          new Command.Admit(
-              at,
-              in.upTo(Integer.MAX_VALUE),
-              Cost.read(in),
-              in.varint(),
-              in.bytes(),
-              tag == Tag.OWNED_RESERVE ? in.string() : "",
-              Proof.read(in));
-      case RECORD ->
-          new Command.RecordWork(at, in.upTo(Integer.MAX_VALUE), Cost.read(in), Proof.read(in));
-      case COMMIT, VERSION_1_COMMIT ->
-          new Command.Commit(
-              at, Cost.read(in), in.bool(), Proof.read(in), tag == Tag.VERSION_1_COMMIT);
-      case RELEASE -> new Command.Release(at);
-      case EXTEND -> new Command.Extend(at, in.varint());
-      case REVIEW -> new Command.Review(at);
       case RESTORE -> Command.Restore.read(in);
-      case CLOSE -> new Command.Close(at);
       case VERSION_1_PUT -> new Command.Change(at, readPut(true, in), null, true);
       case PUT ->
           new Command.Change(at, readPut(false, in), in.bool() ? Period.read(in) : null, false);
@@ -198,14 +162,15 @@ public final class CommandCodec {
       case RECEIVE ->
           new Command.Receive(
               at, in.string(), Position.read(in), Budget.read(in), TransferTotals.readTotal(in));
+      default -> throw new MalformedException("a claim lies within a claim");
     };
   }
 
-  private static Tag tagOf(Command.Admit admit) {
-    if (admit.ttlMs() == 0) {
+  private static Tag tagOf(long ttlMs, String owner) {
+    if (ttlMs == 0) {
       return Tag.CHARGE;
     }
-    return admit.owner().isEmpty() ? Tag.RESERVE : Tag.OWNED_RESERVE;
+    return owner.isEmpty() ? Tag.RESERVE : Tag.OWNED_RESERVE;
   }
 
   private static void writeChange(Command.Change change, ByteWriter out) {

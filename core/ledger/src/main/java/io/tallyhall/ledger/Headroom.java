@@ -1,6 +1,7 @@
 package io.tallyhall.ledger;
 
 import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.limits.Cost;
 
@@ -11,9 +12,11 @@ final class Headroom {
 
   private Headroom() {}
 
+  /** False too if one of the periods is not stored. */
   static boolean isFree(Account account, int[] limits, Cost cost, long timeMs) {
     for (int limit : limits) {
-      if (account.peek(limit, timeMs).free() < amountOn(account, limit, cost)) {
+      Allotment allotment = account.periods(limit).find(timeMs);
+      if (allotment == null || allotment.free() < amountOn(account, limit, cost)) {
         return false;
       }
     }

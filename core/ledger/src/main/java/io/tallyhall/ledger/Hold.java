@@ -63,7 +63,7 @@ public record Hold(
 
   /** Of a hold that is known to be at {@code position}. */
   static HoldTerms readTerms(Position position, ByteReader in) {
-    Position.read(in);
+    in.skip(Position.BYTES);
     int rank = in.upTo(Integer.MAX_VALUE);
     in.skipBytes();
     return readAfterKey(position, rank, in);

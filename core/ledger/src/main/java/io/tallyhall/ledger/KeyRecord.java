@@ -12,7 +12,11 @@ import io.tallyhall.ledger.limits.LimitSet;
  * A key's finished outcome, which never changes. A one-meter charge encodes to about four bytes.
  */
 public sealed interface KeyRecord extends KeyState {
-  record Charged(long decidedAtMs, Cost cost) implements KeyRecord {}
+  record Charged(long decidedAtMs, Cost cost) implements KeyRecord {
+    static void write(Cost cost, ByteWriter out) {
+      cost.write(out.u8(Kind.CHARGED.ordinal()));
+    }
+  }
 
   /**
    * @param limit the id of the limit that had no room
@@ -55,6 +59,24 @@ public sealed interface KeyRecord extends KeyState {
     @Override
     public Committed with(Fit newFit) {
       return new Committed(decidedAtMs, expiresAtMs, cost, asked, newFit);
+    }
+
+    static void write(
+        long endedAtMs,
+        long decidedAtMs,
+        long expiresAtMs,
+        Cost cost,
+        Cost asked,
+        Cost charged,
+        ByteWriter out) {
+      boolean whole = asked.equals(charged);
+      out.u8((whole ? Kind.COMMITTED : Kind.COMMITTED_SHORT).ordinal());
+      out.varint(endedAtMs - decidedAtMs).varint(expiresAtMs - decidedAtMs);
+      cost.write(out);
+      asked.write(out);
+      if (!whole) {
+        charged.write(out);
+      }
     }
   }
 
@@ -100,7 +122,7 @@ public sealed interface KeyRecord extends KeyState {
       out.u8(Kind.PASSED_LIMIT.ordinal()).varint(reported.fit().passedLimit());
     }
     switch (this) {
-      case Charged charged -> charged.cost.write(out.u8(Kind.CHARGED.ordinal()));
+      case Charged charged -> Charged.write(charged.cost, out);
       case Denied denied -> {
         denied.cost.write(
             out.u8((denied.reservation ? Kind.RESERVE_DENIED : Kind.CHARGE_DENIED).ordinal()));
@@ -112,17 +134,15 @@ public sealed interface KeyRecord extends KeyState {
         out.varint(endedAtMs - unused.decidedAtMs).varint(unused.expiresAtMs - unused.decidedAtMs);
         unused.cost.write(out);
       }
-      case Committed committed -> {
-        boolean whole = committed.asked.equals(committed.charged());
-        out.u8((whole ? Kind.COMMITTED : Kind.COMMITTED_SHORT).ordinal());
-        out.varint(endedAtMs - committed.decidedAtMs)
-            .varint(committed.expiresAtMs - committed.decidedAtMs);
-        committed.cost.write(out);
-        committed.asked.write(out);
-        if (!whole) {
-          committed.charged().write(out);
-        }
-      }
+      case Committed made ->
+          Committed.write(
+              endedAtMs,
+              made.decidedAtMs,
+              made.expiresAtMs,
+              made.cost,
+              made.asked,
+              made.charged(),
+              out);
       case Recorded recorded -> {
         recorded.asked.write(out.u8(Kind.RECORDED.ordinal()));
         recorded.charged().write(out);

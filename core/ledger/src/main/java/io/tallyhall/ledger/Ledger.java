@@ -1,35 +1,39 @@
 package io.tallyhall.ledger;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tallyhall.api.Bounds;
-import io.tallyhall.api.HoldState;
 import io.tallyhall.api.Position;
-import io.tallyhall.api.Rules;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.ByteWriter;
 import io.tallyhall.ledger.budget.Account;
 import io.tallyhall.ledger.budget.Allotment;
 import io.tallyhall.ledger.budget.Budget;
 import io.tallyhall.ledger.budget.Proof;
 import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.limits.Cost;
-import io.tallyhall.ledger.limits.Period;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The state of one range, and what each command does to it. */
+/** The state of one range, and what each command does to it: see also {@link KeyRules}. */
 public final class Ledger {
-  /** Receives each record in the same step that applies its decision. */
+  /** Receives each record in the same step that applies its decision, and copies its payload. */
   public interface RecordSink {
-    void put(Position position, long endedAtMs, KeyRecord record);
+    void put(Position position, long endedAtMs, byte[] payload, int payloadLength);
+
+    default void put(Position position, long endedAtMs, KeyRecord record) {
+      ByteWriter payload = new ByteWriter();
+      record.write(endedAtMs, payload);
+      put(position, endedAtMs, payload.array(), payload.size());
+    }
   }
 
   private final RecordSink records;
   private final Accounts accounts;
   private final Holds holds;
   private final Claims claims;
+  private final KeyRules keyRules;
   private Bounds bounds;
   private long timeMs;
   private RestoreState restoreState = RestoreState.NONE;
@@ -52,6 +56,7 @@ public final class Ledger {
     this.holds = holds;
     this.claims = claims;
     this.timeMs = timeMs;
+    keyRules = new KeyRules(this, accounts, holds, claims, records);
   }
 
   public Bounds bounds() {
@@ -107,44 +112,46 @@ public final class Ledger {
     timeMs = Math.max(timeMs, stampMs);
   }
 
-  /** Loads what look-ups of these keys will read into the cache, with the misses overlapping. */
-  public void prefetch(Position[] positions, int count) {
+  /**
+   * Loads what look-ups of at most 64 keys will read into the cache, with the misses overlapping.
+   * Returns a bit for each, which is 0 only if it has no hold.
+   */
+  public long prefetch(Position[] positions, int count) {
     accounts.prefetch(positions, count);
-    holds.prefetch(positions, 0, count);
+    return holds.prefetch(positions, 0, count);
   }
 
-  /** The same for commands that are about to be applied. */
-  public void prefetch(@Nullable Command[] commands, int from, int to) {
-    // The table wants the keys that will get a hold first, then those that have one.
-    Position[] keys = new Position[to - from];
-    int opening = 0;
-    int held = 0;
-    int firstCharge = keys.length;
-    for (int i = from; i < to; i++) {
-      if (commands[i] instanceof Command.Admit admit) {
-        if (admit.ttlMs() == 0) {
-          keys[--firstCharge] = admit.position();
-        } else {
-          keys[held++] = keys[opening];
-          keys[opening++] = admit.position();
-        }
-      } else if (commands[i] instanceof Command.OnKey onKey) {
-        keys[held++] = onKey.position();
-      }
-    }
-    holds.prefetch(keys, opening, held);
-    System.arraycopy(keys, firstCharge, keys, held, keys.length - firstCharge);
-    accounts.prefetch(keys, held + keys.length - firstCharge);
+  boolean outgrowsCache() {
+    return holds.size() > 0 || accounts.outgrowCache();
   }
 
+  /** For a command that is in no entry. */
   public Outcome apply(Command command) {
-    if (restoreState.isLoading()
-        && !(command instanceof Command.Restore || command instanceof Command.Upgrade)) {
+    if (!(command instanceof Command.OnKey)) {
+      return applyOnNoKey(command);
+    }
+    ByteWriter encoded = new ByteWriter();
+    CommandCodec.write(command, encoded);
+    CommandRow row = new CommandRow();
+    row.read(new ByteReader(encoded.array(), 0, encoded.size()));
+    return apply(row);
+  }
+
+  Outcome apply(CommandRow row) {
+    if (row.other != null) {
+      return applyOnNoKey(row.other);
+    } else if (restoreState.isLoading() || !bounds.contains(row.position)) {
       return Outcome.Plain.MOVED;
     }
+    Outcome alone = keyRules.apply(row);
+    return alone == Outcome.Plain.SHORT && row.grounds != null
+        ? claimCommands().claim(new Command.MayClaim(row.onKey(), row.grounds))
+        : alone;
+  }
+
+  private Outcome applyOnNoKey(Command command) {
     return switch (command) {
-      case Command.OnKey onKey ->
-          bounds.contains(onKey.position()) ? applyOnKey(onKey) : Outcome.Plain.MOVED;
+      case Command.OnAccount _ when restoreState.isLoading() -> Outcome.Plain.MOVED;
       case Command.OnAccount onAccount -> {
         Outcome outcome = applyOnAccount(onAccount);
         Account account = accounts.find(onAccount.home(), onAccount.workspace());
@@ -155,6 +162,7 @@ public final class Ledger {
       }
       case Command.Restore restore -> restore(restore);
       case Command.Upgrade _ -> upgrade();
+      case Command.OnKey _ -> throw new AssertionError(command);
     };
   }
 
@@ -182,8 +190,7 @@ public final class Ledger {
 
   /** Whether this holder alone has enough for the cost at {@code nowMs}. */
   public static boolean hasFree(Account account, Cost cost, long nowMs) {
-    int[] limits = account.limitSet().limitsOn(cost);
-    return account.hasPeriods(limits, nowMs) && Headroom.isFree(account, limits, cost, nowMs);
+    return Headroom.isFree(account, account.limitSet().limitsOn(cost), cost, nowMs);
   }
 
   /** Keeps what lies before the first child. Only the holds next to a cut are visited. */
@@ -228,198 +235,8 @@ public final class Ledger {
   }
 
   /** One holder of several may not make overage alone, since home must know every debt. */
-  private Proof forExcess(Account account, Proof proof) {
+  Proof forExcess(Account account, Proof proof) {
     return upgraded && account.isShared() ? Proof.NONE : proof;
-  }
-
-  private Outcome applyOnKey(Command.OnKey command) {
-    if (claims.isPending(command.position())) {
-      return Outcome.Plain.CLAIMED;
-    }
-    return switch (command) {
-      case Command.MayClaim mayClaim -> {
-        Outcome alone = applyOnKey(mayClaim.command());
-        yield alone == Outcome.Plain.SHORT ? claimCommands().claim(mayClaim) : alone;
-      }
-      case Command.Admit admit -> admit(admit);
-      case Command.Close(Position position) -> close(position);
-      case Command.RecordWork work -> recordWork(work);
-      case Command.OnHold onHold -> applyOnHold(onHold);
-    };
-  }
-
-  private Outcome close(Position position) {
-    if (accounts.isEmpty() && restoreState.equals(RestoreState.NONE)) {
-      restoreState = RestoreState.HAS_CLOSED_KEYS;
-    }
-    return record(position, new KeyRecord.Voided(timeMs));
-  }
-
-  private Outcome applyOnHold(Command.OnHold command) {
-    HoldTerms hold = holds.terms(command.position());
-    if (hold == null) {
-      return Outcome.Plain.HOLD_GONE;
-    }
-    boolean keptOpen = command instanceof Command.Commit commit && commit.keptOpen();
-    if (hold.expiresAtMs() <= timeMs && !keptOpen) {
-      return giveBack(hold, HoldState.EXPIRED);
-    }
-    return switch (command) {
-      case Command.Commit commit -> commit(hold, commit);
-      case Command.Release _ -> giveBack(hold, HoldState.RELEASED);
-      case Command.Extend extend -> extend(whole(hold), extend.ttlMs());
-      case Command.Review _ -> whole(hold);
-    };
-  }
-
-  private Outcome admit(Command.Admit admit) {
-    Account account = accounts.edit(accounts.get(admit.position(), admit.rank()));
-    Cost cost = admit.cost();
-    int[] limits = account.limitSet().limitsOn(cost);
-    boolean reservation = admit.ttlMs() != 0;
-    if (limits.length == 0) {
-      return Outcome.Plain.NO_LIMIT;
-    } else if (!account.hasPeriods(limits, timeMs)) {
-      return Outcome.Plain.NO_PERIOD;
-    } else if (!Headroom.isFree(account, limits, cost, timeMs)) {
-      int limit = Headroom.denyingLimit(account, limits, cost, timeMs, admit.proof());
-      if (limit == Headroom.NONE) {
-        return Outcome.Plain.SHORT;
-      }
-      long resetsAtMs = account.peek(limit, timeMs).period().endMs();
-      return record(
-          admit.position(), new KeyRecord.Denied(timeMs, reservation, cost, limit, resetsAtMs));
-    }
-    for (int limit : limits) {
-      Allotment allotment = account.touch(limit, timeMs);
-      long amount = Headroom.amountOn(account, limit, cost);
-      if (reservation) {
-        allotment.hold(amount);
-      } else {
-        allotment.charge(amount);
-      }
-    }
-    return reservation
-        ? keep(
-            new Hold(
-                admit.position(),
-                admit.rank(),
-                admit.key(),
-                admit.owner(),
-                cost,
-                limits,
-                periodsNow(account, limits),
-                timeMs,
-                timeMs + admit.ttlMs()))
-        : record(admit.position(), new KeyRecord.Charged(timeMs, cost));
-  }
-
-  private List<Period> periodsNow(Account account, int[] limits) {
-    Period[] periods = new Period[limits.length];
-    for (int i = 0; i < limits.length; i++) {
-      periods[i] = account.peek(limits[i], timeMs).period();
-    }
-    return List.of(periods);
-  }
-
-  private Outcome commit(HoldTerms hold, Command.Commit commit) {
-    Account account = withPeriodsOf(hold);
-    if (ClaimCommands.freesGathered(account, hold, commit.asked())) {
-      return Outcome.Plain.SHORT;
-    }
-    Fit fit =
-        hold.cost().covers(commit.asked())
-            ? Fit.of(commit.asked())
-            : charge(Excess.of(account, hold, commit, forExcess(account, commit.proof())));
-    if (fit == null) {
-      return Outcome.Plain.SHORT;
-    }
-    end(account, hold, commit.asked());
-    return record(
-        hold.position(),
-        new KeyRecord.Committed(
-            hold.decidedAtMs(), hold.expiresAtMs(), hold.cost(), commit.asked(), fit));
-  }
-
-  private Outcome recordWork(Command.RecordWork work) {
-    Account account = accounts.edit(accounts.get(work.position(), work.rank()));
-    int[] limits = account.limitSet().limitsOn(work.cost());
-    if (limits.length == 0) {
-      return Outcome.Plain.NO_LIMIT;
-    } else if (!account.hasPeriods(limits, timeMs)) {
-      return Outcome.Plain.NO_PERIOD;
-    }
-    Fit fit =
-        charge(Excess.of(account, limits, work.cost(), forExcess(account, work.proof()), timeMs));
-    return fit == null
-        ? Outcome.Plain.SHORT
-        : record(work.position(), new KeyRecord.Recorded(timeMs, work.cost(), fit));
-  }
-
-  /** Null, with nothing charged, if this holder has too little. */
-  private @Nullable Fit charge(Excess excess) {
-    if (!excess.isFree()) {
-      return null;
-    }
-    excess.charge(upgraded);
-    return excess.fit();
-  }
-
-  private Outcome giveBack(HoldTerms hold, HoldState state) {
-    Account account = withPeriodsOf(hold);
-    if (ClaimCommands.freesGathered(account, hold, null)) {
-      return Outcome.Plain.SHORT;
-    }
-    end(account, hold, null);
-    return record(
-        hold.position(),
-        new KeyRecord.Unused(hold.decidedAtMs(), hold.expiresAtMs(), hold.cost(), state));
-  }
-
-  private Hold extend(Hold hold, long ttlMs) {
-    long wanted = Math.min(timeMs + ttlMs, hold.decidedAtMs() + Rules.MAX_TTL_MS);
-    return keep(hold.expiringAt(Math.max(hold.expiresAtMs(), wanted)));
-  }
-
-  /** A hold is settled in the period that admitted it. */
-  private void end(Account account, HoldTerms hold, @Nullable Cost charged) {
-    for (int limit : hold.limits()) {
-      Allotment allotment = account.touch(limit, hold.decidedAtMs());
-      allotment.settle(
-          Headroom.amountOn(account, limit, hold.cost()),
-          charged == null ? 0 : Headroom.amountOn(account, limit, charged));
-      allotment.repay();
-    }
-    holds.remove(hold.position());
-  }
-
-  private Account withPeriodsOf(HoldTerms hold) {
-    Account account = accounts.edit(accounts.get(hold.position(), hold.rank()));
-    if (!account.hasPeriods(hold.limits(), hold.decidedAtMs())) {
-      List<Period> periods = whole(hold).periods();
-      for (int i = 0; i < periods.size(); i++) {
-        account.open(hold.limits()[i], periods.get(i), hold.decidedAtMs(), timeMs);
-      }
-    }
-    return account;
-  }
-
-  private Hold whole(HoldTerms hold) {
-    return requireNonNull(holds.get(hold.position()));
-  }
-
-  private Hold keep(Hold hold) {
-    holds.put(hold);
-    return hold;
-  }
-
-  private KeyRecord record(Position position, KeyRecord record) {
-    store(position, timeMs, record);
-    return record;
-  }
-
-  private void store(Position position, long endedAtMs, KeyRecord record) {
-    records.put(position, endedAtMs, upgraded ? record : record.asFormat2());
   }
 
   private Outcome applyOnAccount(Command.OnAccount command) {
@@ -470,7 +287,7 @@ public final class Ledger {
   }
 
   private ClaimCommands claimCommands() {
-    return new ClaimCommands(accounts, holds, claims, this::store, timeMs, upgraded);
+    return new ClaimCommands(accounts, holds, claims, keyRules, timeMs, upgraded);
   }
 
   private Outcome transfer(Account account, Budget budget, Consumer<Allotment> action) {

@@ -6,9 +6,11 @@ import io.tallyhall.ledger.claims.Verdict;
 /** The result of applying a command. Only the leader that proposed it reads it. */
 public sealed interface Outcome
     permits KeyState, PendingClaim, Outcome.Judged, Outcome.Plain, Outcome.Changed {
-  /** Outcomes without details. All but {@code DONE} changed nothing. */
+  /** Outcomes without details. All but {@code DONE} and {@code AS_ASKED} changed nothing. */
   enum Plain implements Outcome {
     DONE,
+    /** A charge, reserve, commit or release did all that it asked, at the ledger's time. */
+    AS_ASKED,
     /** A split took the position away after the command was proposed. */
     MOVED,
     /** The hold ended after the command was proposed. */

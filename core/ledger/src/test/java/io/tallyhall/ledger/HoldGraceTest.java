@@ -20,7 +20,7 @@ class HoldGraceTest {
 
   @Test
   void aHoldIsOverdueWithinTheSecondEvenIfItsLeadersTimeLags() {
-    Ledger ledger = new Ledger(Bounds.ALL, (_, _, _) -> {});
+    Ledger ledger = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
     ledger.advanceTo(1_000);
     var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
     ledger.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));

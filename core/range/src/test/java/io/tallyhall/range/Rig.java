@@ -378,6 +378,11 @@ final class Rig implements Clock, AgreedClock, KeyRecords, StateBudget {
   }
 
   @Override
+  public boolean isAbsent(Position position, long ruledOut) {
+    return !slowDisk && !stored.containsKey(position);
+  }
+
+  @Override
   public long remembersSinceMs(long nowMs) {
     return nowMs - Rules.MAX_TTL_MS;
   }

@@ -56,6 +56,6 @@ final class IrregularDecoders {
         name,
         bytes ->
             LedgerImage.restore(
-                Bounds.ALL, (_, _, _) -> {}, version1, List.of(head, bytes).iterator()));
+                Bounds.ALL, (_, _, _, _) -> {}, version1, List.of(head, bytes).iterator()));
   }
 }

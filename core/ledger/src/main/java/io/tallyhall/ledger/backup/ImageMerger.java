@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.ledger.KeyRecord;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.LedgerImage;
 import io.tallyhall.ledger.LostKeys;
@@ -74,8 +76,10 @@ public final class ImageMerger {
    */
   public List<RestoreItem> add(Bounds bounds, List<byte[]> pieces, Bounds used) {
     Ledger.RecordSink sink =
-        (position, endedAtMs, record) ->
-            copied.add(new RestoreItem.OfRecord(position, endedAtMs, record));
+        (position, endedAtMs, payload, length) -> {
+          KeyRecord record = KeyRecord.read(endedAtMs, new ByteReader(payload, 0, length));
+          copied.add(new RestoreItem.OfRecord(position, endedAtMs, record));
+        };
     Ledger image = LedgerImage.restore(bounds, sink, NO_CALENDAR, pieces.iterator());
     imageTimes.put(used.first(), image.timeMs());
     if (!bounds.equals(used)) {
@@ -96,7 +100,7 @@ public final class ImageMerger {
    * in which those positions end. Only that workspace's limits and grants are taken.
    */
   public void addLaterLimits(Bounds bounds, List<byte[]> pieces, Bounds used) {
-    Ledger image = LedgerImage.restore(bounds, (_, _, _) -> {}, NO_CALENDAR, pieces.iterator());
+    Ledger image = LedgerImage.restore(bounds, (_, _, _, _) -> {}, NO_CALENDAR, pieces.iterator());
     if (!used.last().equals(used.last().lastOfWorkspace())) {
       for (Account account : image.accounts().sharingHash(used.last())) {
         if (account.isHome() && account.hasHadLimits() && used.contains(account.holder())) {

@@ -32,7 +32,7 @@ class ImageMergerTest {
 
   @Test
   void aVerdictThatItsHolderNeverCopiedIsRestored() {
-    Ledger home = new Ledger(Bounds.ALL, (_, _, _) -> {});
+    Ledger home = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
     home.advanceTo(NOW_MS);
     var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
     home.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
@@ -52,7 +52,7 @@ class ImageMergerTest {
 
   @Test
   void aHoldThatANewerParentMayHaveEndedIsCountedAsLost() {
-    Ledger home = new Ledger(Bounds.ALL, (_, _, _) -> {});
+    Ledger home = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
     home.advanceTo(NOW_MS);
     var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
     home.apply(new Command.Change(HOME, put, new Period(0, 86_400_000), false));
@@ -74,7 +74,7 @@ class ImageMergerTest {
   @Test
   void aNewPeriodIsFittedToThoseThatHomeLacks() {
     long dayMs = 86_400_000;
-    Ledger home = new Ledger(Bounds.ALL, (_, _, _) -> {});
+    Ledger home = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
     home.advanceTo(NOW_MS);
     var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
     home.apply(new Command.Change(HOME, put, new Period(0, dayMs), false));
@@ -97,7 +97,7 @@ class ImageMergerTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void loggedWorkMakesUpForUsageThatACutLogLost(boolean deletedSince) {
-    Ledger image = new Ledger(Bounds.ALL, (_, _, _) -> {});
+    Ledger image = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
     image.advanceTo(NOW_MS);
     var put = new Request.PutLimit("w", "t", LimitSpec.of("t", PeriodKind.DAY), 100, null, 0);
     image.apply(new Command.Upgrade());

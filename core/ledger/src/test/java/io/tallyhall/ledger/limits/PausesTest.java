@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class PausesTest {
   private static final Position HOME = Position.home("w");
 
-  private final Ledger ledger = new Ledger(Bounds.ALL, (_, _, _) -> {});
+  private final Ledger ledger = new Ledger(Bounds.ALL, (_, _, _, _) -> {});
 
   @Test
   void aReplacedLimitIsPausedUntilItIsPutAgain() {

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Status;
-import io.tallyhall.api.bytes.ByteWriter;
+import io.tallyhall.ledger.CommandRows;
 import io.tallyhall.ledger.Ledger;
 import io.tallyhall.ledger.LedgerImage;
 import io.tallyhall.ledger.Version1;
@@ -19,6 +19,7 @@ import io.tallyhall.storage.records.RecordStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -130,17 +131,16 @@ final class ReplicaExport {
       return new Encoded(timeMs, pieces, records);
     }
     Ledger.RecordSink sink =
-        (position, endedAtMs, record) -> {
+        (position, endedAtMs, payload, length) -> {
           if (request.bounds().contains(position)) {
-            ByteWriter payload = new ByteWriter();
-            record.write(endedAtMs, payload);
             records.add(
                 ExportedRecords.chunkOf(
-                    position, new KeyRecords.Stored(endedAtMs, payload.toArray())));
+                    position, new KeyRecords.Stored(endedAtMs, Arrays.copyOf(payload, length))));
           }
         };
     Ledger copy = LedgerImage.restore(bounds, sink, version1, pieces.iterator());
-    tail.forEach(entry -> StepBatch.applyEncoded(entry, copy, version1));
+    CommandRows rows = new CommandRows();
+    tail.forEach(entry -> StepBatch.applyEncoded(entry, copy, rows, version1));
     pieces.clear();
     copy.freeze().encode(pieces::add);
     return new Encoded(copy.timeMs(), pieces, records);

@@ -19,7 +19,15 @@ final class Replies {
   /** Never marked as replayed: the key's record shows no earlier release. */
   private static final Answer NOTHING_TO_RELEASE = new Answer.Closed(Status.RELEASED, false);
 
+  static final Answer RELEASED = new Answer.Closed(Status.RELEASED, false);
+
   private Replies() {}
+
+  /** The first answer to a commit that was charged all of {@code asked}. */
+  static Answer committedWhole(Request.Decide commit, Cost asked, LimitSet limitSet) {
+    Amounts amounts = commit.amounts().isEmpty() ? limitSet.amountsOf(asked) : commit.amounts();
+    return new Answer.Committed(amounts, Amounts.NONE, false);
+  }
 
   /** {@code fresh} says that this very attempt brought the key to that state. */
   static Answer to(Request.Decide request, KeyState state, LimitSet limitSet, boolean fresh) {
@@ -31,7 +39,7 @@ final class Replies {
     };
   }
 
-  static Answer allowed(KeyState state, boolean replayed) {
+  private static Answer allowed(KeyState state, boolean replayed) {
     return new Answer.Allowed(state.decidedAtMs(), holdOf(state), replayed);
   }
 

@@ -15,6 +15,7 @@ import io.tallyhall.ledger.budget.Units;
 import io.tallyhall.ledger.claims.Claim;
 import io.tallyhall.ledger.claims.DenialGrounds;
 import io.tallyhall.ledger.claims.Verdict;
+import io.tallyhall.ledger.limits.Cost;
 import io.tallyhall.range.leader.LeaderContext;
 import io.tallyhall.range.leader.LeaderTerm;
 import io.tallyhall.range.leader.PeriodOpener;
@@ -69,18 +70,26 @@ public final class Holder {
 
   /** The command to propose at once, or null if it should be given to {@link #claim} instead. */
   public Command.@Nullable Spending prepare(Account account, Command.OnNewKey command) {
-    if (Ledger.hasFree(account, command.cost(), pipeline.nowMs())) {
-      demand.note(account.limitSet(), command.cost());
-      noteReservation(account, command);
-      if (!expectingNotice && isLow(account)) {
-        askUnlessExpecting();
-      }
+    if (spendsFree(account, command.cost(), ttlOf(command))) {
       return command;
     } else if (!decidesAlone(account, command)) {
       return null;
     }
-    noteReservation(account, command);
+    noteReservation(account, ttlOf(command));
     return command.with(usageProof);
+  }
+
+  /** Whether that much is free here. If so, a call that takes it must be proposed at once. */
+  public boolean spendsFree(Account account, Cost cost, long ttlMs) {
+    if (!Ledger.hasFree(account, cost, pipeline.nowMs())) {
+      return false;
+    }
+    demand.note(account.limitSet(), cost);
+    noteReservation(account, ttlMs);
+    if (!expectingNotice && isLow(account)) {
+      askUnlessExpecting();
+    }
+    return true;
   }
 
   /** Decides the command here if that turns out possible, and otherwise by a claim on home. */
@@ -100,7 +109,7 @@ public final class Holder {
   }
 
   Command.MayClaim mayClaim(Account account, Command.OnKey command) {
-    noteReservation(account, command);
+    noteReservation(account, ttlOf(command));
     Command.OnKey proven =
         command instanceof Command.Spending spending ? spending.with(usageProof) : command;
     return new Command.MayClaim(
@@ -220,10 +229,14 @@ public final class Holder {
     }
   }
 
-  private void noteReservation(Account account, Command command) {
-    if (account.isHome() && command instanceof Command.Admit admit && admit.ttlMs() != 0) {
-      escrow.home(account).noteReservation(pipeline.nowMs() + admit.ttlMs());
+  private void noteReservation(Account account, long ttlMs) {
+    if (account.isHome() && ttlMs != 0) {
+      escrow.home(account).noteReservation(pipeline.nowMs() + ttlMs);
     }
+  }
+
+  private static long ttlOf(Command command) {
+    return command instanceof Command.Admit admit ? admit.ttlMs() : 0;
   }
 
   private void take(Account account, EscrowMessage.Funding funding) {

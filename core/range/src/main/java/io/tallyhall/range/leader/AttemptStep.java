@@ -22,11 +22,6 @@ public abstract class AttemptStep implements LogStep {
     return new Answer.Retry(Status.UNKNOWN, reason + "; resend the same key", 0, null);
   }
 
-  /** Loads what answering will read, which has left the cache during replication. */
-  protected long touch() {
-    return attempt.position().keyLow();
-  }
-
   @Override
   public void abandoned(boolean proposed) {
     if (proposed && changesState) {
@@ -43,6 +38,10 @@ public abstract class AttemptStep implements LogStep {
 
   @Override
   public long deadlineNanos() {
+    return deadlineOf(attempt);
+  }
+
+  static long deadlineOf(RangeAttempt attempt) {
     // The one value that means "never shed" is kept for the range's own work.
     return Math.min(attempt.deadlineNanos(), Long.MAX_VALUE - 1);
   }

@@ -12,10 +12,8 @@ public final class Intake {
 
   /** Takes the calls whose turn has come. */
   public interface Starter {
-    /** Before a group is started: what need not be done again for each of its calls. */
-    void prepare(Position[] positions, int count);
-
-    void start(RangeAttempt attempt);
+    /** At most 64, with their positions. The range may have lost some since they were offered. */
+    void start(RangeAttempt[] group, Position[] positions, int count);
   }
 
   private static final int GROUP = 64;
@@ -118,14 +116,7 @@ public final class Intake {
       touched += positions[i].keyLow() + group[i].touchRequest();
     }
     Prefetch.keep(touched);
-    starter.prepare(positions, count);
-    for (int i = 0; i < count; i++) {
-      if (pipeline.owns(positions[i])) {
-        starter.start(group[i]);
-      } else {
-        node.redispatch(group[i]);
-      }
-    }
+    starter.start(group, positions, count);
   }
 
   private boolean takeSlot() {

@@ -45,6 +45,11 @@ final class RecordFinder {
     return reads;
   }
 
+  /** Whether the probe with that result has ruled out every file that there is now. */
+  boolean isInNoFile(long ruledOut) {
+    return ruledOut > catalog.newestFileMark();
+  }
+
   /** Answers with the newest of {@code recent} and what the files hold. */
   void find(
       Position position,
@@ -52,7 +57,7 @@ final class RecordFinder {
       long ruledOut,
       KeyRecords.@Nullable Stored recent,
       KeyRecords.Lookup lookup) {
-    if (ruledOut > catalog.newestFileMark()) {
+    if (isInNoFile(ruledOut)) {
       answer(recent, lookup);
       return;
     }

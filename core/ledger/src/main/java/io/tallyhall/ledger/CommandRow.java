@@ -1,0 +1,109 @@
+package io.tallyhall.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import io.tallyhall.api.bytes.MalformedException;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.claims.DenialGrounds;
+import io.tallyhall.ledger.limits.Cost;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One command of an entry, as the ledger's rules read it. A row is used again for later commands,
+ * and a field means something only if this command has it: see {@link Command}.
+ */
+final class CommandRow {
+  private static final byte[] NO_KEY = new byte[0];
+
+  Tag tag = Tag.CLOSE;
+  Position position = Position.MIN;
+  int rank;
+  long ttlMs;
+  byte[] key = NO_KEY;
+  String owner = "";
+  boolean keptOpen;
+  Proof proof = Proof.NONE;
+  private @Nullable Cost cost;
+
+  /** Null unless the command may become a claim. */
+  @Nullable DenialGrounds grounds;
+
+  /** The whole command, if it is about no key. */
+  @Nullable Command other;
+
+  void read(ByteReader in) {
+    Tag first = Tag.read(in);
+    grounds = first == Tag.MAY_CLAIM ? DenialGrounds.read(in) : null;
+    tag = first == Tag.MAY_CLAIM ? Tag.read(in) : first;
+    position = Position.read(in);
+    other = null;
+    switch (tag) {
+      case CHARGE, RECORD, RESERVE, OWNED_RESERVE -> readOnNewKey(in);
+      case COMMIT, VERSION_1_COMMIT -> {
+        cost = Cost.read(in);
+        keptOpen = in.bool();
+        proof = Proof.read(in);
+      }
+      case EXTEND -> ttlMs = in.varint();
+      case RELEASE, REVIEW, CLOSE -> {}
+      default -> readOther(in);
+    }
+  }
+
+  /** What an admission or a record takes, or a commit asks. */
+  Cost cost() {
+    return requireNonNull(cost);
+  }
+
+  boolean isReserve() {
+    return tag == Tag.RESERVE || tag == Tag.OWNED_RESERVE;
+  }
+
+  boolean isCommit() {
+    return tag == Tag.COMMIT || tag == Tag.VERSION_1_COMMIT;
+  }
+
+  Command toCommand() {
+    if (other != null) {
+      return other;
+    }
+    return grounds == null ? onKey() : new Command.MayClaim(onKey(), grounds);
+  }
+
+  /** Without the leave to become a claim. */
+  Command.OnKey onKey() {
+    return switch (tag) {
+      case CHARGE -> new Command.Admit(position, rank, cost(), 0, NO_KEY, "", proof);
+      case RESERVE, OWNED_RESERVE ->
+          new Command.Admit(position, rank, cost(), ttlMs, key, owner, proof);
+      case RECORD -> new Command.RecordWork(position, rank, cost(), proof);
+      case COMMIT, VERSION_1_COMMIT ->
+          new Command.Commit(position, cost(), keptOpen, proof, tag == Tag.VERSION_1_COMMIT);
+      case RELEASE -> new Command.Release(position);
+      case EXTEND -> new Command.Extend(position, ttlMs);
+      case REVIEW -> new Command.Review(position);
+      case CLOSE -> new Command.Close(position);
+      default -> throw new AssertionError(tag + " is about no key");
+    };
+  }
+
+  private void readOnNewKey(ByteReader in) {
+    rank = in.upTo(Integer.MAX_VALUE);
+    cost = Cost.read(in);
+    if (isReserve()) {
+      ttlMs = in.varint();
+      key = in.bytes();
+      owner = tag == Tag.OWNED_RESERVE ? in.string() : "";
+    }
+    proof = Proof.read(in);
+  }
+
+  private void readOther(ByteReader in) {
+    other = CommandCodec.read(tag, position, in);
+    if (grounds != null) {
+      throw new MalformedException("only a command about a key may become a claim");
+    }
+  }
+}

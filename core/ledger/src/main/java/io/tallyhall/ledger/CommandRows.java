@@ -1,0 +1,81 @@
+package io.tallyhall.ledger;
+
+import io.tallyhall.api.Position;
+import io.tallyhall.api.bytes.ByteReader;
+import java.util.Arrays;
+
+/**
+ * Applies an entry's commands from its bytes, on a leader as on a follower. It reads a group ahead,
+ * so that their cache misses overlap. One serves all of a thread's ledgers, an entry at a time.
+ */
+public final class CommandRows {
+  public static final int GROUP = 64;
+
+  private final CommandRow[] rows = new CommandRow[GROUP];
+  private ByteReader unread = new ByteReader(new byte[0]);
+  private int count;
+  private int next;
+
+  public CommandRows() {
+    Arrays.setAll(rows, _ -> new CommandRow());
+  }
+
+  public void begin(ByteReader commands) {
+    unread = commands;
+    count = 0;
+    next = 0;
+  }
+
+  public boolean hasNext() {
+    return next < count || unread.remaining() > 0;
+  }
+
+  public Outcome applyNext(Ledger ledger) {
+    if (next == count) {
+      readGroup(ledger);
+    }
+    return ledger.apply(rows[next++]);
+  }
+
+  /** The command that was applied last. */
+  public Command lastCommand() {
+    return rows[next - 1].toCommand();
+  }
+
+  /** 0 unless that was a reserve. */
+  public long lastTtlMs() {
+    return rows[next - 1].isReserve() ? rows[next - 1].ttlMs : 0;
+  }
+
+  private void readGroup(Ledger ledger) {
+    next = 0;
+    count = 0;
+    do {
+      rows[count++].read(unread);
+    } while (count < GROUP && unread.remaining() > 0);
+    if (count > 1 && ledger.outgrowsCache()) {
+      prefetch(ledger);
+    }
+  }
+
+  private void prefetch(Ledger ledger) {
+    // The table wants the keys that will get a hold first, then those that have one.
+    Position[] keys = new Position[count];
+    int opening = 0;
+    int held = 0;
+    int firstOther = count;
+    for (int i = 0; i < count; i++) {
+      CommandRow row = rows[i];
+      if (row.tag == Tag.CHARGE || row.other != null) {
+        keys[--firstOther] = row.position;
+      } else if (row.isReserve()) {
+        keys[held++] = keys[opening];
+        keys[opening++] = row.position;
+      } else {
+        keys[held++] = row.position;
+      }
+    }
+    ledger.holds().prefetch(keys, opening, held);
+    ledger.accounts().prefetch(keys, count);
+  }
+}

@@ -1,0 +1,248 @@
+package io.tallyhall.range.calls;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.ledger.Command;
+import io.tallyhall.ledger.CommandCodec;
+import io.tallyhall.ledger.HoldTerms;
+import io.tallyhall.ledger.Holds;
+import io.tallyhall.ledger.Ledger;
+import io.tallyhall.ledger.LostKeys;
+import io.tallyhall.ledger.RestoreState;
+import io.tallyhall.ledger.budget.Account;
+import io.tallyhall.ledger.budget.Proof;
+import io.tallyhall.ledger.limits.Cost;
+import io.tallyhall.ledger.limits.LimitSet;
+import io.tallyhall.range.escrow.Escrow;
+import io.tallyhall.range.leader.CallRows;
+import io.tallyhall.range.leader.LeaderTerm;
+import io.tallyhall.range.leader.LogStep;
+import io.tallyhall.range.leader.ProposalPipeline;
+import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.storage.KeyRecords;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts the calls on a range's keys: looks each key up, and chooses its command. Most then wait
+ * for the log as rows. One that needs more, such as a record or a claim, gets a {@link KeyAttempt}.
+ */
+public final class KeyCalls implements CallRows {
+  private static final byte[] NO_KEY = new byte[0];
+
+  /** Settlements are never refused so: they free budget and memory. */
+  private static final String NO_ROOM = "busy: no room for more key records";
+
+  final LeaderTerm term;
+  final Escrow escrow;
+  final KeysInFlight keys;
+
+  private final Ledger ledger;
+  private final ProposalPipeline pipeline;
+  private final KeyRecords records;
+  private final Allowances allowances = new Allowances();
+  private @Nullable WorkspaceFacts facts;
+  private long remembersSinceMs;
+
+  public KeyCalls(LeaderTerm term, Escrow escrow) {
+    this.term = term;
+    this.escrow = escrow;
+    ledger = term.ledger();
+    pipeline = term.pipeline();
+    records = term.node().records();
+    keys = new KeysInFlight(term);
+    pipeline.endRowsBy(this);
+  }
+
+  /**
+   * Must come before each group of at most 64 calls, and nothing may be applied until all have
+   * started. Returns a bit for each key, which is 0 only if it has no hold.
+   */
+  public long prepare(Position[] positions, int count) {
+    refreshFacts();
+    keys.prefetch(positions, count);
+    records.prefetch(positions, count);
+    return ledger.prefetch(positions, count);
+  }
+
+  public void start(RangeAttempt attempt, Request.Decide request, boolean mayBeHeld) {
+    if (!keys.enter(attempt, request.op() == Op.COMMIT)) {
+      return;
+    }
+    Position position = attempt.position();
+    HoldTerms hold = mayBeHeld ? ledger.holds().terms(position) : null;
+    if (ledger.claims().isPending(position)) {
+      new KeyAttempt(this, attempt).awaitCopy();
+    } else if (hold != null) {
+      onHold(attempt, request, hold);
+    } else if (records.isAbsent(position, attempt.filesRuledOut())) {
+      onNewKey(attempt, request);
+    } else {
+      records.find(position, attempt.filesRuledOut(), new KeyAttempt(this, attempt));
+    }
+  }
+
+  public boolean isCommitting(Position position) {
+    return keys.isCommitting(position);
+  }
+
+  @Override
+  public long touch(long keyLow) {
+    return keys.touch(keyLow);
+  }
+
+  @Override
+  public void answer(RangeAttempt attempt, long keyLow, @Nullable Answer settled, long ttlMs) {
+    keys.release(keyLow);
+    attempt.reply(settled == null ? allowances.at(ledger.timeMs(), ttlMs) : settled);
+  }
+
+  @Override
+  public LogStep stepOf(RangeAttempt attempt, Command command) {
+    return new KeyAttempt(this, attempt, command);
+  }
+
+  /** Also for an attempt that goes on after its group, since anything may have changed. */
+  void refreshFacts() {
+    facts = null;
+    remembersSinceMs = records.remembersSinceMs(term.node().millis());
+  }
+
+  void onNewKey(RangeAttempt attempt, Request.Decide request) {
+    Op op = request.op();
+    if (mayBeForgotten(attempt.position(), request)) {
+      new KeyAttempt(this, attempt).proveTooOld();
+    } else if (request.finishOnly() || op == Op.RELEASE) {
+      close(attempt, request);
+    } else if (op.admits() || op == Op.RECORD) {
+      admit(attempt, request);
+    } else {
+      new KeyAttempt(this, attempt).propose(null);
+    }
+  }
+
+  private void close(RangeAttempt attempt, Request.Decide request) {
+    if (factsOf(attempt.position(), request).hasRoomForRecord) {
+      new KeyAttempt(this, attempt).propose(new Command.Close(attempt.position()));
+    } else {
+      keys.refuse(attempt, NO_ROOM);
+    }
+  }
+
+  private void admit(RangeAttempt attempt, Request.Decide request) {
+    WorkspaceFacts known = factsOf(attempt.position(), request);
+    Account account = known.account;
+    Cost cost = account == null ? null : account.limitSet().costOf(request.amounts());
+    if (account == null || cost == null) {
+      new KeyAttempt(this, attempt).propose(null);
+      return;
+    }
+    Answer noMemory = request.op() == Op.RESERVE ? admitHold(request, account, cost) : null;
+    if (noMemory != null) {
+      keys.reply(attempt, noMemory);
+      return;
+    }
+    String unknownZone = account.isHome() ? known.openPeriods(account, cost) : null;
+    if (unknownZone != null || !known.hasRoomForRecord) {
+      keys.refuse(attempt, unknownZone == null ? NO_ROOM : unknownZone);
+    } else if (request.op() != Op.RECORD && paysAlone(account, cost, request.ttlMs())) {
+      CommandCodec.writeAdmit(
+          attempt.position(),
+          account.rank(),
+          cost,
+          request.ttlMs(),
+          request.keyBytes(),
+          request.owner(),
+          known.proof,
+          pipeline.nextRow());
+      pipeline.submitRow(attempt, null, request.ttlMs());
+    } else {
+      Command.OnNewKey command =
+          commandFor(attempt.position(), request, account, cost, known.proof);
+      new KeyAttempt(this, attempt).spend(account, command);
+    }
+  }
+
+  private boolean paysAlone(Account account, Cost cost, long ttlMs) {
+    return !account.isShared() || escrow.holder(account).spendsFree(account, cost, ttlMs);
+  }
+
+  private static Command.OnNewKey commandFor(
+      Position position, Request.Decide request, Account account, Cost cost, Proof proof) {
+    int rank = account.rank();
+    if (request.op() == Op.RECORD) {
+      return new Command.RecordWork(position, rank, cost, proof);
+    }
+    byte[] key = request.op() == Op.RESERVE ? request.keyBytes() : NO_KEY;
+    return new Command.Admit(position, rank, cost, request.ttlMs(), key, request.owner(), proof);
+  }
+
+  private @Nullable Answer admitHold(Request.Decide request, Account account, Cost cost) {
+    int textLength = request.keyBytes().length + request.owner().length();
+    int bytes = Holds.heapBytesFor(textLength, account.limitSet().limitsOn(cost).length);
+    return term.node().memory().admitHold(term, account, bytes);
+  }
+
+  private void onHold(RangeAttempt attempt, Request.Decide request, HoldTerms hold) {
+    Position position = attempt.position();
+    WorkspaceFacts known = factsOf(position, request);
+    LimitSet limitSet = requireNonNull(known.account).limitSet();
+    Cost asked = request.op() == Op.COMMIT ? askedOf(request.amounts(), hold, limitSet) : null;
+    boolean ends = asked != null || request.op() == Op.RELEASE;
+    long nowMs = pipeline.nowMs();
+    boolean due = hold.expiresAtMs() <= nowMs;
+    Account gathered = due || ends ? ledger.accountIfEndIsClaimed(hold, due ? null : asked) : null;
+    if (gathered != null) {
+      new KeyAttempt(this, attempt)
+          .claim(gathered, commandFor(position, request, asked, known.proof), nowMs);
+    } else if (!ends) {
+      new KeyAttempt(this, attempt).propose(commandFor(position, request, null, known.proof));
+    } else if (asked == null) {
+      CommandCodec.writeRelease(position, pipeline.nextRow());
+      pipeline.submitRow(attempt, Replies.RELEASED, 0);
+    } else {
+      CommandCodec.writeCommit(position, asked, known.proof, pipeline.nextRow());
+      pipeline.submitRow(attempt, Replies.committedWhole(request, asked, limitSet), 0);
+    }
+  }
+
+  /** Null if a commit names other meters than its hold's. It then only looks at the hold. */
+  private static @Nullable Cost askedOf(Amounts amounts, HoldTerms hold, LimitSet limitSet) {
+    Cost asked = amounts.isEmpty() ? hold.cost() : limitSet.costOf(amounts);
+    return asked != null && asked.hasMetersOf(hold.cost()) ? asked : null;
+  }
+
+  private static Command.OnKey commandFor(
+      Position position, Request.Decide request, @Nullable Cost asked, Proof proof) {
+    if (asked != null) {
+      return new Command.Commit(position, asked, false, proof);
+    }
+    return switch (request.op()) {
+      case RELEASE -> new Command.Release(position);
+      case EXTEND -> new Command.Extend(position, request.ttlMs());
+      default -> new Command.Review(position);
+    };
+  }
+
+  private boolean mayBeForgotten(Position position, Request.Decide request) {
+    RestoreState restore = ledger.restoreState();
+    if (request.firstSentAtMs() != 0) {
+      return request.firstSentAtMs() < Math.max(remembersSinceMs, restore.finishedAtMs());
+    }
+    // Without its age, a new key cannot be told from one that the backup lost.
+    return !restore.lostKeys().isEmpty()
+        && request.op() != Op.LOOKUP
+        && LostKeys.throughMsAt(restore.lostKeys(), position) >= remembersSinceMs;
+  }
+
+  private WorkspaceFacts factsOf(Position position, Request.Decide request) {
+    if (facts == null || !facts.areOf(position, request.workspace())) {
+      facts = new WorkspaceFacts(term, position, request.workspace());
+    }
+    return facts;
+  }
+}
