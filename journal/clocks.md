@@ -97,3 +97,6 @@ that includes the leader, for three to seven voters with a learner or a swap.
 
 Two sleepers also confirm each other's old offset, since one peer suffices for that. They then defend it against the majority for the 5 s that any jump
 takes. That is left so: it delays only a range that elects one of them meanwhile, and demanding more peers would cost a node its time whenever its clock is set during an outage.
+
+That first lasted for good in one seed. Each peer's message from the future renewed the doubt every 3 s, which emptied the samples and so restarted the 5 s, and the fellow sleeper always
+answered first. A node that is waiting to follow a jump now takes no new doubt from its peers.

@@ -107,7 +107,8 @@ public final class MajorityClock implements AgreedClock {
   public void hearTrustedTime(long wallMillis) {
     long now = clock.monotonicMillis();
     boolean fromTheFuture = isKnown() && wallMillis - millis() > AGREEMENT_MILLIS;
-    if (fromTheFuture && canBeOutvoted && now >= nextPeerDoubtMillis) {
+    // A doubt would restart a jump's delay, for good if a fellow sleeper always answers first.
+    if (fromTheFuture && canBeOutvoted && proposedJump == null && now >= nextPeerDoubtMillis) {
       // A peer that stays wrong must not keep the time in doubt.
       nextPeerDoubtMillis = now + SAMPLE_LIFE_MILLIS;
       doubt(now);
