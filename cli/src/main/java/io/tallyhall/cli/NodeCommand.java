@@ -4,10 +4,10 @@ import io.tallyhall.node.NodeSettings;
 import io.tallyhall.server.Server;
 import io.tallyhall.server.ServerSettings;
 import io.tallyhall.server.net.Address;
+import io.tallyhall.server.net.Beat;
 import io.tallyhall.server.runtime.BackgroundThreads;
 import io.tallyhall.server.runtime.HeapTarget;
 import io.tallyhall.server.runtime.IndexMemory;
-import io.tallyhall.server.runtime.Linger;
 import io.tallyhall.server.runtime.WarmUp;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -153,7 +153,7 @@ final class NodeCommand implements Callable<Integer> {
       names = "--turn-micros",
       paramLabel = "N",
       description =
-          "How long a busy node gathers work; more saves CPU and adds delay (200 to 2000, by cores, peers and load).")
+          "How long a busy node gathers work; more saves CPU and adds delay (150 to 2000, by its spare CPU).")
   @Nullable Integer turnMicros;
 
   @Option(
@@ -229,7 +229,7 @@ final class NodeCommand implements Callable<Integer> {
         Duration.ofSeconds(warmUpSeconds),
         (long) indexMemoryMb << 20,
         ioThreads,
-        Objects.requireNonNullElse(turnMicros, Linger.AUTOMATIC),
+        Objects.requireNonNullElse(turnMicros, Beat.AUTOMATIC),
         maxConnections);
   }
 

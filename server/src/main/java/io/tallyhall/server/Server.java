@@ -18,9 +18,11 @@ import io.tallyhall.server.http.HttpApi;
 import io.tallyhall.server.http.HttpWarmUp;
 import io.tallyhall.server.metrics.Metrics;
 import io.tallyhall.server.net.Address;
+import io.tallyhall.server.net.Beat;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.ConnectionLimit;
 import io.tallyhall.server.net.ConnectionRoom;
+import io.tallyhall.server.net.IoThread;
 import io.tallyhall.server.net.PeerNetwork;
 import io.tallyhall.server.net.Sockets;
 import io.tallyhall.server.runtime.DecisionBridge;
@@ -28,7 +30,6 @@ import io.tallyhall.server.runtime.DecisionThread;
 import io.tallyhall.server.runtime.FolderDisk;
 import io.tallyhall.server.runtime.HugePages;
 import io.tallyhall.server.runtime.JdkZones;
-import io.tallyhall.server.runtime.Linger;
 import io.tallyhall.server.runtime.RunningNode;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.runtime.WarmUp;
@@ -121,10 +122,9 @@ public final class Server {
           "When the node certificate, or its authority's, ends",
           credentials.validity().end()::getEpochSecond);
     }
-    DecisionThread thread =
-        new DecisionThread(
-            clock, new Linger(settings.turnMicros(), Runtime.getRuntime().availableProcessors()));
-    clientSockets = Sockets.onThreads("io", settings.ioThreads());
+    Beat beat = new Beat(settings.turnMicros(), Runtime.getRuntime().availableProcessors());
+    DecisionThread thread = new DecisionThread(clock, beat);
+    clientSockets = Sockets.onBeat("io", settings.ioThreads(), beat, clock);
     // Not on the I/O threads, so that replication never waits behind clients.
     peerSockets = clientSockets.servedBy(thread.sockets());
     peers = openNetwork(thread);
@@ -199,7 +199,8 @@ public final class Server {
     Map<EventLoop, BinaryConnections> binary = new HashMap<>();
     for (EventLoop loop : clientSockets.loops()) {
       binary.put(loop, new BinaryConnections(loop));
-      DecisionBridge bridge = new DecisionBridge(node, loop, clock, metrics.newAttemptCounts());
+      DecisionBridge bridge =
+          new DecisionBridge(node, (IoThread) loop, clock, metrics.newAttemptCounts());
       bridges.put(loop, bridge);
       forwarders.put(
           loop,

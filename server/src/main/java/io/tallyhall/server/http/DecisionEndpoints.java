@@ -42,8 +42,7 @@ final class DecisionEndpoints {
       routes.add(
           "POST /v1/" + TextForms.OPS.of(op), Routes.Guard.TOKEN, call -> single(op, call, waits));
     }
-    ThreadLocal<FlushSchedule> schedules = ThreadLocal.withInitial(FlushSchedule::new);
-    routes.add("POST /v1/batch", Routes.Guard.TOKEN, call -> batch(call, schedules.get()));
+    routes.add("POST /v1/batch", Routes.Guard.TOKEN, DecisionEndpoints::batch);
   }
 
   private static List<String> fieldsOf(Op op) {
@@ -109,12 +108,12 @@ final class DecisionEndpoints {
         (delayMs, task) -> call.thread().schedule(task, delayMs, TimeUnit.MILLISECONDS));
   }
 
-  private static void batch(HttpCall call, FlushSchedule schedule) {
+  private static void batch(HttpCall call) {
     JsonNode items = call.body().only("requests").list("requests");
     JsonFields.within("the length of requests", items.size(), 0, MAX_BATCH);
     Consumer<CallResult> answers =
         StreamedBatch.isAskedFor(call.headers())
-            ? new StreamedBatch(call, schedule, items.size())
+            ? new StreamedBatch(call, items.size())
             : new WholeBatch(call, items.size());
     for (int i = 0; i < items.size(); i++) {
       decideItem(call, items.get(i), i, answers);

@@ -16,23 +16,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers a batch with a line of JSON for each call, so that a slow call does not delay the others.
- * A line waits one to two schedules for the rest, and so most batches are answered in one write.
+ * A line waits a moment for the rest, and so most batches are answered in one write.
  */
 final class StreamedBatch implements Consumer<CallResult> {
+  private static final long LINGER_NANOS = 6_000_000;
   private static final AsciiString TYPE = AsciiString.cached("application/x-ndjson");
   private static final Pattern ACCEPTS =
       Pattern.compile(
           "(?i)(^|,)\\s*application/x-ndjson\\s*(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))([;,]|$)");
 
   private final HttpCall call;
-  private final FlushSchedule schedule;
   private final List<CallResult> unwritten = new ArrayList<>();
   private int missing;
   private @Nullable Future<?> flush;
 
-  StreamedBatch(HttpCall call, FlushSchedule schedule, int size) {
-    this.schedule = schedule;
-    schedule.batchArrived(System.nanoTime());
+  StreamedBatch(HttpCall call, int size) {
     this.call = call;
     this.missing = size;
     if (size == 0) {
@@ -51,8 +49,7 @@ final class StreamedBatch implements Consumer<CallResult> {
     if (--missing == 0) {
       finish();
     } else if (flush == null) {
-      long lingerNanos = FlushSchedule.PERIOD_NANOS + FlushSchedule.nanosToNext(System.nanoTime());
-      flush = call.responder().after(lingerNanos, this::flush);
+      flush = call.responder().after(LINGER_NANOS, this::flush);
     }
   }
 
@@ -60,12 +57,7 @@ final class StreamedBatch implements Consumer<CallResult> {
     if (flush != null) {
       flush.cancel(false);
     }
-    long now = System.nanoTime();
-    if (schedule.isUnderLoad(now)) {
-      flush = call.responder().after(FlushSchedule.nanosToNext(now), () -> call.reply(takeLines()));
-    } else {
-      call.reply(takeLines());
-    }
+    call.reply(takeLines());
   }
 
   private void flush() {

@@ -16,6 +16,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.socket.DuplexChannel;
@@ -24,10 +25,12 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tallyhall.client.BackgroundResolver;
 import io.tallyhall.client.socket.DirectSocket;
+import io.tallyhall.platform.Clock;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,10 +50,19 @@ public final class Sockets {
 
   public static Sockets onThreads(String name, int threads) {
     EventLoopGroup loops =
-        new MultiThreadIoEventLoopGroup(
-            threads,
-            new DefaultThreadFactory(name, true),
-            thread -> new PollBeat(POLLERS.newHandler(thread)));
+        new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), POLLERS);
+    return new Sockets(loops, loops);
+  }
+
+  /** Its loops are {@link IoThread}s. */
+  public static Sockets onBeat(String name, int threads, Beat beat, Clock clock) {
+    EventLoopGroup loops =
+        new MultiThreadIoEventLoopGroup(threads, new DefaultThreadFactory(name, true), POLLERS) {
+          @Override
+          protected IoLoop newChild(Executor thread, IoHandlerFactory pollers, Object... unused) {
+            return new IoLoop(this, thread, pollers, beat, clock);
+          }
+        };
     return new Sockets(loops, loops);
   }
 

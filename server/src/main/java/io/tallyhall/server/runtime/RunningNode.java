@@ -40,22 +40,6 @@ public final class RunningNode {
     public void slept(long nanos, long lateNanos) {
       node.resources().slept(nanos, lateNanos);
     }
-
-    /** A census pays every delay many times over, so fuller frames are not worth the wait then. */
-    @Override
-    public int peers() {
-      return node.awaitsVerdicts() ? 0 : node.peers();
-    }
-
-    @Override
-    public double followedRate() {
-      return node.awaitsVerdicts() ? 0 : node.followedRate();
-    }
-
-    @Override
-    public double busiestRate() {
-      return node.awaitsVerdicts() ? 0 : node.busiestRate();
-    }
   }
 
   private final Node node;

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tallyhall.api.Request;
 import io.tallyhall.server.net.CallerMemory;
 import io.tallyhall.server.net.FrameFilter;
+import io.tallyhall.server.net.IoThread;
 import io.tallyhall.server.runtime.DecisionBridge;
 import io.tallyhall.server.runtime.SystemClock;
 import io.tallyhall.server.security.Tokens;
@@ -25,7 +27,8 @@ class BinaryConnectionTest {
   @BeforeEach
   @SuppressWarnings("NullAway")
   void greet() {
-    DecisionBridge bridge = new DecisionBridge(null, channel.eventLoop(), new SystemClock(), null);
+    DecisionBridge bridge =
+        new DecisionBridge(null, new Unpaced(channel.eventLoop()), new SystemClock(), null);
     var _ =
         new BinaryConnection(
             channel, null, FrameFilter.NONE, memory.open(channel), bridge, new Tokens(null), false);
@@ -65,6 +68,21 @@ class BinaryConnectionTest {
     requests.request(1, 1_000, Request.Decide.lookup("w", "k"));
     requests.drainTo(
         (bytes, offset, length) -> receive(Unpooled.copiedBuffer(bytes, offset, length)));
+  }
+
+  private record Unpaced(EventLoop loop) implements IoThread {
+    @Override
+    public void executeNow(Runnable task) {
+      loop.execute(task);
+    }
+
+    @Override
+    public void fellBehind() {}
+
+    @Override
+    public long occupiedNanos() {
+      return 0;
+    }
   }
 
   private static final class Exhausted extends AbstractByteBufAllocator {

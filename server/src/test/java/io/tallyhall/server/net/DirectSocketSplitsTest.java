@@ -3,10 +3,7 @@ package io.tallyhall.server.net;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslProvider;
@@ -26,7 +23,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import javax.net.ssl.SSLEngine;
@@ -228,11 +224,9 @@ class DirectSocketSplitsTest {
     final SSLSocket other;
     volatile boolean echoes = true;
     private final ByteArrayOutputStream written = new ByteArrayOutputStream();
-    private final Semaphore bytesRead = new Semaphore(0);
     private final SslContext tls;
     private final int readBytes;
     private DirectSocket socket;
-    private int awaited;
     private int echoed;
 
     Link(Setup setup, int readBytes, IntUnaryOperator cuts) throws IOException {
@@ -258,16 +252,6 @@ class DirectSocketSplitsTest {
     void attach(Channel channel) {
       SSLEngine engine = tls.newEngine(channel.alloc());
       socket = new DirectSocket(channel, engine, readBytes, this);
-      channel
-          .pipeline()
-          .addFirst(
-              new ChannelInboundHandlerAdapter() {
-                @Override
-                public void channelRead(ChannelHandlerContext context, Object bytes) {
-                  bytesRead.release(((ByteBuf) bytes).readableBytes());
-                  context.fireChannelRead(bytes);
-                }
-              });
     }
 
     void write(Random random, int size) throws IOException {
@@ -296,14 +280,17 @@ class DirectSocketSplitsTest {
     }
 
     private void awaitRead(int total) {
-      try {
-        assertThat(bytesRead.tryAcquire(total - awaited, PATIENCE_SECONDS, SECONDS))
+      long deadlineNanos = System.nanoTime() + SECONDS.toNanos(PATIENCE_SECONDS);
+      while (CompletableFuture.supplyAsync(this::bytesRead, sockets.loops().getFirst()).join()
+          < total) {
+        assertThat(System.nanoTime())
             .as("%d bytes are read, after %s", total, closed)
-            .isTrue();
-        awaited = total;
-      } catch (InterruptedException e) {
-        throw new AssertionError(e);
+            .isLessThan(deadlineNanos);
       }
+    }
+
+    private long bytesRead() {
+      return socket == null ? 0 : socket.readBytes();
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.tallyhall.server.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tallyhall.platform.inmemory.ManualClock;
+import io.tallyhall.server.net.Beat;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -11,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class DecisionThreadTest {
-  private final DecisionThread thread = new DecisionThread(new SystemClock(), new Linger(200, 8));
+  private final DecisionThread thread = new DecisionThread(new SystemClock(), new Beat(200, 8));
   private final BlockingQueue<String> events = new LinkedBlockingQueue<>();
 
   private class Recorded implements DecisionThread.Logic {
@@ -39,21 +40,6 @@ class DecisionThreadTest {
     public long turn() {
       record("turn");
       return Long.MAX_VALUE;
-    }
-
-    @Override
-    public int peers() {
-      return 0;
-    }
-
-    @Override
-    public double followedRate() {
-      return 0;
-    }
-
-    @Override
-    public double busiestRate() {
-      return 0;
     }
 
     private void record(String step) {
@@ -86,10 +72,10 @@ class DecisionThreadTest {
 
   @Test
   void aTurnOnTheBeatWaitsForItsSync() throws InterruptedException {
-    var patient = new Linger(Integer.MAX_VALUE, 8);
+    var patient = new Beat(Integer.MAX_VALUE, 8);
     patient.requestStarted();
     patient.requestStarted();
-    patient.endTurn(0, TimeUnit.SECONDS.toNanos(1), new Recorded(false));
+    patient.endTurn(0, TimeUnit.SECONDS.toNanos(1));
     var waiting = new DecisionThread(new SystemClock(), patient);
     waiting.start(
         new Recorded(true) {
@@ -109,7 +95,7 @@ class DecisionThreadTest {
 
   @Test
   void turnsAndSocketsGoOnWhileTheThreadIsStuckInASync() throws InterruptedException {
-    var direct = new DecisionThread(new ManualClock(), new Linger(0, 8));
+    var direct = new DecisionThread(new ManualClock(), new Beat(0, 8));
     Executor lane = direct.logLane(_ -> events.add("worker"));
     Runnable sayWho = () -> events.add(Thread.currentThread().getName());
     Semaphore disk = new Semaphore(0);

@@ -17,16 +17,19 @@ public final class BestTransport {
   private static final boolean EPOLL = Epoll.isAvailable();
 
   /** A socket that is closed for its memory gives that back only when the thread's round ends. */
-  private static final int MAX_SOCKETS_PER_ROUND = 256;
+  public static final int MAX_SOCKETS_PER_ROUND = 256;
 
   public static final Class<? extends SocketChannel> CHANNEL_TYPE =
       EPOLL ? EpollSocketChannel.class : NioSocketChannel.class;
   public static final Class<? extends ServerSocketChannel> LISTENER_TYPE =
       EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
-  public static final IoHandlerFactory POLLERS =
-      EPOLL
-          ? EpollIoHandler.newFactory(MAX_SOCKETS_PER_ROUND, DefaultSelectStrategyFactory.INSTANCE)
-          : NioIoHandler.newFactory();
+  public static final IoHandlerFactory POLLERS = EPOLL ? epollers() : NioIoHandler.newFactory();
 
   private BestTransport() {}
+
+  private static IoHandlerFactory epollers() {
+    IoHandlerFactory plain =
+        EpollIoHandler.newFactory(MAX_SOCKETS_PER_ROUND, DefaultSelectStrategyFactory.INSTANCE);
+    return thread -> new DirectReads(plain.newHandler(thread));
+  }
 }

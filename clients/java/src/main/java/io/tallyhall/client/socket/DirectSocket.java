@@ -72,6 +72,7 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
   private byte[] undecrypted = NOTHING;
   private int reportedBytes;
   private long queuedBytes;
+  private long readBytes;
   private boolean open = true;
   private boolean behind;
   private volatile boolean endedBeforeDecrypted;
@@ -100,6 +101,11 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
   /** Whether the last read took all that a round may, so that more is likely to be waiting. */
   public boolean isBehind() {
     return behind;
+  }
+
+  /** All that has been taken from the kernel. */
+  public long readBytes() {
+    return readBytes;
   }
 
   /** What the kernel has not yet taken. */
@@ -141,9 +147,7 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object read) throws IOException {
-    int end = ((ByteBuf) read).writerIndex();
-    behind = end == buffers.fromSocket.capacity();
-    take(end);
+    wasRead(((ByteBuf) read).writerIndex());
   }
 
   @Override
@@ -184,8 +188,27 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
 
   void opened() {
     if (open) {
+      if (descriptor != null) {
+        DirectReads.offer(channel, this);
+      }
       listener.opened();
     }
+  }
+
+  /** False if the channel must read instead, and so find out why there are no bytes. */
+  boolean read() {
+    Socket socket = requireNonNull(descriptor);
+    ByteBuffer input = buffers.fromSocket.clear();
+    try {
+      int size = open && socket.isOpen() ? socket.recv(input, readOffset, input.capacity()) : 0;
+      if (size <= 0) {
+        return false;
+      }
+      wasRead(readOffset + size);
+    } catch (IOException | RuntimeException | Error e) {
+      end(e);
+    }
+    return true;
   }
 
   void deliver(ByteBuffer text) {
@@ -255,6 +278,12 @@ public final class DirectSocket extends ChannelInboundHandlerAdapter implements 
       output.put(bytes, offset, size);
       offset += size;
     }
+  }
+
+  private void wasRead(int end) throws IOException {
+    readBytes += end - readOffset;
+    behind = end == buffers.fromSocket.capacity();
+    take(end);
   }
 
   /** Takes what a read has left in the thread's buffer, up to {@code end}. */

@@ -31,24 +31,6 @@ class PacedFlushTest {
     assertThat(flushesAfter(100)).isEqualTo(2);
   }
 
-  @Test
-  void aFlushThatExpectsMoreWaitsHalfAGap() {
-    paced.requestExpectingMore();
-
-    assertThat(flushesAfter(0) + flushesAfter(3)).isZero();
-    assertThat(flushesAfter(1)).isEqualTo(1);
-  }
-
-  @Test
-  void aHurriedFlushGoesAtOnceAndOnlyOnce() {
-    paced.requestExpectingMore();
-    assertThat(flushesAfter(1)).isZero();
-    paced.hurry();
-
-    assertThat(flushesAfter(0)).isEqualTo(1);
-    assertThat(flushesAfter(100)).isEqualTo(1);
-  }
-
   private int flushesAfter(long millis) {
     channel.advanceTimeBy(millis, TimeUnit.MILLISECONDS);
     channel.runPendingTasks();

@@ -1,0 +1,159 @@
+package io.tallyhall.server.net;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/**
+ * A node's one rule for waiting. A wake-up, a frame and a sync each cost more than many decisions,
+ * so a node under load takes its turns on a beat. The beat is short while the node has room, and
+ * lengthens as that runs out. The I/O threads keep to the same beat, and answer as soon as a turn
+ * ends. See journal/waiting.md.
+ *
+ * <p>It is the decision thread's, except where a method says otherwise.
+ */
+public final class Beat {
+  /** Asks for a beat that follows the room. */
+  public static final int AUTOMATIC = -1;
+
+  private static final long SHORTEST_NANOS = 150_000;
+
+  /** Beyond this, longer turns save little. */
+  private static final long LONGEST_NANOS = 2_000_000;
+
+  /** A lone caller occupies less of the decision thread. Its room runs out from here on. */
+  private static final double ROOMY_THREAD = 0.5;
+
+  /** The rest of the cores is for the kernel's packets, the disk, the compilers and bursts. */
+  private static final double FULL_MACHINE = 0.4;
+
+  /** Calls that have waited for a pace hardly notice a beat that is this much shorter. */
+  private static final int BEATS_PER_PACE = 8;
+
+  private static final long WINDOW_NANOS = 20_000_000;
+  private static final double SMOOTHING = 0.25;
+
+  /** An I/O thread's rounds gather too little to pay for a sleep if they are closer. */
+  private static final long LEAST_ROUND_GAP_NANOS = 400_000;
+
+  /** Each sync moves the estimate of their median by this fraction of it. */
+  private static final int SYNC_STEPS = 16;
+
+  private final int turnMicros;
+  private final int cores;
+  private final List<Share> threads = new CopyOnWriteArrayList<>();
+  private final AtomicLong pacedMicros = new AtomicLong();
+  private Share decisionThread = new Share(() -> 0);
+  private volatile long usualSyncNanos = 200_000;
+  private volatile long gapNanos;
+  private double meanPaceNanos;
+  private int underWay;
+  private long overlapping;
+  private long windowStartNanos;
+
+  public Beat(int turnMicros, int cores) {
+    this.turnMicros = turnMicros;
+    this.cores = cores;
+  }
+
+  /** Takes the thread's {@link Occupancy}. */
+  public void watchDecisionThread(LongSupplier occupiedNanos) {
+    decisionThread = new Share(occupiedNanos);
+    threads.add(decisionThread);
+  }
+
+  /** From any thread. */
+  void watchIoThread(LongSupplier occupiedNanos) {
+    threads.add(new Share(occupiedNanos));
+  }
+
+  /** A request that finds the node idle has nothing to share a turn with, so it does not count. */
+  public void requestStarted() {
+    overlapping += underWay++ > 0 ? 1 : 0;
+  }
+
+  public void requestAnswered() {
+    underWay--;
+  }
+
+  /** From an I/O thread: it has read that many requests from a caller that keeps this pace. */
+  public void requestsPaced(int requests, int paceMicros) {
+    pacedMicros.addAndGet((long) requests * paceMicros);
+  }
+
+  /** From the thread that made it. */
+  public void syncTook(long nanos) {
+    long usual = usualSyncNanos;
+    usualSyncNanos = usual + Long.signum(nanos - usual) * (usual / SYNC_STEPS);
+  }
+
+  /** How far into a turn it may wait for its sync. A slow one is better left to the next turn. */
+  public long syncWaitNanos() {
+    long longest = gapNanos * 3 / 4;
+    return 2 * usualSyncNanos < longest ? longest : 0;
+  }
+
+  /** Ends a turn, and returns the earliest time for the next. */
+  public long endTurn(long startNanos, long nowNanos) {
+    if (nowNanos - windowStartNanos >= WINDOW_NANOS) {
+      gapNanos = gapAfterWindow(nowNanos - windowStartNanos);
+      windowStartNanos = nowNanos;
+      overlapping = 0;
+    }
+    return startNanos + gapNanos;
+  }
+
+  /**
+   * From an I/O thread: how long after the start of a round it begins the next, unless a turn's
+   * answers wake it first. On a long beat that is once between two turns' ends, in time for the
+   * second. On a shorter one it is only if a turn brings no answers.
+   */
+  long roundGapNanos() {
+    long gap = gapNanos;
+    long betweenTurns = gap * 3 / 5;
+    if (betweenTurns >= LEAST_ROUND_GAP_NANOS) {
+      return betweenTurns;
+    }
+    return gap >= LEAST_ROUND_GAP_NANOS ? gap * 3 / 2 : 0;
+  }
+
+  private long gapAfterWindow(long elapsedNanos) {
+    double occupiedCores = 0;
+    for (Share thread : threads) {
+      occupiedCores += thread.measure(elapsedNanos);
+    }
+    double paceNanos = 1e3 * pacedMicros.getAndSet(0) / Math.max(1, overlapping);
+    meanPaceNanos += SMOOTHING * (paceNanos - meanPaceNanos);
+    long gap = turnMicros == AUTOMATIC ? gapFor(occupiedCores) : turnMicros * 1_000L;
+    // Waiting is worth its delay only if it gathers another request, or many peers' frames.
+    return overlapping * gap >= elapsedNanos || decisionThread.share > ROOMY_THREAD ? gap : 0;
+  }
+
+  private long gapFor(double occupiedCores) {
+    double fullness =
+        Math.max(
+            (decisionThread.share - ROOMY_THREAD) / (1 - ROOMY_THREAD),
+            occupiedCores / (FULL_MACHINE * cores));
+    double forRoom = SHORTEST_NANOS * Math.pow((double) LONGEST_NANOS / SHORTEST_NANOS, fullness);
+    return (long) Math.min(LONGEST_NANOS, Math.max(forRoom, meanPaceNanos / BEATS_PER_PACE));
+  }
+
+  /** How much of its time one thread has lately been occupied. */
+  private static final class Share {
+    private final LongSupplier occupiedNanos;
+    private long lastNanos;
+    double share;
+
+    Share(LongSupplier occupiedNanos) {
+      this.occupiedNanos = occupiedNanos;
+    }
+
+    double measure(long elapsedNanos) {
+      long nanos = occupiedNanos.getAsLong();
+      share += SMOOTHING * (Math.clamp((double) (nanos - lastNanos) / elapsedNanos, 0, 1) - share);
+      lastNanos = nanos;
+      return share;
+    }
+  }
+}
