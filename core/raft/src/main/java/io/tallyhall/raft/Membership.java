@@ -25,9 +25,9 @@ public record Membership(LogId since, List<Long> voters, List<Long> learners, Li
   }
 
   public Membership {
-    voters = voters.stream().sorted().toList();
-    learners = learners.stream().sorted().toList();
-    swapping = swapping.stream().sorted().toList();
+    voters = ascending(voters);
+    learners = ascending(learners);
+    swapping = ascending(swapping);
   }
 
   public Membership(LogId since, List<Long> voters, List<Long> learners) {
@@ -91,6 +91,12 @@ public record Membership(LogId since, List<Long> voters, List<Long> learners, Li
       case REMOVE -> {}
     }
     return new Membership(entry, newVoters, newLearners, changesVoters ? List.of() : swapping);
+  }
+
+  /** Keeps a list that is in order, so a split's children share one that stays in the cache. */
+  private static List<Long> ascending(List<Long> nodes) {
+    List<Long> sorted = nodes.stream().sorted().toList();
+    return List.copyOf(sorted.equals(nodes) ? nodes : sorted);
   }
 
   /** Identities are positive, so a negative one marks a voter that is being swapped. */

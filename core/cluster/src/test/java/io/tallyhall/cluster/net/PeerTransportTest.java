@@ -32,6 +32,23 @@ class PeerTransportTest {
   }
 
   @Test
+  void aBigTurnIsCutIntoFramesInOrderAndLeavesNothingForTheNext() {
+    byte[] reused = new byte[101 << 10];
+    for (byte number = 1; number <= 5; number++) {
+      reused[0] = number;
+      sender.send(2, Peers.Topic.RAFT, reused, 100 << 10);
+    }
+    sender.flush();
+    sender.send(2, Peers.Topic.RAFT, new byte[] {6});
+    sender.flush();
+
+    frames.forEach(links(2, CLUSTER)::receive);
+
+    assertThat(frames).extracting(frame -> frame.length >> 10).containsExactly(200, 200, 100, 0);
+    assertThat(received).containsExactly(1, 2, 3, 4, 5, 6);
+  }
+
+  @Test
   void neitherANewIdentityAtTheAddressNorAnotherClusterGetsAnything() {
     byte[] frame = frame();
     links(3, CLUSTER).receive(frame);
