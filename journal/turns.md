@@ -88,7 +88,7 @@ A node kept a beat only for its own callers' sake, so one that led nothing took 
 | Followers apply every 50 ms or 4 KB (`experiments/followers-apply-in-batches.patch`) | 74 → 72 |
 | One range for each founder in place of four | 74 → 72; the ranges split by themselves |
 | `O_DIRECT` or `O_DSYNC` for the log, in a C loop | 77 to 82 µs of CPU a sync in every mode |
-| Syncing on the decision thread | Not built. It would save two wake-ups, but a stalled disk would stop the heartbeats. |
+| Syncing on the decision thread | Not built then, since a stalled disk would stop the heartbeats. It [has been since](direct-log.md). |
 
 The wrong guess was that the witnesses' messages, a third of all, were a large cost. Dropping them showed nothing: they shared frames, and ran just after the entry that had warmed the cache.
 
