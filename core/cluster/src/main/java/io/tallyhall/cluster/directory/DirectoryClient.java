@@ -144,7 +144,7 @@ public final class DirectoryClient {
     return !relays.isEmpty() && relays.getFirst() == book.selfId();
   }
 
-  /** The directory has lately heard from that node, so it is probed again if it seemed silent. */
+  /** The directory has named that node as live, so it is probed again if it seemed silent. */
   public void recheck(long node) {
     if (book.member(node) != null && !book.isReachable(node)) {
       rpc.probe(node, HOP_MILLIS);

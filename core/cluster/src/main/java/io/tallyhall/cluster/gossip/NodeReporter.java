@@ -204,6 +204,9 @@ public final class NodeReporter {
     if (reply != null) {
       act(reply);
     }
+    // With no reply too: after a partition, the last sample may be all that a repair can choose
+    // from.
+    peerLoads.overview().sample().forEach(sampled -> directory.recheck(sampled.member().id()));
     if (reply == null || reply.status() == MemberStatus.UNLISTED) {
       // A large cluster must not ask more of a directory that has stopped answering.
       long retryMillis = RETRY.pauseMillis(0, pausedSinceReplyMillis);
@@ -231,7 +234,6 @@ public final class NodeReporter {
     }
     finder.keepHintsFor(reply.reportIntervalMillis());
     peerLoads.hear(reply.overview());
-    reply.overview().sample().forEach(sampled -> directory.recheck(sampled.member().id()));
     sharedSettings.hear(reply.settingsVersion(), directory.firstHop());
     for (RangeDescriptor range : reply.page().ranges()) {
       if (replicas.view(range.group()) != null && !range.nodes().contains(book.selfId())) {
