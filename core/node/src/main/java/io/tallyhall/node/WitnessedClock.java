@@ -3,16 +3,12 @@ package io.tallyhall.node;
 import io.tallyhall.cluster.clock.MajorityClock;
 import io.tallyhall.platform.Clock;
 import io.tallyhall.raft.RaftClock;
-import java.util.function.IntSupplier;
 
 /** The agreed time, as leaders show it to their followers and as followers check it. */
-record WitnessedClock(MajorityClock agreed, Clock own, IntSupplier clusterFormat)
-    implements RaftClock {
-  private static final int FIRST_FORMAT = 3;
-
+record WitnessedClock(MajorityClock agreed, Clock own) implements RaftClock {
   @Override
   public boolean isWitnessed() {
-    return clusterFormat.getAsInt() >= FIRST_FORMAT;
+    return true;
   }
 
   @Override

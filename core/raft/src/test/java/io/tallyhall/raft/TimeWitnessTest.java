@@ -81,7 +81,7 @@ class TimeWitnessTest {
   }
 
   @Test
-  void nothingAboutTimeIsSentUntilEveryNodeReadsIt() {
+  void nothingAboutTimeIsSentForEntriesThatCarryNone() {
     TestGroup group = new TestGroup(3);
     group.sleeps = false;
     List<TestGroup.Envelope> sent = group.record();
