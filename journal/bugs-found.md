@@ -389,6 +389,116 @@ Seed 5318, on a build of `b2666bf`'s time. A wiped node became a learner under a
 that waited for the dead learner, so it could not list the first identity again. `status` advised a vouch for that node's name, and the vouch went to the listed, dead
 identity for ever. It now tries each identity known under that name and address.
 
+## Found in 0.3.0
+
+Outside checks of that release broke no promise under random faults with default settings. These lay beside that path, or were met while fixing those.
+
+### Lost or repeated keys, and time
+
+| Fault and cause | Why the tests missed it |
+|---|---|
+| Copies of the data folders took over live members' addresses, and acknowledged keys vanished. The last greeting decided where an identity ran, and the restart rule assumed that an earlier run is dead | The simulation never had two processes with one identity, or a change of address. It now has `COPIED_FOLDERS` and `NEW_ADDRESSES` |
+| A disk from when the cluster had one node decided keys again. An only voter had no member to ask | The simulation took old disks away from seeds that began with one node, and the docs excused it. It now has `DISK_FROM_BEFORE_GROWTH` |
+| A clone with a live node's advertised address could invite a peer to send it that node's frames | Found by reading. The simulation has no connections; `PeerInvitationTest` covers it |
+| With five replicas, a follower that was suspended with its leader found the leader's time recent, stored its entry, and committed it in the next term. A learner or the end of a move could store one too | The simulation suspended only one machine, and the manual excused the rest. `MINORITY_SUSPENSION` now suspends a minority, also just before new keys arrive. With only that fault, 16 of 600 seeds catch the planted bug |
+| A leader noted its next sweep of holds by the agreed time. After an unused cluster's clocks were set back, it swept nothing, and reads got `busy` | The simulation left `EVERY_CLOCK_AHEAD` out of founding. `AgreedTimeTest` covered the clock there, but had no holds |
+| Handovers narrowed the gap for copies, and a node that covered for two overloaded peers in turn looked heavy, so brief overloads caused copies in 17 seeds of 24 | `SpreadTest` found it on its one seed, and was loosened. It demands no copy again, on four seeds |
+| A node that had just become hot judged by its followers' old reports, and broke up its replica set | `SpreadTest` found it, and its check of peers was replaced by a weaker one. It now has both |
+| A node came back just as a peer accepted the copy that had been started while it was down. The peer went by its last round, although it had heard the node since | The rule was new. Seed 60001002 at `595f1edd` found it |
+
+### Wrong bills after a restore
+
+| Fault and cause | Why the tests missed it |
+|---|---|
+| After a restore, a new plan's work was overage, and the plan could be spent again. Work was billed under the backup's limits, and the runbook repeated changes afterwards | The simulation skipped that step, its oracle expected the backup's limits, and it checked only `used + overage` |
+| A grant counted twice after a restore. Holders were copied after home, so they had spent a grant that the backup lacked; the limit rose to the usage, and the repeated grant came on top | The oracle allowed every grant ever sent, whether or not the restored cluster knew its key |
+| A key and its `record:` key were billed as one. The two lines were always joined, which is right only if the key's hold ended unbilled | The one test had an expired hold, and the simulation never used record keys |
+| A salvage dropped holds and counted none. Holds from an image before a split became lost keys with no counter | The oracle excused them without comparing the command's report |
+| Scopes hid `decided_at`. The hold exposed only its expiry | No test followed the runbook from a client |
+| A restore refused work from the millisecond of a DELETE that the backup had. The search for crossed times looked only at logged changes | It needs that millisecond, a lost range and no later PUT. Seed 58402160 at `bd7f89e4` found it |
+
+### Connections
+
+All but the last lie below the simulated network, which has no TLS, files or heap. [connections.md](connections.md) has the details.
+
+| Fault and cause | Why the tests missed it |
+|---|---|
+| A peer's link was reset when over 34 KB came behind its TLS handshake: what waited had to fit in front of the next read | The echo test read 777 bytes at a time on the accepting side |
+| Text behind a handshake was dropped if the sender left while its tasks ran | No test closed that early |
+| A socket stayed open after a bad record: BoringSSL reports the failure only on the second `wrap` | No test damaged a record after the handshake |
+| Unfinished TLS records filled the heap: only decrypted bytes were counted | The floods ran without TLS |
+| Idle HTTPS connections, at 10 KB each, filled a small heap | The floods had at most 4,000 connections, without TLS |
+| A leader 2 s away was unreachable over TLS: three round trips had 5 s | The slow-node fault had been moved above TLS |
+| No answer of a leader over 2 s away was ever forwarded: a forwarded call had 2 s | The simulation's callers go to the leader themselves |
+| Callers used up a node's files, and it stopped: `max-connections` ignored the limit | Every test had the machine's large limit |
+| An expired certificate left a node ready and silent: only a metric read the date | No test had a certificate that ends |
+| A node whose own files passed the limit stopped with "the disk failed": every failure but a full disk had that message | The new test of that limit used up only the callers' share |
+| A caller of protocol 2 that ignored its window could starve a node. The flood guard applied only to protocol 1 | The only unpaced caller spoke protocol 1 |
+
+### Room, and many ranges
+
+| Fault and cause | Why the tests missed it |
+|---|---|
+| A follower's full disk kept its expired keys, and `status` said healthy. Only leaders looked at their room. Expiry deleted files only after saving a manifest, for which there was no room. Reports did not carry room | The simulation freed every full disk within 6 s, never across an expiry, and never asked for `status` meanwhile |
+| Followers passed `index-memory-mb` sixfold. The same; and tables, imports and merges were not counted | The simulation had no bound on index memory, and the store's tests asked `hasRoom` as a leader does |
+| Freed filters stayed resident. glibc kept them in its arenas | The soak printed the store's own count, not the process's memory |
+| 16 GB held 1.9 billion records. The default was a quarter of the memory | Nothing compared the default with the sizing table |
+| `bench/keystore/run HISTORY` failed. It linked record files into new folders, which nodes refuse as data without an identity | No test ran the recipe |
+| Idle ranges stalled other workspaces. Every replica was ticked and sent heartbeats, and the memory accountant, the load meter and placement walked them all. Two walks were quadratic | No test had more than a few hundred ranges on a node, and the simulation's CPU is free. `IdleRangesTest` counts traffic and look-ups, and `Lull` demands sleep |
+| After a power cut, thousands of leaderless replicas never elected. Each asked its peers every 150 ms, faster than they could answer | The same |
+| A gap in a node's routes lasted as long as the directory was down. A split's child hid its parent, so the node asked only peers with the same gap | `DirectoryOutageTest` has one seed; 14 of 60 others failed |
+| After a partition, with the directory silent, a node with no other peer never rebuilt a lost replica. It suspected every node of its last sample, and probed them only on the directory's next reply | `FleetFaultsTest` has one seed, which reached it only at `38deed4c` |
+
+### Answers that misled
+
+| Fault and cause | Why the tests missed it |
+|---|---|
+| `Retry-After` was the named limit's reset, whatever the other limits, the holds and the amount | The one test restated the formula, on a limit of 0, and never obeyed the header |
+| A node that restarted without the directory listed its own ranges as all there were | The restart was tested for `status` alone, and the listing had no way to say that it had gaps |
+| The console ranked a hold of an earlier period against this period's limit | Its tests of holds used lifetime limits |
+| The console showed a commit with its reservation's time, as "Decided at" | No test read the time |
+| `/metrics` took up to 8 s with 112 callers at once: each had its own scrape, under one lock. Shared, the longest wait was 0.16 s | No test had more than two generators |
+| `bench` called a run incomplete when the node that kept its time died, and summed the CPU of the nodes that answered | No run in parts lost a node |
+| Beside a spent month, a denial named the minute: apply stopped at the first limit without room | The checks accept any limit that is full |
+
+## Tests that changed after 0.3.0
+
+A model that had written none of these changes compared each with the test at `125a082`.
+
+| Test | Verdict | Now |
+|---|---|---|
+| `AdminServiceTest`, children's leadership | Loosened from 10, 11 and 11 to 9 or more each. That hid a fault: beside other load, one node led all 32 slices of a split made ahead of its load | Idle slices are dealt out again. The old check holds, with and without other load |
+| `RouteAnnouncementTest` | Loosened from 20 ms to 1.5 s, and to any node's word. A hot range now splits a slice at a time, by design | The split's own leader must announce every slice. An overloaded leader must shed two thirds in 250 ms. It took 240, so the old 20 ms is not restored |
+| `QuickestLeaderTest`, deleted | `FullFleetTest` has the move to a quicker follower, but not the cases in which nothing may move | `HotLeaderTest` has those. The case of an earlier release went with the measure that it lacked |
+| `RefusedDemandTest`, deleted | Refusals are no longer counted by workspace, and `FullFleetTest` has no split that nobody ordered | `HotLeaderTest` demands one of a leader that admits 2% of the calls. A workspace with no call admitted at all is not split |
+| `FakeRanges` | Sound: it counts requests as ranges now do, with Poisson noise | |
+| `PeerTransportTest` | Loosened: a greeted frame of any old format was taken, where 0.3.0 needs only 2 | Formats 0 and 1 are dropped again |
+| `BootstrapTest`, growth from one node | Moved to `OutgrownDiskTest`, with 60 s for 20 | 20 s |
+| `BackupCompletenessTest` | Sound, since 0.2.0 is no longer backed up. It did not restore after the refusal | It does |
+| The history check's `Retry-After` | Loosened: no denial needed one | One is demanded whenever the amounts fit every limit's next period |
+| `CallersLog` | Too wide: one change in doubt left out all later work of its workspace | Only work on that limit's meters |
+| `ConcurrencyLimiterTest` | Sound. A flood is first refused after four intervals, not two, since its window is cut first; later ones after two | |
+| `ProtocolVersionTest` | Sound: version 1 is gone, and its refusal is checked byte for byte | |
+| `OutageReportTest` | Sound. One restart no longer makes a node's view partial, which a new case checks | |
+| `HttpProtocolTest` | Sound. The day for a lifetime limit was the fault | |
+| `TimeWitnessTest` | Sound. The round trip that five replicas now cost is checked exactly, and every minority is tried | |
+| `SlowdownTest` | Sound. The fault moved below TLS, and `ConnectionFaultsTest` times real handshakes | |
+| The simulation's `JOIN` | Sound. It restarts only a lone founder, as the manual now says | |
+| `RestoredKey` | Sound: work is judged by the limits of its own time, not by any since the backup | |
+| The restore's check of overage | New, so no looser. It excuses salvaged workspaces, and keys that raced a change or whose period is disputed | |
+| `FullUntilExpiry`, a retired victim | Sound. That machine was drained and is off for good | |
+| Sleeping ranges | No exemption came with them. One test of messages turns sleep off | |
+| `Machine.setReplaceable` | Sound. It allows one kind of stop, of a node that was down when its copy started, until 3 s after its return | |
+
+`IdleRangesTest` took its baseline while its load set in (642 KB in 10 s, then 780 to 827 KB with 1,000 to 4,000 ranges). It now waits, and allows a tenth more where it allowed a quarter.
+That change has had no second check.
+
+## An old disk that seemed ready
+
+In one run of real processes, a node on its disk from before the cluster grew was reported ready, and its two paused peers never answered afterwards. No log was kept.
+In 16 runs with logs, pauses of 12 or 42 s and a poll every 3 ms, the node was never ready early, and all three were ready afterwards. Reading found no path either.
+It is unexplained. Another run on the same ports would show both signs, but nothing says that there was one.
+
 ## Runs of 100,000 new seeds
 
 Each ran on 72 to 384 cores of virtual machines, in 4 to 10 minutes. Only the last was clean. The four before it each had one or two failures, all of different causes,
