@@ -88,6 +88,10 @@ public final class Beat {
     usualSyncNanos = usual + Long.signum(nanos - usual) * (usual / SYNC_STEPS);
   }
 
+  public boolean isOn() {
+    return gapNanos > 0;
+  }
+
   /** How far into a turn it may wait for its sync. A slow one is better left to the next turn. */
   public long syncWaitNanos() {
     long longest = gapNanos * 3 / 4;

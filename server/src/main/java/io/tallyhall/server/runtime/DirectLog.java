@@ -3,12 +3,14 @@ package io.tallyhall.server.runtime;
 import io.tallyhall.platform.Clock;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Has the decision thread write the log itself while a turn is short even with its sync. That saves
- * two wake-ups a turn. A full thread or a slow disk needs the overlap more, and gets the worker.
- * See journal/direct-log.md.
+ * two wake-ups a turn. A full thread or a slow disk needs the overlap more, and gets the worker. So
+ * does a node with no beat, whose caller would wait for the replicas' syncs one after another. See
+ * journal/direct-log.md.
  */
 final class DirectLog {
   /** A turn's work and a sync together, on average. The gap keeps the choice from flapping. */
@@ -28,13 +30,15 @@ final class DirectLog {
 
   private final Clock clock;
   private final StandIn standIn;
+  private final BooleanSupplier isOnABeat;
   private volatile long usualSyncNanos = END_ABOVE_NANOS;
   private volatile long pausedUntilNanos = Long.MIN_VALUE;
   private long usualWorkNanos;
   private boolean hasRoom;
   private @Nullable Runnable kept;
 
-  DirectLog(Clock clock, StandIn standIn) {
+  DirectLog(Clock clock, StandIn standIn, BooleanSupplier isOnABeat) {
+    this.isOnABeat = isOnABeat;
     this.clock = clock;
     this.standIn = standIn;
   }
@@ -46,7 +50,10 @@ final class DirectLog {
         throw new AssertionError("the log has two jobs at once");
       }
       hasRoom = usualWorkNanos + usualSyncNanos < (hasRoom ? END_ABOVE_NANOS : BEGIN_BELOW_NANOS);
-      if (hasRoom && clock.nanos() >= pausedUntilNanos && !standIn.isThisThread()) {
+      if (hasRoom
+          && isOnABeat.getAsBoolean()
+          && clock.nanos() >= pausedUntilNanos
+          && !standIn.isThisThread()) {
         kept = job;
       } else {
         worker.execute(job);

@@ -2,13 +2,14 @@ package io.tallyhall.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tallyhall.platform.inmemory.ManualClock;
+import io.tallyhall.platform.Clock;
 import io.tallyhall.server.net.Beat;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class DecisionThreadTest {
@@ -47,6 +48,31 @@ class DecisionThreadTest {
         events.add(step);
       }
     }
+  }
+
+  /** Moves only when read, so every turn seems short. */
+  private static final class TickingClock implements Clock {
+    private final AtomicLong nanos = new AtomicLong();
+
+    @Override
+    public long nanos() {
+      return nanos.addAndGet(25_000);
+    }
+
+    @Override
+    public long wallMillis() {
+      return 0;
+    }
+  }
+
+  /** Of 100 µs, and not chosen again for 100 s. */
+  private static Beat lastingBeat() {
+    var beat = new Beat(100, 8);
+    for (int request = 0; request < 2_000_000; request++) {
+      beat.requestStarted();
+    }
+    beat.endTurn(0, TimeUnit.SECONDS.toNanos(100));
+    return beat;
   }
 
   private void expect(String... steps) throws InterruptedException {
@@ -95,7 +121,7 @@ class DecisionThreadTest {
 
   @Test
   void turnsAndSocketsGoOnWhileTheThreadIsStuckInASync() throws InterruptedException {
-    var direct = new DecisionThread(new ManualClock(), new Beat(0, 8));
+    var direct = new DecisionThread(new TickingClock(), lastingBeat());
     Executor lane = direct.logLane(_ -> events.add("worker"));
     Runnable sayWho = () -> events.add(Thread.currentThread().getName());
     Semaphore disk = new Semaphore(0);

@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 
 class DirectLogTest {
   private final ManualClock clock = new ManualClock();
-  private final DirectLog log = new DirectLog(clock, new StandIn(Runnable::run));
+  private boolean onABeat = true;
+  private final DirectLog log = new DirectLog(clock, new StandIn(Runnable::run), () -> onABeat);
   private final List<Runnable> givenToWorker = new ArrayList<>();
   private final Executor lane = log.inFrontOf(givenToWorker::add);
 
@@ -26,6 +27,13 @@ class DirectLogTest {
     takeTurns(100, 1_000);
     assertThat(writesDirectly()).isFalse();
     takeTurns(1_000, 100);
+    assertThat(writesDirectly()).isFalse();
+  }
+
+  @Test
+  void aLoneCallerGetsTheWorker() {
+    takeTurns(100, 200);
+    onABeat = false;
     assertThat(writesDirectly()).isFalse();
   }
 
