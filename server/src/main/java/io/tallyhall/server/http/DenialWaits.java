@@ -31,6 +31,9 @@ final class DenialWaits {
   /** How often a storm's figures are read again. */
   static final long REFRESH_MS = 500;
 
+  /** The same for its holds, which take a call to every range. Old ones only advise too early. */
+  static final long HOLDS_REFRESH_MS = 5_000;
+
   /** For each read. A denial is final, and must not wait long for a range that is down. */
   static final long PATIENCE_MS = 400;
 
@@ -58,7 +61,9 @@ final class DenialWaits {
     boolean storm;
     long clusterAheadMs;
     long readAtMs;
+    long holdsReadAtMs;
     @Nullable CompletableFuture<Reading> reading;
+    @Nullable CompletableFuture<List<Answer.OpenHold>> holds;
   }
 
   private final LongSupplier nanos;
@@ -113,18 +118,18 @@ final class DenialWaits {
     denials.clusterAheadMs = nowMs - localMs();
     if (!denials.storm || denials.reading == null) {
       denials.readAtMs = localMs();
-      denials.reading = read(request, denials.storm, reader);
+      denials.reading = read(request, denials, reader);
     } else if (localMs() - denials.readAtMs >= REFRESH_MS) {
       denials.readAtMs = localMs();
-      CompletableFuture<Reading> next = read(request, true, reader);
+      CompletableFuture<Reading> next = read(request, denials, reader);
       next.thenRun(() -> denials.reading = next);
     }
     return denials.reading.thenApply(reading -> waitFor(request, reading, nowMs));
   }
 
-  /** A reading that is {@code shared} has the holds whatever this request needs. */
-  private static CompletableFuture<Reading> read(
-      Request.Decide request, boolean shared, Reader reader) {
+  /** A storm's reading is shared, so it has the holds whatever this request needs. */
+  private CompletableFuture<Reading> read(Request.Decide request, Denials denials, Reader reader) {
+    boolean shared = denials.storm;
     return reader
         .read(new Request.ReadUsage(request.workspace(), null))
         .thenCompose(
@@ -133,9 +138,20 @@ final class DenialWaits {
                         && (shared
                             ? usage.limits().stream().anyMatch(limit -> limit.held() > 0)
                             : new RoomForecast(usage.limits(), request.amounts()).needsHolds())
-                    ? holds(request.workspace(), reader)
+                    ? holdsFor(denials, request.workspace(), reader)
                         .thenApply(holds -> new Reading(answer, holds))
                     : completedFuture(new Reading(answer, List.of())));
+  }
+
+  private CompletableFuture<List<Answer.OpenHold>> holdsFor(
+      Denials denials, String workspace, Reader reader) {
+    if (!denials.storm
+        || denials.holds == null
+        || localMs() - denials.holdsReadAtMs >= HOLDS_REFRESH_MS) {
+      denials.holdsReadAtMs = localMs();
+      denials.holds = holds(workspace, reader);
+    }
+    return denials.holds;
   }
 
   private static OptionalLong waitFor(Request.Decide request, Reading reading, long nowMs) {

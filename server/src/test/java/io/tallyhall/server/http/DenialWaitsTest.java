@@ -105,6 +105,25 @@ class DenialWaitsTest {
   }
 
   @Test
+  void aStormListsTheHoldsOnlyEveryFewSeconds() {
+    usage = List.of(limit(10, 0, 10, 10, MONTH));
+    holds.add(hold(10, 20_000));
+    for (int i = 0; i <= DenialWaits.CALM_DENIALS; i++) {
+      waitFor(1);
+    }
+    asked.clear();
+    holds.set(0, hold(10, 30_000));
+
+    for (int millis = 10; millis < DenialWaits.HOLDS_REFRESH_MS; millis += 10) {
+      nanos += 10_000_000;
+      assertThat(waitFor(1)).hasValue(20_000 + SLACK);
+    }
+    assertThat(asked).hasOnlyElementsOfType(Request.ReadUsage.class).hasSize(9);
+    nanos += 10_000_000;
+    assertThat(waitFor(1)).hasValue(30_000 + SLACK);
+  }
+
+  @Test
   void aWorkspaceThatCannotBeReadGivesAShortWait() {
     CompletableFuture<OptionalLong> wait = find(1, false);
     timers.forEach(Runnable::run);
