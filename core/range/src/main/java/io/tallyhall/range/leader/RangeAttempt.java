@@ -89,7 +89,7 @@ public abstract class RangeAttempt {
   public static void prefetch(RangeAttempt[] attempts) {
     long touched = 0;
     for (RangeAttempt attempt : attempts) {
-      touched += attempt.deadlineNanos + attempt.filesRuledOut;
+      touched += attempt.touch();
     }
     for (RangeAttempt attempt : attempts) {
       touched += attempt.position.keyLow() + (attempt.request.settles() ? 1 : 0);
@@ -97,11 +97,15 @@ public abstract class RangeAttempt {
     Prefetch.keep(touched);
   }
 
+  /** Loads the attempt itself, which lies on two cache lines. */
+  final long touch() {
+    return deadlineNanos + caller();
+  }
+
   /** Loads the rest, which starting it will read. It may have waited in a backlog since. */
   long touchRequest() {
     return request instanceof Request.Decide decide
-        ? decide.ttlMs()
-            + decide.keyBytes().length
+        ? (decide.ttlMs() == 0 ? 0 : decide.keyBytes().length)
             + decide.amounts().size()
             + decide.workspace().length()
         : 0;
