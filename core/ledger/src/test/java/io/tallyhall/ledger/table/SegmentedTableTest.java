@@ -42,7 +42,8 @@ class SegmentedTableTest {
     List<Map.Entry<FrozenTable, List<Item>>> frozen = new ArrayList<>();
     for (int step = 0; step < 60_000; step++) {
       Position key = someKey(random, seed % 2 == 1);
-      table.prefetch(new Position[] {key}, step % 2, 1);
+      long mayHave = table.prefetch(new Position[] {Position.MAX, key}, step % 2, 2);
+      assertThat(!plain.containsKey(key) || (mayHave & 2) != 0).isTrue();
       ByteReader found = table.get(key);
       assertThat(found == null ? null : Item.read(found)).isEqualTo(plain.get(key));
       assertThat(table.size()).isEqualTo(plain.size());
@@ -97,6 +98,23 @@ class SegmentedTableTest {
     keys.subList(100, keys.size())
         .forEach(key -> (key.workspace() == 0 ? table : upper).remove(key));
     assertThat(table.allocatedBytes() + upper.allocatedBytes()).isLessThan(100_000);
+  }
+
+  @Test
+  void aLargeTableStaysInOrderAndTellsItsWorkspacesApart() {
+    Random random = new Random(1);
+    SegmentedTable table = new SegmentedTable();
+    TreeMap<Position, Item> plain = new TreeMap<>();
+    for (int i = 0; i < 100_000; i++) {
+      // The first workspace comes first, and so has smaller segments than the second.
+      var key = new Position(i < 20_000 ? 1 : -1, random.nextLong(), random.nextLong());
+      plain.computeIfAbsent(key, _ -> new Item(key, 0, 800)).putInto(table);
+    }
+
+    assertThat(table.heapBytesWithin(Bounds.ofWorkspace(plain.firstKey())))
+        .isBetween(table.heapBytes() * 19 / 100, table.heapBytes() * 21 / 100);
+    assertThat(table.allocatedBytes()).isLessThan(table.heapBytes());
+    checkFrozen(Map.entry(table.freeze(), List.copyOf(plain.values())));
   }
 
   @Test
