@@ -76,6 +76,8 @@ public final class CommandRows {
       }
     }
     ledger.holds().prefetch(keys, opening, held);
-    ledger.accounts().prefetch(keys, count);
+    if (ledger.accounts().outgrowCache()) {
+      ledger.accounts().prefetchCounters(keys, count);
+    }
   }
 }

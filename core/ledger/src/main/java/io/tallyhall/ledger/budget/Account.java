@@ -176,9 +176,14 @@ public final class Account {
     return new Budget(limit, peek(limit, timeMs).period().startMs());
   }
 
-  /** Loads what a decision reads into the cache. The result means nothing. */
-  public long prefetch() {
-    return periodsByLimit.length == 0 ? 0 : limitSet.version() + periods(0).prefetch();
+  /** Loads the first of what a decision reads into the cache. The result means nothing. */
+  public long prefetchLimits() {
+    return limitSet.version() + periodsByLimit.length;
+  }
+
+  /** Loads the rest. */
+  public long prefetchCounters() {
+    return periodsByLimit.length == 0 ? 0 : periods(0).prefetch();
   }
 
   /** The allotment of the stored period that holds {@code timeMs}, ready to be changed. */
