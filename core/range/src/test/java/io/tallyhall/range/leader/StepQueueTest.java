@@ -2,7 +2,9 @@ package io.tallyhall.range.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tallyhall.api.Answer;
 import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
 import io.tallyhall.api.bytes.ByteReader;
 import io.tallyhall.ledger.Command;
 import io.tallyhall.ledger.CommandCodec;
@@ -10,6 +12,7 @@ import io.tallyhall.ledger.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class StepQueueTest {
@@ -48,23 +51,63 @@ class StepQueueTest {
     assertThat(takeEntry()).containsExactly(2L, 4L);
   }
 
+  @Test
+  void shedsRowsAsItDoesSteps() {
+    queue.endRowsBy(new StepsOfRows());
+    addRow(1, 9);
+    add(2, 0, NEVER);
+    addRow(3, 10);
+    addRow(4, 9);
+
+    queue.shedLate(10);
+
+    assertThat(shed).containsExactly(1L, 4L);
+    assertThat(takeEntry()).containsExactly(2L, 3L);
+  }
+
+  private final class StepsOfRows implements CallRows {
+    @Override
+    public long touch(long keyLow) {
+      return 0;
+    }
+
+    @Override
+    public void answer(RangeAttempt attempt, long keyLow, @Nullable Answer settled, long ttlMs) {
+      throw new AssertionError("nothing is applied here");
+    }
+
+    @Override
+    public LogStep stepOf(RangeAttempt attempt, Command command) {
+      return step(((Command.OnKey) command).position().keyLow(), attempt.deadlineNanos());
+    }
+  }
+
+  private void addRow(long key, long deadlineNanos) {
+    Position position = new Position(0, 0, key);
+    Request release = Request.Decide.release("w", "k");
+    CommandCodec.writeRelease(position, queue.open().buffer());
+    queue.addRow(RangeAttempt.of(release, position, deadlineNanos, _ -> {}), null, 0, 0);
+  }
+
   private void add(long key, long nowNanos, long deadlineNanos) {
-    var step =
-        new LogStep() {
-          @Override
-          public void applied(Outcome outcome) {}
+    queue.add(new Command.Close(new Position(0, 0, key)), step(key, deadlineNanos), nowNanos);
+  }
 
-          @Override
-          public void shed() {
-            shed.add(key);
-          }
+  private LogStep step(long key, long deadlineNanos) {
+    return new LogStep() {
+      @Override
+      public void applied(Outcome outcome) {}
 
-          @Override
-          public long deadlineNanos() {
-            return deadlineNanos;
-          }
-        };
-    queue.add(new Command.Close(new Position(0, 0, key)), step, nowNanos);
+      @Override
+      public void shed() {
+        shed.add(key);
+      }
+
+      @Override
+      public long deadlineNanos() {
+        return deadlineNanos;
+      }
+    };
   }
 
   private List<Long> takeEntry() {
@@ -73,7 +116,7 @@ class StepQueueTest {
     ByteReader in = new ByteReader(entry, 2, entry.length - 2);
     List<Long> keys = new ArrayList<>();
     while (in.remaining() > 0) {
-      keys.add(((Command.Close) CommandCodec.read(in)).position().keyLow());
+      keys.add(((Command.OnKey) CommandCodec.read(in)).position().keyLow());
     }
     return keys;
   }
