@@ -1,7 +1,7 @@
 # The table for holds
 
 Holds lie in sorted segments of about 700, whose rows are reused in place. The first part says why segments were chosen, and
-[the second](#a-cheaper-apply) why they were kept and what changed in them.
+[the second](#a-cheaper-apply) why they were kept and what changed in them. In a large table they [have since grown](rows.md#segments-that-grow).
 
 ## The problem
 

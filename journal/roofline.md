@@ -59,6 +59,8 @@ Half of the floor is one packet each way for each call. A connection has 18 call
 |---|---|---|
 | A cheaper replica: the log answers about its end from its own fields, a replica carries its own bookkeeping, and Raft's messages are written and read inside the frame | A fleet's decision thread 50.4 → 47.3 µs, in one run | [Below](#why-a-turn-stays-dear) |
 | The decision thread makes the sync while turns are short | Of a fleet's CPU, 2 to 4% on a beat of 1 ms, and 14% on one of 250 µs | [Who makes the sync](direct-log.md) |
+| One apply from the entry's bytes, and no object for a plain call while it waits for the log | A call on the decision thread −4 to −6% in a harness, and a fifth less garbage | [Calls as rows](rows.md) |
+| Segments of holds that grow with the table | With 600,000 holds, a call −8 to −13%; a checkpoint's encoding halved; a 32-way split of 777,000 holds 6.6 → 9.7 ms | [Calls as rows](rows.md#segments-that-grow) |
 
 ## Why a turn stays dear
 
