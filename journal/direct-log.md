@@ -30,6 +30,8 @@ and so may the write to the control file. That is from how the kernel works, and
 `StandIn` is a second thread that looks every 10 ms while syncs are being made. If it finds the same one under way twice, it takes the turns, with the peers' sockets, and uses the worker. When the sync
 returns it hands back. So a stalled disk stops the node for 10 to 20 ms, and from then on looks as it always did. Netty does not let a loop change its thread, so `LoopOwner` sets a private field. A test fails if a later Netty moves it.
 
+On three real nodes forced to sync directly, one disk was made to take 3 s, and no second's p99 passed 13 ms. Then it took 14 ms for six seconds, which made over 100 takeovers. The audit was clean.
+
 ## When it pays
 
 The same set-up, with three clusters side by side, one run for each load. Each cell has CPU in µs a decision, then the median and p99 wait in ms.
