@@ -70,6 +70,8 @@ The profile is flat: no Java method has over 1% of the decision thread. Each pie
   starting and applying calls in groups too small to overlap their misses over a third, and nothing else over a tenth. Only fewer entries would save much, which is the beat's business.
 - **Peers' sockets** are one TLS record and one packet each way for each peer and turn. Two thirds of their cost is in the kernel and BoringSSL, which run cold here too.
   A frame is still copied once at each end, where it changes owner; that is about 1% of the thread.
+- **Timers and nodes' JSON calls** took 11% of the thread in a node's first half minute, and 6% in its eleventh minute, at a lighter load that kept the thread as busy. Code that runs four times a second is compiled late.
+  It is about 1.3% of a core then, spread over some twenty tasks, so it was left plain.
 - **The hot leader's** decision thread spends two thirds of its time starting and applying calls. We had put the turn at 45%, but a profile of 0.3.0's turn on eight nodes had 30%. A free turn would not have halved that thread.
 
 ## Trials that lost
