@@ -78,7 +78,6 @@ public final class Cluster implements ReplicaListener {
         new RouteAnnouncer(
             base.timers,
             base.routes,
-            () -> member != null && member.isBusy(),
             group -> traffic(group).rate(),
             changed -> routeListener.accept(changed));
     this.coming = new ComingTraffic(base.book.selfId(), this::traffic);

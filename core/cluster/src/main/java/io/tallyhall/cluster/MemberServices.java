@@ -17,7 +17,6 @@ import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.Traffic;
 import io.tallyhall.cluster.membership.JoinResponse;
 import io.tallyhall.cluster.membership.NodeFile;
-import io.tallyhall.cluster.messaging.RouteAnnouncer;
 import io.tallyhall.cluster.net.Retry;
 import io.tallyhall.cluster.operations.AdminService;
 import io.tallyhall.cluster.operations.ClusterListings;
@@ -240,10 +239,6 @@ final class MemberServices {
 
   Load load() {
     return meter.actual();
-  }
-
-  boolean isBusy() {
-    return meter.actual().led() >= RouteAnnouncer.LEAST_RATE;
   }
 
   Traffic traffic(long group) {

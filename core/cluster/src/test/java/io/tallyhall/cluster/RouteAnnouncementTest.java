@@ -8,7 +8,9 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminReply.RangeInfo;
 import io.tallyhall.cluster.admin.AdminRequest;
 import io.tallyhall.cluster.placement.PlacementSettings;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -63,10 +65,57 @@ class RouteAnnouncementTest {
   }
 
   @Test
+  void aSuccessorHearsOfItsTrafficAndThenCallersOfItOnce() {
+    TestNode leader = leaderOfHotRange(80_000, false);
+    RangeInfo range = cluster.ranges("hot").getFirst();
+    TestNode next = followerOf(range);
+    List<String> news = new ArrayList<>();
+    next.cluster.watchComingTraffic(
+        traffic -> news.add(Math.round(traffic.rate() / 1e4) + "0,000"));
+    leader.cluster.watchRoutes(routes -> routes.forEach(route -> news.add(route.leader())));
+
+    cluster.ask(leader, new AdminRequest.Move(range.id(), leader.name, next.name, 0, true));
+    cluster.run(500);
+
+    assertThat(news).containsExactly("80,000", next.name + ":2");
+  }
+
+  @Test
+  void aBusyNodeDoesNotAnnounceAQuietRange() {
+    TestNode leader = leaderOfHotRange(80_000, false);
+    cluster.admin(leader, new AdminRequest.Split("idle", 1, true, 0), AdminReply.Ranges.class);
+    if (!leader.name.equals(cluster.ranges("idle").getFirst().leader())) {
+      lead(cluster.ranges("idle").getFirst(), leader);
+    }
+    cluster.run(2_000);
+    announced.clear();
+
+    RangeInfo idle = cluster.ranges("idle").getFirst();
+    lead(idle, followerOf(idle));
+
+    assertThat(announced).isEmpty();
+  }
+
+  @Test
   void aQuietNodeAnnouncesNothing() {
     TestNode leader = leaderOfHotRange(100, false);
     cluster.admin(leader, new AdminRequest.Split("hot", 32, true, 0), AdminReply.Ranges.class);
     assertThat(byAnyNode).isEmpty();
+  }
+
+  private void lead(RangeInfo range, TestNode next) {
+    boolean hasAReplica = range.replicas().contains(next.name);
+    var move = new AdminRequest.Move(range.id(), range.leader(), next.name, 0, hasAReplica);
+    cluster.admin(next, move, AdminReply.Ranges.class);
+    cluster.run(2_000);
+  }
+
+  private TestNode followerOf(RangeInfo range) {
+    return cluster.node(
+        range.replicas().stream()
+            .filter(name -> !name.equals(range.leader()))
+            .findFirst()
+            .orElseThrow());
   }
 
   private TestNode leaderOfHotRange(int rate, boolean balance) {

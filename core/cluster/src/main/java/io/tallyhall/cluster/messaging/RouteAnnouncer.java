@@ -13,20 +13,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongToDoubleFunction;
 
 /**
- * Tells a busy node's callers of changes to the ranges that it leads: a split's children, a replica
+ * Tells a node's callers of changes to the busy ranges that it leads: a split's children, a replica
  * on its way, a successor. They then need no redirect, and can connect to a node before it leads.
  */
 public final class RouteAnnouncer {
-  /** Below this many requests a second, redirects cost less than telling every caller. */
-  public static final double LEAST_RATE = 2_000;
-
-  /** For changed ranges that have fewer together, a frame to every caller at once is the dearer. */
-  private static final double LEAST_CHANGED_RATE = 500;
+  /** While the changed ranges get fewer requests a second, redirects cost less than telling all. */
+  public static final double LEAST_RATE = 500;
 
   private static final long GATHER_MILLIS = 1;
 
@@ -35,7 +31,6 @@ public final class RouteAnnouncer {
 
   private final Timers timers;
   private final RouteCache routes;
-  private final BooleanSupplier isBusy;
   private final LongToDoubleFunction rateOf;
   private final Consumer<List<Route>> callers;
 
@@ -48,12 +43,10 @@ public final class RouteAnnouncer {
   public RouteAnnouncer(
       Timers timers,
       RouteCache routes,
-      BooleanSupplier isBusy,
       LongToDoubleFunction rateOf,
       Consumer<List<Route>> callers) {
     this.timers = timers;
     this.routes = routes;
-    this.isBusy = isBusy;
     this.rateOf = rateOf;
     this.callers = callers;
   }
@@ -85,8 +78,7 @@ public final class RouteAnnouncer {
   private void announce() {
     scheduled = !changed.isEmpty();
     if (scheduled) {
-      if (isBusy.getAsBoolean()
-          && changed.stream().mapToDouble(rateOf::applyAsDouble).sum() >= LEAST_CHANGED_RATE) {
+      if (changed.stream().mapToDouble(rateOf::applyAsDouble).sum() >= LEAST_RATE) {
         callers.accept(
             changed.stream().map(routes::get).filter(Objects::nonNull).map(routes::route).toList());
       }

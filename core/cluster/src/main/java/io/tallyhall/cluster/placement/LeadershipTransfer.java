@@ -8,7 +8,6 @@ import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaView;
 import io.tallyhall.replication.host.ReplicaHost;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Gives leadership away: of one group, or of everything when this node is unfit or stops. */
 public final class LeadershipTransfer {
@@ -68,27 +67,14 @@ public final class LeadershipTransfer {
 
   /** Prefers a follower that is fit to lead, but uses any that has caught up. */
   void toAnyFollower(ReplicaView view) {
-    if (!toFollower(view, this::canLead)) {
-      toFollower(view, _ -> true);
+    if (!host.transferLeadership(view.group(), this::canLead)) {
+      host.transferLeadership(view.group(), _ -> true);
     }
   }
 
   /** Hands every group to a follower that is fit to lead, where there is one. */
   public void stepAside() {
-    ledWithASuccessor().forEach(view -> toFollower(view, this::canLead));
-  }
-
-  /** False if no such follower has caught up. */
-  private boolean toFollower(ReplicaView view, Predicate<Long> suits) {
-    List<Long> successors =
-        view.voters().stream()
-            .filter(id -> id != book.selfId() && host.hasCaughtUp(view.group(), id))
-            .filter(suits)
-            .toList();
-    if (!successors.isEmpty()) {
-      to(view.group(), successors.get(Math.floorMod(turn++, successors.size())));
-    }
-    return !successors.isEmpty();
+    ledWithASuccessor().forEach(view -> host.transferLeadership(view.group(), this::canLead));
   }
 
   /** A node that lacks the time refuses everything, so it hands its groups to followers. */

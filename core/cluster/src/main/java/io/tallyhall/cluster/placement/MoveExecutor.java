@@ -26,7 +26,7 @@ public final class MoveExecutor {
   /** A move that is not repeated for this long has lost the node that wanted it. */
   static final long LEASE_MILLIS = 1_500;
 
-  /** How long the callers of a busy node get to connect to the next leader of a range. */
+  /** How long the callers of a busy range get to connect to its next leader. */
   private static final long CONNECT_MILLIS = 600;
 
   private record Copy(boolean complete) {}
@@ -193,7 +193,7 @@ public final class MoveExecutor {
   /** An overloaded node cannot wait for them. */
   private boolean callersHaveConnected(Move move, Lease lease) {
     return !move.lead()
-        || meter.actual().led() < RouteAnnouncer.LEAST_RATE
+        || meter.traffic(move.group()).rate() < RouteAnnouncer.LEAST_RATE
         || meter.isOverloaded()
         || timers.nowMillis() - lease.startedMillis >= CONNECT_MILLIS;
   }
