@@ -9,6 +9,7 @@ import io.tallyhall.cluster.admin.AdminReply;
 import io.tallyhall.cluster.admin.AdminRequest;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,68 @@ class HandoverTest {
 
     assertThat(answers).hasSize(CHARGES).hasOnlyElementsOfType(Answer.Allowed.class);
     assertThat(rangeOfTheWorkspace(cluster).leader()).isEqualTo("b");
+  }
+
+  @Test
+  void aHandoverCostsACallNoMoreThanOneRedirect() throws IOException {
+    MemoryCluster cluster = MemoryCluster.found(List.of("a", "b", "c"), 1);
+    cluster.lead("a");
+    long range = rangeOfTheWorkspace(cluster).id();
+    var caller = new SteadyCaller(cluster);
+    caller.call(100);
+    int usualHops = caller.call(20);
+
+    cluster.node("a").admin(new AdminRequest.Move(range, "a", "b", 0, true), _ -> {});
+    int hops = caller.call(CHARGES);
+
+    assertThat(caller.leader).isEqualTo("b");
+    assertThat(hops).isLessThanOrEqualTo(usualHops + 2);
+  }
+
+  /** Sends a charge in every step, to the leader that it last heard of. A hop takes a step. */
+  private static final class SteadyCaller {
+    private final MemoryCluster cluster;
+    private final List<Integer> waits = new ArrayList<>();
+    private List<Runnable> travelling = new ArrayList<>();
+    private String leader = "a";
+    private int step;
+
+    SteadyCaller(MemoryCluster cluster) {
+      this.cluster = cluster;
+    }
+
+    /** Returns the longest wait, in hops. */
+    int call(int charges) {
+      waits.clear();
+      for (int sent = 0; waits.size() < charges; sent++, step++) {
+        List<Runnable> arriving = travelling;
+        travelling = new ArrayList<>();
+        arriving.forEach(Runnable::run);
+        if (sent < charges) {
+          attempt(step);
+        }
+        cluster.run(10);
+      }
+      return Collections.max(waits);
+    }
+
+    private void attempt(int firstStep) {
+      Request charge =
+          Request.Decide.charge(MemoryCluster.WORKSPACE, "k" + firstStep, Amounts.of("tokens", 1));
+      Node node = cluster.node(leader);
+      travelling.add(
+          () -> send(node, charge, answer -> travelling.add(() -> hear(answer, firstStep))));
+    }
+
+    private void hear(Answer answer, int firstStep) {
+      if (answer instanceof Answer.Retry retry) {
+        leader = retry.route().leader();
+        attempt(firstStep);
+      } else {
+        assertThat(answer).isInstanceOf(Answer.Allowed.class);
+        waits.add(step - firstStep);
+      }
+    }
   }
 
   private static AdminReply.RangeInfo rangeOfTheWorkspace(MemoryCluster cluster) {

@@ -14,6 +14,9 @@ public interface Replica {
     return false;
   }
 
+  /** Runs when {@link #isHandingOver} turns true in this term, which may still propose then. */
+  default void onHandingOver(Runnable action) {}
+
   /**
    * Whether a new request must wait for {@link #afterTimeIsConfirmed}. Usually it need not, because
    * the followers check this node's time as they take the entry.

@@ -76,6 +76,8 @@ public final class LocalReplica implements Replica, RaftHost {
   /** As of the last step, after which the view that names the successor is reported. */
   private boolean handingOver;
 
+  private @Nullable Runnable onHandingOver;
+
   private long lastReshapingIndex;
   private long lastTicket;
   private boolean awaitsSync;
@@ -181,6 +183,11 @@ public final class LocalReplica implements Replica, RaftHost {
   }
 
   @Override
+  public void onHandingOver(Runnable action) {
+    onHandingOver = action;
+  }
+
+  @Override
   public void propose(byte[] command, Object proposal) {
     if (command.length > MAX_COMMAND_BYTES) {
       throw new IllegalArgumentException("a command of " + command.length + " bytes is too long");
@@ -276,7 +283,11 @@ public final class LocalReplica implements Replica, RaftHost {
   /** Applies a share of what is committed. Returns true if it stopped at a split. */
   public boolean step() {
     boolean split = applySome();
+    boolean wasHandingOver = handingOver;
     handingOver = raft.successor() != Raft.NOBODY;
+    if (handingOver && !wasHandingOver && onHandingOver != null) {
+      onHandingOver.run();
+    }
     if (leadingTerm != raft.servingTerm()) {
       follow();
       leadIfServing();
@@ -342,6 +353,7 @@ public final class LocalReplica implements Replica, RaftHost {
   private void follow() {
     if (leadingTerm != 0) {
       leadingTerm = 0;
+      onHandingOver = null;
       proposals.clear();
       requireNonNull(state).machine().follow();
       while (!awaitingTime.isEmpty()) {
