@@ -22,7 +22,7 @@ import java.util.function.LongToDoubleFunction;
  */
 public final class RouteAnnouncer {
   /** While the changed ranges get fewer requests a second, redirects cost less than telling all. */
-  public static final double LEAST_RATE = 500;
+  private static final double LEAST_RATE = 500;
 
   private static final long GATHER_MILLIS = 1;
 

@@ -3,7 +3,6 @@ package io.tallyhall.cluster.placement;
 import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.cluster.load.NodeLoadMeter;
-import io.tallyhall.cluster.messaging.RouteAnnouncer;
 import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
@@ -26,8 +25,10 @@ public final class MoveExecutor {
   /** A move that is not repeated for this long has lost the node that wanted it. */
   static final long LEASE_MILLIS = 1_500;
 
-  /** How long the callers of a busy range get to connect to its next leader. */
+  /** How long the callers of a busy node get to connect to the next leader of a range. */
   private static final long CONNECT_MILLIS = 600;
+
+  private static final double BUSY_RATE = 2_000;
 
   private record Copy(boolean complete) {}
 
@@ -193,7 +194,7 @@ public final class MoveExecutor {
   /** An overloaded node cannot wait for them. */
   private boolean callersHaveConnected(Move move, Lease lease) {
     return !move.lead()
-        || meter.traffic(move.group()).rate() < RouteAnnouncer.LEAST_RATE
+        || meter.actual().led() < BUSY_RATE
         || meter.isOverloaded()
         || timers.nowMillis() - lease.startedMillis >= CONNECT_MILLIS;
   }
