@@ -35,6 +35,14 @@ final class NodeLiveness {
   private static final long SURVEY_MILLIS = 500;
   private static final long REMINDER_MILLIS = 1_000;
 
+  /** An outage is wide if at least this many members are absent, and this share of all. */
+  private static final int WIDE_NODES = 3;
+
+  private static final double WIDE_SHARE = 1 / 8.0;
+
+  /** The directory may have needed an election before it could miss anybody. */
+  private static final long NOTICE_MILLIS = 4_000;
+
   private record Received(Report report, long atMillis) {}
 
   private record Named(RangeLoad load, long byNode, long atMillis) {}
@@ -54,6 +62,8 @@ final class NodeLiveness {
   private long lastReportMillis;
   private long surveyedMillis;
   private long remindedMillis;
+  private boolean wideOutage;
+  private long outageBeganMillis;
 
   NodeLiveness(Clock clock, RandomGenerator random) {
     this.clock = clock;
@@ -151,7 +161,19 @@ final class NodeLiveness {
       }
     }
     return new PeerLoads.Overview(
-        members, meanLed, meanApplied, meanCost, List.copyOf(sample), gone);
+        members, outageMillis(), meanLed, meanApplied, meanCost, List.copyOf(sample), gone);
+  }
+
+  private long outageMillis() {
+    return wideOutage ? clock.monotonicMillis() - outageBeganMillis : 0;
+  }
+
+  private void noteOutage() {
+    boolean wide = absent.size() >= Math.max(WIDE_NODES, WIDE_SHARE * members);
+    if (wide && !wideOutage) {
+      outageBeganMillis = clock.monotonicMillis() - overdueMillis() - NOTICE_MILLIS;
+    }
+    wideOutage = wide;
   }
 
   private boolean isStarting() {
@@ -192,6 +214,7 @@ final class NodeLiveness {
         }
       }
     }
+    noteOutage();
     open.sort(Comparator.comparingDouble(peer -> peer.load().fullnessWithStandby()));
     lightestFirst = open;
     meanLed = led / Math.max(1, serving);

@@ -6,6 +6,7 @@ import io.tallyhall.platform.Clock;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -19,16 +20,18 @@ public final class PeerLoads {
   /**
    * The directory's view of the whole cluster.
    *
+   * @param outageMillis how long ago many members may have fallen silent together; 0 if none did
    * @param gone silent peers that were removed, or replaced by an empty node of their name
    */
   public record Overview(
       int members,
+      long outageMillis,
       double meanLed,
       double meanApplied,
       double meanCost,
       List<MemberLoad> sample,
       List<Long> gone) {
-    static final Overview NONE = new Overview(0, 0, 0, 0, List.of(), List.of());
+    static final Overview NONE = new Overview(0, 0, 0, 0, 0, List.of(), List.of());
   }
 
   /** A mean node. */
@@ -42,6 +45,7 @@ public final class PeerLoads {
   private final AddressBook book;
   private final Map<Long, Heard> firstHand = new TreeMap<>();
   private Overview overview = Overview.NONE;
+  private long overviewMillis;
 
   public PeerLoads(Clock clock, AddressBook book) {
     this.clock = clock;
@@ -54,11 +58,19 @@ public final class PeerLoads {
 
   public void hear(Overview latest) {
     overview = latest;
+    overviewMillis = clock.monotonicMillis();
     book.learn(latest.sample().stream().map(MemberLoad::member).toList());
   }
 
   public Overview overview() {
     return overview;
+  }
+
+  /** When the wide outage that the directory last told of began. */
+  public OptionalLong outageBeganMillis() {
+    return overview.outageMillis() == 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(overviewMillis - overview.outageMillis());
   }
 
   /** The known nodes that answer, by id. */

@@ -8,13 +8,20 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 
-/** Which peers are dead: silent for a long time, or silent and no longer members. */
+/**
+ * Which peers are dead: silent for a long time, or silent and no longer members. When many fall
+ * silent together, as a zone does, they are likely to return, and copying all that they have would
+ * overload the rest. So those are waited for much longer; see journal/repair.md.
+ */
 public final class FailureDetector {
   private static final long GONE_SILENCE_MILLIS = 500;
   private static final long AWAY_MILLIS = 2_000;
 
   /** After this node was frozen or cut off, its peers have this long to speak again. */
   private static final long GRACE_MILLIS = 5_000;
+
+  /** A wide outage's nodes are replaced after this many times the usual silence. */
+  private static final int WIDE_PATIENCE = 20;
 
   private final Timers timers;
   private final AddressBook book;
@@ -24,6 +31,8 @@ public final class FailureDetector {
   private final Map<Long, Long> watchedSinceMillis = new HashMap<>();
   private long tickedMillis;
   private long backMillis;
+  private long wideSinceMillis;
+  private long wideUntilMillis = Long.MIN_VALUE;
 
   public FailureDetector(
       Timers timers,
@@ -47,18 +56,40 @@ public final class FailureDetector {
             || peers.stream().allMatch(id -> book.silenceMillis(id) > AWAY_MILLIS);
     tickedMillis = timers.nowMillis();
     backMillis = wasAway ? tickedMillis : backMillis;
+    peerLoads.outageBeganMillis().ifPresent(this::noteOutage);
     watchedSinceMillis.keySet().retainAll(peers);
     peers.forEach(id -> watchedSinceMillis.putIfAbsent(id, timers.nowMillis()));
   }
 
+  private void noteOutage(long beganMillis) {
+    wideSinceMillis = isInWideOutage() ? Math.min(wideSinceMillis, beganMillis) : beganMillis;
+    // The last nodes to return get the usual time, counted from the outage's end.
+    wideUntilMillis = timers.nowMillis() + deadAfterMillis;
+  }
+
+  private boolean isInWideOutage() {
+    return timers.nowMillis() < wideUntilMillis;
+  }
+
+  /** Whether to copy that peer's replicas now. One that died before an outage is no part of it. */
+  boolean isToBeReplaced(long id) {
+    boolean wentWithMany =
+        isInWideOutage() && book.silenceMillis(id) < timers.nowMillis() - wideSinceMillis;
+    return isDead(id, wentWithMany ? WIDE_PATIENCE * deadAfterMillis : deadAfterMillis);
+  }
+
   boolean isDead(long id) {
+    return isDead(id, deadAfterMillis);
+  }
+
+  private boolean isDead(long id, long afterMillis) {
     long now = timers.nowMillis();
     if (now - tickedMillis > AWAY_MILLIS) {
       return false;
     }
     long silence = Math.min(book.silenceMillis(id), now - watchedSinceMillis.getOrDefault(id, now));
     long back = now - backMillis;
-    return (silence > deadAfterMillis && back > Math.min(GRACE_MILLIS, deadAfterMillis))
+    return (silence > afterMillis && back > Math.min(GRACE_MILLIS, deadAfterMillis))
         || (Math.min(silence, back) > GONE_SILENCE_MILLIS
             && peerLoads.overview().gone().contains(id));
   }

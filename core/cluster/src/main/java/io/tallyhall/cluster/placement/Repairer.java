@@ -100,6 +100,8 @@ public final class Repairer {
     int voters = view.voters().size();
     int wanted = ReplicationPolicy.wanted(peerLoads.overview().members(), configuredReplicas);
     Optional<Long> dead = view.voters().stream().filter(failureDetector::isDead).findFirst();
+    Optional<Long> lost =
+        view.voters().stream().filter(failureDetector::isToBeReplaced).findFirst();
     boolean unfinished = voters % 2 == 0 || !view.learners().isEmpty();
     if (!unfinished) {
       unfinishedSinceMillis.remove(view.group());
@@ -110,8 +112,8 @@ public final class Repairer {
     if (voters > configuredReplicas) {
       moveRequester.start(
           view.group(), dead.orElseGet(() -> leastUseful(view)), Peers.NOBODY, false, _ -> {});
-    } else if (dead.isPresent() || voters < wanted || voters % 2 == 0) {
-      return replace(view, dead.orElse(Peers.NOBODY));
+    } else if (lost.isPresent() || voters < wanted || voters % 2 == 0) {
+      return replace(view, lost.or(() -> dead).orElse(Peers.NOBODY));
     } else if (unfinished) {
       host.remove(view.group(), view.learners().getFirst());
     }
