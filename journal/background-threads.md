@@ -43,6 +43,8 @@ runs whose load collapsed it reached 99, 115 and once 312 ms. Those runs do not 
 
 ## Snapshots
 
+They now come [from a follower](background-work.md), and merges rest as a node fills up.
+
 A snapshot's chunks were encrypted, written, read and decrypted on the decision thread, and the sender is the hottest node. The bulk lane's connections now belong to
 a thread named `bulk`. In the 10 s after the split of `hot-split.json` it used 42 to 84 ms on each node, which is 2 to 5% of what the decision thread used.
 

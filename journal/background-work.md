@@ -47,4 +47,10 @@ Work must not fall behind for good:
 Exports got their own lane, so that a resting one never holds a thread that a look-up needs. They rest three times as long, as an estimate of sealing and sending on other threads.
 A repair no longer hurries because a peer is silent: that is when the survivors are fullest. Only a copy without which a range cannot commit does.
 
-The thresholds are reasoned from the figures above, and not tuned.
+## What is not known
+
+The thresholds are reasoned from the figures above, and not tuned. No quiet machine has timed either change, alone or together.
+
+Six nodes were profiled through a split on a machine at a load average of 100, which ranks costs and says no more. Orders and arriving snapshots were 1 to 2% of the decision
+threads' samples, and the JSON of calls between nodes 5% on the leader and 15% on the takers. About 33 methods were thrown away on the leader and 14 on a taker, most of them in code that every
+call passes through.

@@ -27,7 +27,7 @@ The outage counts as wide for 30 s after the count has fallen. Without that, the
 
 The cost is ten minutes on two replicas after a zone is lost for good. A directory of release 0.3 tells of no outage, and so brakes nothing.
 
-## Preferring peers
+## Preferring peers: built, and not in use
 
 In place of a dead voter, a node that is not yet a peer counts as fuller by a factor. These are 36 simulated nodes in replica sets, two of which lose power, on five seeds. Peers are summed over the 34 others, which had 68.
 
@@ -39,3 +39,6 @@ In place of a dead voter, a node that is not yet a peer counts as fuller by a fa
 | 3 | 4 to 8 | 92 to 104 | 23 to 38 |
 
 Repair took 31 s in all of them. Most of the gain is lost again when balancing evens out the replicas, since 34 nodes do not divide into sets of three.
+
+It also showed a fault in `status`. While the directory is lost, a node counts the members that its routes name, so a dead node drops out of the count once all its replicas have been
+replaced. With this preference `OutageReportTest` meets that, and counts 19 of 20. The patch is `experiments/repair-prefers-peers.patch`, and waits for that to be mended.
