@@ -7,6 +7,7 @@ import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
 import io.tallyhall.api.fairness.FairQueue;
 import io.tallyhall.api.fairness.FairShares;
+import io.tallyhall.api.fairness.Patience;
 import io.tallyhall.routing.Attempt.State;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,7 +40,7 @@ final class SendWindow {
   private final Map<Position, Attempt> joinable = new HashMap<>();
   private final FairShares shares = new FairShares(COUNTER_BITS);
   private final List<Attempt> expired = new ArrayList<>();
-  private final FairQueue<Attempt> waiting = new FairQueue<>(this::expire);
+  private final FairQueue<Attempt> waiting = new FairQueue<>(Patience.IN_CLIENT, this::expire);
   private int window = FlowControl.INITIAL.window();
 
   void resize(int newWindow) {
@@ -92,23 +93,18 @@ final class SendWindow {
     return shares.admits(workspace, window) && !waiting.holds(workspace);
   }
 
-  /**
-   * It may wait for three quarters of its time; the node needs the rest. A resend may wait half as
-   * long, since it is sent ahead of others however little time it has left.
-   */
+  /** A resend takes the place that its call would have had, had it waited here all along. */
   void enqueue(Attempt attempt, long nowNanos, long nowMs) {
     long workspace = attempt.position.workspace();
-    long patienceNanos = (attempt.deadlineNanos - nowNanos) / 4 * 3;
     long ageMs =
         attempt.request instanceof Request.Decide call && call.firstSentAtMs() != 0
             ? Math.min(nowMs - call.firstSentAtMs(), MOST_AGE_MS)
             : 0;
     if (ageMs < LEAST_RESEND_AGE_MS || attempt.request.settles()) {
-      waiting.add(
-          attempt, workspace, attempt.request.settles(), nowNanos, nowNanos + patienceNanos);
+      waiting.add(attempt, workspace, attempt.request.settles(), nowNanos, attempt.deadlineNanos);
     } else {
-      long firstTriedNanos = nowNanos - MILLISECONDS.toNanos(ageMs);
-      waiting.addResend(attempt, workspace, firstTriedNanos, nowNanos + patienceNanos / 2);
+      long ageNanos = MILLISECONDS.toNanos(ageMs);
+      waiting.addResend(attempt, workspace, ageNanos, nowNanos, attempt.deadlineNanos);
     }
   }
 

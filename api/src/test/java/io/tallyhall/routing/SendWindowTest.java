@@ -48,16 +48,17 @@ class SendWindowTest {
   }
 
   @Test
-  void theNewestGoesFirstInALongQueueAndWhatRunsOutIsBusy() {
+  void theOldestGoesFirstAndWhatRunsOutIsBusy() {
     client.router.resizeWindow("a", 1);
     client.attempt("sent", 1_000);
     client.attempt("old", 100);
-    client.pass(50);
+    client.pass(45);
+    attempt(firstSentAgo("a younger resend", 30), 100);
     client.attempt("new", 100);
     client.answerNext(ALLOWED);
-    assertThat(keysSent()).containsExactly("new");
-    client.pass(50);
-    assertThat(client.statuses()).containsExactly(Status.ALLOWED, Status.BUSY);
+    assertThat(keysSent()).containsExactly("old");
+    client.pass(80);
+    assertThat(client.statuses()).containsExactly(Status.ALLOWED, Status.BUSY, Status.BUSY);
   }
 
   @Test
@@ -84,8 +85,8 @@ class SendWindowTest {
     client.router.resizeWindow("a", 1);
     client.attempt("sent", 1_000);
     attempt(firstSentAgo("resend", 500), 100);
-    attempt(firstSentAgo("new", 0), 100);
-    client.pass(40);
+    attempt(firstSentAgo("new", 0), 200);
+    client.pass(51);
 
     client.answerNext(ALLOWED);
 

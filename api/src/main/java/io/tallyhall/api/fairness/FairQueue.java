@@ -14,16 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Requests that cannot start yet. Workspaces take turns. Within one, settlements go first, because
- * they free budget and memory; then resends, the oldest call first, or a few callers would lose
- * again and again while their pauses grow. Among the rest, once the oldest has used half its time
- * the newest goes first, because it can still be answered in time. The owner bounds the size.
+ * they free budget and memory, and then the call that was first tried longest ago. Each waits as
+ * long as {@link Patience} allows. The owner bounds the size.
  */
 public final class FairQueue<T> {
-  private record Waiting<T>(T item, long sinceNanos, long expiresAtNanos) {
-    boolean isHalfSpent(long nowNanos) {
-      return nowNanos - sinceNanos > expiresAtNanos - nowNanos;
-    }
-  }
+  private record Waiting<T>(T item, long sinceNanos, long expiresAtNanos) {}
 
   private record Lane<T>(
       long workspace,
@@ -41,17 +36,28 @@ public final class FairQueue<T> {
     int size() {
       return settlements.size() + resends.size() + others.size();
     }
+
+    Queue<Waiting<T>> next() {
+      if (!settlements.isEmpty()) {
+        return settlements;
+      } else if (resends.isEmpty() || others.isEmpty()) {
+        return others.isEmpty() ? resends : others;
+      }
+      return resends.element().sinceNanos() - others.element().sinceNanos() < 0 ? resends : others;
+    }
   }
 
   private final Map<Long, Lane<T>> lanes = new HashMap<>();
   private final ArrayDeque<Lane<T>> turns = new ArrayDeque<>();
+  private final Patience patience;
   private final Consumer<T> expired;
   private int size;
 
   /**
    * @param expired takes each item whose time has run out; it must not call this queue
    */
-  public FairQueue(Consumer<T> expired) {
+  public FairQueue(Patience patience, Consumer<T> expired) {
+    this.patience = patience;
     this.expired = expired;
   }
 
@@ -63,16 +69,15 @@ public final class FairQueue<T> {
     return size > 0 && lanes.containsKey(workspace);
   }
 
-  public void add(T item, long workspace, boolean settles, long nowNanos, long expiresAtNanos) {
+  public void add(T item, long workspace, boolean settles, long nowNanos, long deadlineNanos) {
     Lane<T> lane = laneOf(workspace);
-    (settles ? lane.settlements() : lane.others())
-        .add(new Waiting<>(item, nowNanos, expiresAtNanos));
+    (settles ? lane.settlements() : lane.others()).add(waiting(item, 0, nowNanos, deadlineNanos));
     size++;
   }
 
-  /** For a call that was first tried at {@code firstTriedNanos}, and is no settlement. */
-  public void addResend(T item, long workspace, long firstTriedNanos, long expiresAtNanos) {
-    laneOf(workspace).resends().add(new Waiting<>(item, firstTriedNanos, expiresAtNanos));
+  /** For a call that was first tried {@code ageNanos} ago, and is no settlement. */
+  public void addResend(T item, long workspace, long ageNanos, long nowNanos, long deadlineNanos) {
+    laneOf(workspace).resends().add(waiting(item, ageNanos, nowNanos, deadlineNanos));
     size++;
   }
 
@@ -81,7 +86,7 @@ public final class FairQueue<T> {
     for (int left = turns.size(); left > 0; left--) {
       Lane<T> lane = turns.remove();
       expire(lane, nowNanos);
-      T next = lane.size() > 0 && mayStart.test(lane.workspace()) ? take(lane, nowNanos) : null;
+      T next = lane.size() > 0 && mayStart.test(lane.workspace()) ? take(lane) : null;
       requeue(lane);
       if (next != null) {
         return next;
@@ -113,6 +118,11 @@ public final class FairQueue<T> {
     }
   }
 
+  private Waiting<T> waiting(T item, long ageNanos, long nowNanos, long deadlineNanos) {
+    long keptBackNanos = patience.keptBackNanos(deadlineNanos - nowNanos);
+    return new Waiting<>(item, nowNanos - ageNanos, deadlineNanos - keptBackNanos);
+  }
+
   private Lane<T> laneOf(long workspace) {
     Lane<T> lane = lanes.get(workspace);
     if (lane == null) {
@@ -123,14 +133,9 @@ public final class FairQueue<T> {
     return lane;
   }
 
-  private T take(Lane<T> lane, long nowNanos) {
+  private T take(Lane<T> lane) {
     size--;
-    if (lane.settlements().isEmpty() && !lane.resends().isEmpty()) {
-      return lane.resends().remove().item();
-    }
-    ArrayDeque<Waiting<T>> queue =
-        lane.settlements().isEmpty() ? lane.others() : lane.settlements();
-    return (queue.getFirst().isHalfSpent(nowNanos) ? queue.removeLast() : queue.remove()).item();
+    return lane.next().remove().item();
   }
 
   private void expire(Lane<T> lane, long nowNanos) {

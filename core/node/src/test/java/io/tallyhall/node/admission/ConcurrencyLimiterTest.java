@@ -6,6 +6,7 @@ import io.tallyhall.api.Answer;
 import io.tallyhall.api.FlowControl;
 import io.tallyhall.api.Position;
 import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -60,7 +61,7 @@ class ConcurrencyLimiterTest {
     }
     assertThat(pages).isEqualTo(33);
     assertThat(enter("quiet", PATIENT_MS)).isTrue();
-    limiter.leave(lister, weight, ALLOWED);
+    limiter.leave(lister, weight, ALLOWED, 0, 100);
     assertThat(limiter.admits(lister, weight, PATIENT_MS, false)).isTrue();
   }
 
@@ -73,16 +74,16 @@ class ConcurrencyLimiterTest {
 
   @Test
   void aCallerIsLetInOnlyIfTheNodeHasShownThatItCanAnswerInTime() {
-    assertThat(flood("hot", 100)).isEqualTo(3_000);
-    assertThat(flood("hot", 200)).isEqualTo(3_000);
-    serve("hot", 6_000);
+    assertThat(flood("hot", 100)).isEqualTo(4_000);
+    assertThat(flood("hot", 200)).isEqualTo(4_000);
+    serve("hot", 8_000);
     nextInterval();
-    assertThat(flood("hot", 100)).as("at 150 answers a millisecond").isEqualTo(11_250);
+    assertThat(flood("hot", 100)).as("at 200 answers a millisecond").isEqualTo(20_000);
   }
 
   @Test
-  void patientCallersGetNoQueueLongerThanAQuarterOfASecond() {
-    assertThat(flood("hot", PATIENT_MS)).isEqualTo(7_500);
+  void patientCallersGetNoQueueLongerThanHalfASecond() {
+    assertThat(flood("hot", PATIENT_MS)).isEqualTo(20_000);
   }
 
   @Test
@@ -115,8 +116,8 @@ class ConcurrencyLimiterTest {
 
     assertThat(limiter.expect(now, 120_000, 200)).isTrue();
 
-    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(4_500, 8_000));
-    assertThat(flood("hot", 100)).isEqualTo(9_000);
+    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(6_000, 8_000));
+    assertThat(flood("hot", 100)).isEqualTo(12_000);
   }
 
   @Test
@@ -166,30 +167,30 @@ class ConcurrencyLimiterTest {
     IntStream.range(0, 800).forEach(_ -> callers.getFirst().frameRead());
     cpuNanos += INTERVAL_NANOS * 9 / 10;
     nextInterval();
-    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(1_500, 1_000));
+    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(2_000, 1_000));
   }
 
   @Test
   void aFloodOfRefusalsCutsEveryWindowToAnEqualShareAndCalmLetsThemGrowBack() {
     List<FlowController.Connection> callers = open(50);
     FlowController.Connection first = callers.getFirst();
-    assertThat(first.update()).isEqualTo(new FlowControl(1_500, 0));
+    assertThat(first.update()).isEqualTo(new FlowControl(2_000, 0));
     assertThat(first.update()).as("nothing new").isNull();
 
     callers.forEach(FlowController.Connection::frameRead);
     long admitted = flood("hot", 100);
     nextInterval();
-    assertThat(first.update()).isEqualTo(new FlowControl(60, 0));
+    assertThat(first.update()).isEqualTo(new FlowControl(40, 0));
 
     Answer refusal = limiter.refusal(now);
     for (int i = 0; i < admitted; i++) {
-      limiter.leave(ConcurrencyLimiter.hashOf("hot"), 1, refusal);
+      limiter.leave(ConcurrencyLimiter.hashOf("hot"), 1, refusal, 0, 100);
     }
-    for (int i = 0; i < 20; i++) {
+    for (int i = 0; i < 150; i++) {
       callers.forEach(FlowController.Connection::frameRead);
       nextInterval();
     }
-    assertThat(first.update()).isEqualTo(new FlowControl(1_500, 0));
+    assertThat(first.update()).isEqualTo(new FlowControl(2_000, 0));
   }
 
   @Test
@@ -203,7 +204,7 @@ class ConcurrencyLimiterTest {
     flood("hot", 100);
     nextInterval();
 
-    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(60, 0));
+    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(40, 0));
   }
 
   @Test
@@ -214,10 +215,10 @@ class ConcurrencyLimiterTest {
 
     for (int overloads = 0; overloads < 10; overloads++) {
       stayBehind(caller, 2);
-      assertThat(caller.update().window()).isEqualTo(8);
+      assertThat(caller.update().window()).isEqualTo(4);
       assertThat(caller.isFarBehind(1)).isFalse();
       readFrame(caller, false);
-      assertThat(caller.update().window()).isGreaterThan(8);
+      assertThat(caller.update().window()).isGreaterThan(4);
     }
   }
 
@@ -250,7 +251,63 @@ class ConcurrencyLimiterTest {
     assertThat(enter("hot", 1)).isFalse();
     serve("hot", 1_000);
     nextInterval();
-    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(1_500, 0));
+    assertThat(callers.getFirst().update()).isEqualTo(new FlowControl(2_000, 0));
+  }
+
+  @Test
+  void aCrowdedNodeLeavesABusyCallerItsPartOfTheCalls() {
+    List<FlowController.Connection> callers = open(50);
+    callers.forEach(FlowController.Connection::frameRead);
+    FlowController.Connection busy = callers.getFirst();
+    IntStream.range(0, 800).forEach(_ -> busy.requestRead(100));
+    IntStream.range(0, 2_000).forEach(_ -> enter("hot", 100));
+    nextInterval();
+    busy.requestRead(100);
+
+    assertThat(busy.update().window()).isBetween(950, 1_050);
+    assertThat(callers.getLast().update().window()).isEqualTo(40);
+  }
+
+  @Test
+  void theRoomFallsOnlyIfTheNodeBothDropsAttemptsAndServesSlowly() {
+    assertThat(roomAfterAnInterval(100, 5)).as("a stalled range").isEqualTo(4_000);
+    assertThat(roomAfterAnInterval(0, 60)).as("a slow disk").isEqualTo(4_000);
+    assertThat(roomAfterAnInterval(100, 60)).isEqualTo(3_200);
+    IntStream.range(0, 12).forEach(_ -> nextInterval());
+    assertThat(roomAfterAnInterval(0, 5)).isEqualTo(4_000);
+  }
+
+  @Test
+  void aCallerBeyondItsWindowJoinsOnlyAShortQueueOnceItCouldHaveHeardOfTheCut() {
+    List<FlowController.Connection> callers = open(50);
+    FlowController.Connection first = callers.getFirst();
+    first.update();
+    callers.forEach(FlowController.Connection::frameRead);
+    IntStream.range(0, 2).forEach(_ -> nextInterval());
+    flood("hot", 100);
+    int window = first.update().window();
+
+    assertThat(first.timeToQueueMs(100, window + 1)).isEqualTo(100);
+    IntStream.range(0, 2).forEach(_ -> nextInterval());
+    assertThat(first.timeToQueueMs(100, window)).isEqualTo(100);
+    assertThat(first.timeToQueueMs(100, window + 1)).isEqualTo(25);
+  }
+
+  /** For callers of 100 ms, of whom 100 are served after that wait. */
+  private long roomAfterAnInterval(int dropped, long waitedMs) {
+    int hot = ConcurrencyLimiter.hashOf("hot");
+    for (int i = 0; i < 100 + dropped; i++) {
+      limiter.enter(hot, 1);
+      limiter.leave(hot, 1, i < dropped ? limiter.refusal(now) : ALLOWED, waitedMs, 100 - waitedMs);
+    }
+    nextInterval();
+    int room = 0;
+    for (; !limiter.isCrowded(100); room++) {
+      limiter.enter(hot, 1);
+    }
+    var redirect = new Answer.Retry(Status.MOVING, "moving", 0, null);
+    IntStream.range(0, room).forEach(_ -> limiter.leave(hot, 1, redirect, 0, 100));
+    return room;
   }
 
   private void stayBehind(FlowController.Connection caller, int intervals) {
@@ -313,6 +370,6 @@ class ConcurrencyLimiterTest {
 
   private void serve(String workspace, int attempts) {
     IntStream.range(0, attempts)
-        .forEach(_ -> limiter.leave(ConcurrencyLimiter.hashOf(workspace), 1, ALLOWED));
+        .forEach(_ -> limiter.leave(ConcurrencyLimiter.hashOf(workspace), 1, ALLOWED, 0, 100));
   }
 }

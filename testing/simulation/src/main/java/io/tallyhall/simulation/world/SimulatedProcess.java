@@ -112,13 +112,15 @@ public final class SimulatedProcess implements Workers, Clock {
       return;
     }
     limiter.enter(workspace, weight);
+    long came = nanos();
+    long deadline = came + timeoutMs * MILLI;
     RangeAttempt call =
         RangeAttempt.of(
             request,
             request.position(),
-            nanos() + timeoutMs * MILLI,
+            deadline,
             answer -> {
-              limiter.leave(workspace, weight, answer);
+              limiter.leave(workspace, weight, answer, nanos() - came, deadline - nanos());
               caller.accept(answer);
             });
     probeFiles(call);

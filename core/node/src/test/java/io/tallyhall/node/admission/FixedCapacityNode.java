@@ -1,0 +1,176 @@
+package io.tallyhall.node.admission;
+
+import static io.tallyhall.node.admission.VirtualTime.MS;
+
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.FlowControl;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Status;
+import io.tallyhall.range.leader.Backlog;
+import io.tallyhall.range.leader.RangeAttempt;
+import io.tallyhall.range.leader.RetrySchedule;
+import io.tallyhall.routing.Router;
+import io.tallyhall.routing.Transport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The real limiter, flow control and backlog, in front of a thread that decides so many calls a
+ * millisecond. Its delays are those of a hot leader on four-core machines.
+ */
+final class FixedCapacityNode {
+  static final String ADDRESS = "node";
+
+  enum Trouble {
+    NONE,
+    /** Requests are read, but none is started. */
+    STALLED,
+    /** Requests wait in the sockets. */
+    FROZEN,
+    /** Every request is turned away. */
+    MOVING
+  }
+
+  private static final long ONE_WAY_NANOS = 2 * MS;
+  private static final long COMMIT_NANOS = 12 * MS;
+
+  /** In decisions, for an attempt that had passed the limiter. */
+  private static final double COST_OF_A_REFUSAL = 0.3;
+
+  private static final int WORKSPACE = 1;
+  private static final int WEIGHT = ConcurrencyLimiter.DECISION_WEIGHT;
+
+  Trouble trouble = Trouble.NONE;
+  double decisionsPerMs;
+  long refusedAtTheEdge;
+  long refusedInside;
+
+  private final VirtualTime time;
+  private final ConcurrencyLimiter limiter;
+  private final RetrySchedule returns = new RetrySchedule();
+  private final Backlog backlog = new Backlog(this::refuse);
+  private final List<Runnable> unread = new ArrayList<>();
+  private double credit;
+
+  FixedCapacityNode(VirtualTime time, double decisionsPerMs) {
+    this.time = time;
+    this.decisionsPerMs = decisionsPerMs;
+    limiter = new ConcurrencyLimiter(0, ConcurrencyLimiter.MOST_ROOM, () -> time.nanos() / 2);
+  }
+
+  Transport connect(Supplier<Router> caller) {
+    return new Connection(caller);
+  }
+
+  void workForAMillisecond() {
+    if (trouble == Trouble.FROZEN) {
+      return;
+    }
+    unread.forEach(Runnable::run);
+    unread.clear();
+    if (trouble == Trouble.STALLED) {
+      return;
+    }
+    returns.setSpareRate(decisionsPerMs * 1_000);
+    credit = Math.min(credit, 1) + decisionsPerMs;
+    for (RangeAttempt next; credit >= 1 && (next = backlog.poll(time.nanos())) != null; ) {
+      RangeAttempt started = next;
+      credit--;
+      time.after(COMMIT_NANOS, () -> started.reply(new Answer.Allowed(1, null, false)));
+    }
+  }
+
+  private void refuse(RangeAttempt attempt) {
+    credit -= COST_OF_A_REFUSAL;
+    refusedInside++;
+    attempt.reply(returns.refusal(Status.BUSY, "busy", time.nanos(), time.nanos()));
+  }
+
+  /** One direction of a connection, which sends at most once in its pace. */
+  private final class PacedLink {
+    private List<Runnable> gathered = new ArrayList<>();
+    private long lastSentNanos;
+    private long paceNanos;
+
+    void send(Runnable item) {
+      if (gathered.isEmpty()) {
+        time.after(Math.max(0, lastSentNanos + paceNanos - time.nanos()), this::flush);
+      }
+      gathered.add(item);
+    }
+
+    private void flush() {
+      List<Runnable> frame = gathered;
+      gathered = new ArrayList<>();
+      lastSentNanos = time.nanos();
+      time.after(ONE_WAY_NANOS, () -> frame.forEach(Runnable::run));
+    }
+  }
+
+  private final class Connection implements Transport {
+    private final Supplier<Router> caller;
+    private final FlowController.Connection flow = limiter.flow().open();
+    private final PacedLink requests = new PacedLink();
+    private final PacedLink answers = new PacedLink();
+
+    Connection(Supplier<Router> caller) {
+      this.caller = caller;
+    }
+
+    @Override
+    public void send(String address, long id, long timeoutMs, Request request, Position position) {
+      boolean beginsFrame = requests.gathered.isEmpty();
+      requests.send(() -> unread.add(() -> read(beginsFrame, id, timeoutMs, request, position)));
+    }
+
+    private void read(boolean beginsFrame, long id, long timeoutMs, Request request, Position at) {
+      long now = time.nanos();
+      limiter.adapt(now);
+      if (beginsFrame) {
+        flow.frameRead();
+      }
+      flow.requestRead(timeoutMs);
+      if (request instanceof Request.FindRoutes) {
+        answer(id, new Answer.Routes(List.of()));
+      } else if (limiter.admits(WORKSPACE, WEIGHT, timeoutMs, request.settles())) {
+        limiter.enter(WORKSPACE, WEIGHT);
+        long deadline = now + timeoutMs * MS;
+        var attempt = RangeAttempt.of(request, at, deadline, it -> leave(id, it, now, deadline));
+        if (trouble == Trouble.MOVING) {
+          attempt.reply(returns.refusal(Status.MOVING, "moving", now, now));
+        } else {
+          backlog.add(attempt, now);
+        }
+      } else {
+        refusedAtTheEdge++;
+        answer(id, limiter.refusal(now));
+      }
+    }
+
+    private void leave(long id, Answer answer, long cameNanos, long deadlineNanos) {
+      if (trouble == Trouble.FROZEN) {
+        unread.add(() -> leave(id, answer, cameNanos, deadlineNanos));
+      } else {
+        long now = time.nanos();
+        limiter.leave(WORKSPACE, WEIGHT, answer, now - cameNanos, deadlineNanos - now);
+        answer(id, answer);
+      }
+    }
+
+    private void answer(long id, Answer answer) {
+      FlowControl orders = answers.gathered.isEmpty() ? flow.update() : null;
+      if (orders != null) {
+        answers.paceNanos = orders.paceMicros() * 1_000L;
+        answers.send(() -> obey(orders));
+      }
+      answers.send(() -> caller.get().answered(ADDRESS, id, answer));
+    }
+
+    private void obey(FlowControl orders) {
+      requests.paceNanos = orders.paceMicros() * 1_000L;
+      caller.get().resizeWindow(ADDRESS, orders.window());
+    }
+  }
+}

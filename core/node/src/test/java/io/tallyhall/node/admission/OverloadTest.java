@@ -1,0 +1,93 @@
+package io.tallyhall.node.admission;
+
+import static io.tallyhall.node.admission.VirtualTime.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tallyhall.node.admission.FixedCapacityNode.Trouble;
+import io.tallyhall.node.admission.RetryingCallers.Retry;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** 200 callers and one node, in virtual time. Rates are in calls a millisecond. */
+class OverloadTest {
+  private final VirtualTime time = new VirtualTime();
+  private final FixedCapacityNode node = new FixedCapacityNode(time, 200);
+  private RetryingCallers callers = callers(100, Retry.BACKOFF);
+  private int nowMs;
+
+  @ParameterizedTest
+  @EnumSource(names = {"STALLED", "FROZEN"})
+  void aHiccupAtANearlyFullNodeDoesNotBecomeASlowSecond(Trouble trouble) {
+    node.decisionsPerMs = 160;
+    run(2_000, 135);
+    runWith(trouble, 100, 135);
+    runOut(1_500, 135);
+
+    assertThat(callers.worstSecondMs(0.99)).isLessThan(330);
+    assertThat(node.refusedAtTheEdge + node.refusedInside).isLessThan(20_000);
+  }
+
+  @Test
+  void patientCallersWaitOutAStallAndNoneIsRefused() {
+    callers = callers(2_000, Retry.BACKOFF);
+    run(2_000, 135);
+    runWith(Trouble.STALLED, 300, 135);
+    runOut(1_000, 135);
+
+    assertThat(callers.worstSecondMs(0.99)).isLessThan(400);
+    assertThat(node.refusedAtTheEdge + node.refusedInside).isZero();
+  }
+
+  @Test
+  void aWaitInAnOverloadIsTheBacklogOverTheRate() {
+    node.decisionsPerMs = 60;
+    run(2_000, 31);
+    node.decisionsPerMs = 20;
+    run(4_000, 31);
+    runOut(8_000, 15);
+
+    assertThat(callers.mostUndecided()).as("44,000 if no work were wasted").isLessThan(52_000);
+    // Commits go first, and a caller may be pausing for a second when its turn comes.
+    int chargesPerMs = 20 - 31 / 4;
+    assertThat(callers.worstSecondMs(0.99))
+        .isLessThan(callers.mostUndecided() / chargesPerMs + 1_000);
+  }
+
+  @Test
+  void aStormOnOneBeatWaitsInItsClientsAndDrains() {
+    callers = callers(200, Retry.ON_THE_BEAT);
+    node.decisionsPerMs = 250;
+    run(2_000, 100);
+    runWith(Trouble.MOVING, 3_000, 100);
+    int stallEndMs = nowMs;
+    runOut(6_000, 100);
+
+    assertThat(callers.lastLateMs() - stallEndMs).isLessThan(5_000);
+    assertThat(node.refusedAtTheEdge + node.refusedInside).isLessThan(100_000);
+  }
+
+  private RetryingCallers callers(long timeoutMs, Retry retry) {
+    return new RetryingCallers(time, node, 200, timeoutMs, retry);
+  }
+
+  private void runWith(Trouble trouble, int millis, int rate) {
+    node.trouble = trouble;
+    run(millis, rate);
+    node.trouble = Trouble.NONE;
+  }
+
+  private void runOut(int millis, int rate) {
+    run(millis, rate);
+    run(15_000, 0);
+    assertThat(callers.undecided()).isZero();
+  }
+
+  private void run(int millis, int rate) {
+    for (int end = nowMs + millis; nowMs < end; nowMs++) {
+      time.runUntil(nowMs * MS);
+      callers.start(rate);
+      node.workForAMillisecond();
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package io.tallyhall.node.admission;
+
+import static io.tallyhall.node.admission.FixedCapacityNode.ADDRESS;
+import static io.tallyhall.node.admission.VirtualTime.MS;
+
+import io.tallyhall.api.Amounts;
+import io.tallyhall.api.Answer;
+import io.tallyhall.api.Bounds;
+import io.tallyhall.api.Op;
+import io.tallyhall.api.Position;
+import io.tallyhall.api.Request;
+import io.tallyhall.api.Route;
+import io.tallyhall.routing.AttemptListener;
+import io.tallyhall.routing.Router;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Programs that each have a real router, and that time out and resend by themselves. */
+final class RetryingCallers {
+  enum Retry {
+    /** At random, up to 10 ms and doubling to a second, or later if the hint says so. */
+    BACKOFF,
+    /** All together every half second, whatever the hint. */
+    ON_THE_BEAT
+  }
+
+  private static final long BEAT_NANOS = 500 * MS;
+  private static final long WORKSPACE = Position.home("w").workspace();
+  private static final Amounts AMOUNTS = Amounts.of("tokens", 1);
+
+  private final VirtualTime time;
+  private final long timeoutMs;
+  private final Retry retry;
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final List<Router> routers = new ArrayList<>();
+  private final List<List<Integer>> waitsMsBySecond = new ArrayList<>();
+  private int undecided;
+  private int mostUndecided;
+  private long lastLateNanos;
+
+  RetryingCallers(
+      VirtualTime time, FixedCapacityNode node, int count, long timeoutMs, Retry retry) {
+    this.time = time;
+    this.timeoutMs = timeoutMs;
+    this.retry = retry;
+    List<String> nodes = List.of(ADDRESS);
+    for (int i = 0; i < count; i++) {
+      int index = i;
+      var router = new Router(node.connect(() -> routers.get(index)), time, random, nodes, 1 << 20);
+      router.learn(new Route(1, Bounds.ALL, 1, 1, ADDRESS, nodes));
+      routers.add(router);
+    }
+  }
+
+  /** A quarter are commits, as when two calls in five reserve. */
+  void start(int calls) {
+    while (waitsMsBySecond.size() <= time.nanos() / (1_000 * MS)) {
+      waitsMsBySecond.add(new ArrayList<>());
+    }
+    for (int i = 0; i < calls; i++) {
+      new Call(random.nextInt(4) == 0 ? Op.COMMIT : Op.CHARGE).send();
+    }
+    undecided += calls;
+    mostUndecided = Math.max(mostUndecided, undecided);
+  }
+
+  int undecided() {
+    return undecided;
+  }
+
+  int mostUndecided() {
+    return mostUndecided;
+  }
+
+  /** When the last call that had to be resent was decided. */
+  long lastLateMs() {
+    return lastLateNanos / MS;
+  }
+
+  /** Of the decided charges, by the second in which they began. The first second warms up. */
+  int worstSecondMs(double quantile) {
+    int worst = 0;
+    for (List<Integer> waits : waitsMsBySecond.subList(1, waitsMsBySecond.size())) {
+      Collections.sort(waits);
+      worst = waits.isEmpty() ? worst : Math.max(worst, waits.get((int) (waits.size() * quantile)));
+    }
+    return worst;
+  }
+
+  private final class Call {
+    private final Router router = routers.get(random.nextInt(routers.size()));
+    private final Position position = new Position(WORKSPACE, random.nextLong(), random.nextLong());
+    private final long startNanos = time.nanos();
+    private final Request request;
+    private int failures;
+
+    Call(Op op) {
+      request = new Request.Decide(op, "w", "k", AMOUNTS, 0, false, time.wallMillis());
+    }
+
+    void send() {
+      var attempt = new Attempt();
+      time.after(timeoutMs * MS, () -> attempt.fail(0));
+      router.attempt(request, position, timeoutMs, attempt);
+    }
+
+    private long pauseNanos(long hintMs) {
+      double backoffMs = random.nextDouble() * Math.min(1_000, Math.scalb(10.0, failures));
+      return retry == Retry.BACKOFF
+          ? (long) (Math.max(hintMs, backoffMs) * MS)
+          : BEAT_NANOS - time.nanos() % BEAT_NANOS;
+    }
+
+    /** An answer that comes after the timeout is not heard. */
+    private final class Attempt implements AttemptListener {
+      private boolean over;
+
+      @Override
+      public void answered(Answer answer) {
+        if (answer instanceof Answer.Retry refusal) {
+          fail(refusal.retryAfterMs());
+        } else if (!over) {
+          over = true;
+          undecided--;
+          lastLateNanos = failures > 0 ? time.nanos() : lastLateNanos;
+          if (!request.settles()) {
+            int second = (int) (startNanos / (1_000 * MS));
+            waitsMsBySecond.get(second).add((int) ((time.nanos() - startNanos) / MS));
+          }
+        }
+      }
+
+      void fail(long hintMs) {
+        if (!over) {
+          over = true;
+          time.after(pauseNanos(hintMs), Call.this::send);
+          failures++;
+        }
+      }
+    }
+  }
+}
