@@ -1,5 +1,7 @@
 # Resends go first, the oldest first
 
+[First come, first served](first-come.md) has since replaced the order, the waits and the windows described here.
+
 ## The problem
 
 On separate machines the worst second of `hot-split.json` was 700 to 2,500 ms, while the median stayed near 20 and nobody had seen a stall that
