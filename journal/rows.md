@@ -77,6 +77,7 @@ Growing from the start made that split 12 to 18 ms, and would have slowed `hot-s
 - **That the deep chain of calls was the cost.** With the JVM's default limits on inlining, the harness took 1,462 ns against 1,434.
 - **That the objects were.** Taking away two fifths of what a call's start allocates gained 2%.
 - **That huge pages would help the table of holds.** An overlapped miss took 21 ns off the heap on huge pages, and 23 ns on it. Three lines took 42 ns within one page, and 51 in three. It is the lines that count.
+- **That the codecs had slack.** Checking a key eight bytes at a time left decoding at 365 ns against 364, and writing a hold without a callback left encoding at 192 against 186. Neither was kept.
 - **That the table's loops that load ahead could be fewer.** With four for six, the table's share of the profile was larger, though that run had more holds too. They are six again.
 
 ## Why it is still three times the floor
