@@ -16,6 +16,7 @@ import io.tallyhall.cluster.placement.PlacementSettings;
 import io.tallyhall.cluster.placement.Regrouper;
 import io.tallyhall.cluster.placement.Relocations;
 import io.tallyhall.cluster.placement.Repairer;
+import io.tallyhall.cluster.placement.Site;
 import io.tallyhall.cluster.placement.SplitPolicy;
 import io.tallyhall.cluster.placement.Splitter;
 import io.tallyhall.cluster.placement.Tolerance;
@@ -38,6 +39,17 @@ final class PlacementServices {
       PlacementSettings settings,
       HandoffHook hook,
       int replicas) {
+    var site =
+        new Site(
+            base.timers,
+            base.book,
+            base.rpc,
+            base.routes,
+            base.replicas,
+            host,
+            ranges,
+            meter,
+            peerLoads);
     handover = new LeadershipTransfer(base.timers, base.book, base.replicas, host, peerLoads);
     failureDetector =
         new FailureDetector(
@@ -45,10 +57,8 @@ final class PlacementServices {
     moveRequester =
         new MoveRequester(
             base.timers, base.random, base.book, base.rpc, base.routes, base.finder, replicas);
-    var splitter =
-        new Splitter(base.timers, base.rpc, base.routes, base.replicas, host, ranges, meter, hook);
-
-    var offers = new Offers(base.timers, base.rpc, base.replicas, meter, host.memory(), peerLoads);
+    var splitter = new Splitter(site, hook);
+    var offers = new Offers(site);
     var moveExecutor =
         new MoveExecutor(
             base.timers,
@@ -61,8 +71,7 @@ final class PlacementServices {
             handover,
             hook,
             replicas);
-    var relocations =
-        new Relocations(base.book, meter, offers, moveRequester, moveExecutor, splitter);
+    var relocations = new Relocations(site, offers, moveRequester, moveExecutor, splitter);
     var repairer =
         new Repairer(
             base.timers,
@@ -76,64 +85,15 @@ final class PlacementServices {
             moveRequester,
             relocations,
             replicas);
-    var tolerance = new Tolerance(base.timers, peerLoads, replicas);
-    var regrouper =
-        new Regrouper(
-            base.timers,
-            base.book,
-            base.replicas,
-            meter,
-            peerLoads,
-            offers,
-            moveRequester,
-            relocations,
-            tolerance);
-    var planner =
-        new BalancePlanner(
-            base.book,
-            base.replicas,
-            base.routes,
-            host,
-            meter,
-            peerLoads,
-            offers,
-            relocations,
-            tolerance);
+    var tolerance = new Tolerance(site, replicas);
+    var regrouper = new Regrouper(site, offers, moveRequester, relocations, tolerance);
+    var planner = new BalancePlanner(site, offers, relocations, tolerance);
     var balancer =
         new Balancer(
-            base.timers,
-            base.replicas,
-            ranges,
-            meter,
-            offers,
-            handover,
-            moveRequester,
-            relocations,
-            regrouper,
-            tolerance,
-            planner);
+            site, offers, handover, moveRequester, relocations, regrouper, tolerance, planner);
     splitter.spreadBy(balancer);
-    var splitPolicy =
-        new SplitPolicy(
-            base.timers,
-            base.replicas,
-            base.settings,
-            host,
-            meter,
-            peerLoads,
-            splitter,
-            ranges,
-            settings);
+    var splitPolicy = new SplitPolicy(site, base.settings, splitter, settings);
     placement =
-        new Placement(
-            base.timers,
-            meter,
-            peerLoads,
-            relocations,
-            settings,
-            repairer,
-            regrouper,
-            balancer,
-            splitPolicy);
+        new Placement(site, relocations, settings, repairer, regrouper, balancer, splitPolicy);
   }
 }

@@ -7,15 +7,10 @@ import static java.util.stream.Collectors.groupingBy;
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.NodeLoadMeter;
-import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
-import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.routes.LocalReplicas;
-import io.tallyhall.cluster.routes.RouteCache;
 import io.tallyhall.platform.Peers;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.replication.host.ReplicaHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -72,32 +67,13 @@ public final class BalancePlanner {
    */
   private static final double NEW_CONNECTIONS_FACTOR = 4;
 
-  private final AddressBook book;
-  private final LocalReplicas replicas;
-  private final RouteCache routes;
-  private final ReplicaHost host;
-  private final NodeLoadMeter meter;
-  private final PeerLoads peerLoads;
+  private final Site site;
   private final Offers offers;
   private final Relocations relocations;
   private final Tolerance tolerance;
 
-  public BalancePlanner(
-      AddressBook book,
-      LocalReplicas replicas,
-      RouteCache routes,
-      ReplicaHost host,
-      NodeLoadMeter meter,
-      PeerLoads peerLoads,
-      Offers offers,
-      Relocations relocations,
-      Tolerance tolerance) {
-    this.book = book;
-    this.replicas = replicas;
-    this.routes = routes;
-    this.host = host;
-    this.meter = meter;
-    this.peerLoads = peerLoads;
+  public BalancePlanner(Site site, Offers offers, Relocations relocations, Tolerance tolerance) {
+    this.site = site;
     this.offers = offers;
     this.relocations = relocations;
     this.tolerance = tolerance;
@@ -109,9 +85,9 @@ public final class BalancePlanner {
   Optional<Plan> best(Way way, List<ReplicaView> movable, Load own, boolean spreading) {
     boolean lead = way != Way.FOLLOWED_COPY;
     boolean copy = way != Way.HANDOVER;
-    Map<Long, MemberLoad> known = peerLoads.all();
+    Map<Long, MemberLoad> known = site.peerLoads().all();
     double gap = tolerance.gap(lead, copy);
-    double unseen = way == Way.HANDOVER && meter.isOverloaded() ? UNSEEN : 0;
+    double unseen = way == Way.HANDOVER && site.meter().isOverloaded() ? UNSEEN : 0;
     Plan best = null;
     for (ReplicaView view : movable) {
       if (view.serving() != lead
@@ -131,7 +107,7 @@ public final class BalancePlanner {
       double here =
           offer.ofGiver(own)
               + unseen * own.cost()
-              + crowding.applyAsDouble(book.selfId())
+              + crowding.applyAsDouble(site.book().selfId())
               - (spreading ? 0 : tolerance.noise(lead, copy));
       List<Taker> takers = new ArrayList<>();
       for (MemberLoad node : known.values()) {
@@ -148,7 +124,8 @@ public final class BalancePlanner {
         double there = offer.before(taker.node().load());
         double after = taker.after(offer);
         double most = Math.min(ceiling, there + MOST_OF_GAP * (here - there));
-        boolean newConnections = lead ? isSlice && !spreading : !replicas.peers().contains(id);
+        boolean newConnections =
+            lead ? isSlice && !spreading : !site.replicas().peers().contains(id);
         double gain =
             offer.relief() * (here - after) / (newConnections ? NEW_CONNECTIONS_FACTOR : 1);
         if (here - there > gap
@@ -185,7 +162,7 @@ public final class BalancePlanner {
   /** How many other slices of that range's workspace each node leads, or is being given. */
   private Map<Long, Long> siblingsByLeader(ReplicaView view) {
     Bounds bounds = requireNonNull(view.bounds());
-    return routes.within(Bounds.ofWorkspace(bounds.first()), MOST_SIBLINGS).stream()
+    return site.routes().within(Bounds.ofWorkspace(bounds.first()), MOST_SIBLINGS).stream()
         .filter(slice -> slice.group() != view.group())
         .collect(
             groupingBy(
@@ -212,10 +189,10 @@ public final class BalancePlanner {
       return Peers.NOBODY;
     }
     if (!offer.replica()) {
-      return host.hasCaughtUp(view.group(), id) ? book.selfId() : Peers.NOBODY;
+      return site.host().hasCaughtUp(view.group(), id) ? site.book().selfId() : Peers.NOBODY;
     }
-    List<Member> voters = offer.lead() ? book.members(view.voters()) : List.of();
-    return Stream.concat(Stream.of(book.self()), voters.stream())
+    List<Member> voters = offer.lead() ? site.book().members(view.voters()) : List.of();
+    return Stream.concat(Stream.of(site.book().self()), voters.stream())
         .filter(from -> relocations.mayReplace(taker.member(), from, view))
         .findFirst()
         .map(Member::id)

@@ -4,12 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.cluster.load.Load;
-import io.tallyhall.cluster.load.LocalRanges;
-import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.placement.BalancePlanner.Plan;
 import io.tallyhall.cluster.placement.BalancePlanner.Way;
-import io.tallyhall.cluster.routes.LocalReplicas;
-import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaView;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -47,10 +43,7 @@ public final class Balancer implements Splitter.Spreading {
   private static final long STEP_GAP_MILLIS = 10;
   private static final long HANDOVER_MILLIS = 500;
 
-  private final Timers timers;
-  private final LocalReplicas replicas;
-  private final LocalRanges ranges;
-  private final NodeLoadMeter meter;
+  private final Site site;
   private final Offers offers;
   private final LeadershipTransfer handover;
   private final MoveRequester moveRequester;
@@ -72,10 +65,7 @@ public final class Balancer implements Splitter.Spreading {
   private boolean sliceWaits;
 
   public Balancer(
-      Timers timers,
-      LocalReplicas replicas,
-      LocalRanges ranges,
-      NodeLoadMeter meter,
+      Site site,
       Offers offers,
       LeadershipTransfer handover,
       MoveRequester moveRequester,
@@ -83,10 +73,7 @@ public final class Balancer implements Splitter.Spreading {
       Regrouper regrouper,
       Tolerance tolerance,
       BalancePlanner planner) {
-    this.timers = timers;
-    this.replicas = replicas;
-    this.ranges = ranges;
-    this.meter = meter;
+    this.site = site;
     this.offers = offers;
     this.handover = handover;
     this.moveRequester = moveRequester;
@@ -98,14 +85,14 @@ public final class Balancer implements Splitter.Spreading {
 
   /** Returns whether this node carries far more than its share, or is spreading slices. */
   boolean tick(boolean enabled) {
-    long now = timers.nowMillis();
-    Load own = meter.expected();
+    long now = site.nowMillis();
+    Load own = site.meter().expected();
     tolerance.tick(own);
     offers.tick(own);
     active = enabled;
-    if (isRecent(meter.slicedMillis())
+    if (isRecent(site.meter().slicedMillis())
         || moveRequester.isMovingALeader()
-        || (now < regroupedMillis && replicas.anyHasLearners())) {
+        || (now < regroupedMillis && site.replicas().anyHasLearners())) {
       regroupedMillis = now + REGROUP_MILLIS;
     }
     if (own.leaders() != leaders) {
@@ -123,20 +110,20 @@ public final class Balancer implements Splitter.Spreading {
   @Override
   public void spread(long slice) {
     dealIfIdle(slice);
-    slicedHereMillis = timers.nowMillis();
+    slicedHereMillis = site.nowMillis();
     sliceWaits = true;
     stepSoon();
   }
 
   /** No plan moves the slices of a split ahead of its load, which would then all arrive here. */
   private void dealIfIdle(long slice) {
-    ReplicaView view = replicas.view(slice);
+    ReplicaView view = site.replicas().view(slice);
     if (!active || view == null || !view.serving() || requireNonNull(view.bounds()).width() >= 1) {
       return;
     }
-    if (!meter.isKnown(slice)) {
-      timers.after(STEP_GAP_MILLIS, () -> dealIfIdle(slice));
-    } else if (meter.traffic(slice).rate() < Load.IDLE_WEIGHT) {
+    if (!site.meter().isKnown(slice)) {
+      site.timers().after(STEP_GAP_MILLIS, () -> dealIfIdle(slice));
+    } else if (site.meter().traffic(slice).rate() < Load.IDLE_WEIGHT) {
       handover.deal(view);
       leaveAlone(slice);
     }
@@ -144,7 +131,7 @@ public final class Balancer implements Splitter.Spreading {
 
   private void leaveAlone(long group) {
     handedOver.add(group);
-    timers.after(HANDOVER_MILLIS, () -> handedOver.remove(group));
+    site.timers().after(HANDOVER_MILLIS, () -> handedOver.remove(group));
   }
 
   @Override
@@ -156,10 +143,10 @@ public final class Balancer implements Splitter.Spreading {
     if (offers.count() > 0) {
       return;
     }
-    long now = timers.nowMillis();
-    Load own = meter.expected();
+    long now = site.nowMillis();
+    Load own = site.meter().expected();
     List<ReplicaView> movable =
-        active ? meter.inFocus().stream().filter(this::isMovable).toList() : List.of();
+        active ? site.meter().inFocus().stream().filter(this::isMovable).toList() : List.of();
     Optional<Plan> toFollower = due(Way.HANDOVER, movable, own);
     Optional<Plan> ledCopy = due(Way.LED_COPY, movable, own);
     Optional<Plan> followedCopy = due(Way.FOLLOWED_COPY, movable, own);
@@ -167,23 +154,23 @@ public final class Balancer implements Splitter.Spreading {
 
     // A follower that has its share already is left for last: a copy may make it needless.
     boolean mayCopy =
-        meter.isOverloaded()
+        site.meter().isOverloaded()
             ? moveRequester.count() < 2 * MOVES_AT_ONCE
             : moveRequester.count() < MOVES_AT_ONCE && now >= nextCopyMillis;
     if (toFollower.isPresent()
         && (ledCopy.isEmpty()
             || toFollower.get().afterWithStandby() <= tolerance.ceiling(true)
-            || (meter.isOverloaded() && !mayCopy))) {
+            || (site.meter().isOverloaded() && !mayCopy))) {
       handOver(toFollower.get());
     } else if (mayCopy) {
       ledCopy
-          .or(() -> followedCopy.filter(_ -> now >= regroupedMillis || meter.isOverloaded()))
+          .or(() -> followedCopy.filter(_ -> now >= regroupedMillis || site.meter().isOverloaded()))
           .ifPresent(this::moveAway);
     }
   }
 
   private Optional<Plan> due(Way way, List<ReplicaView> movable, Load own) {
-    long now = timers.nowMillis();
+    long now = site.nowMillis();
     Optional<Plan> plan = planner.best(way, movable, own, isSpreading());
     if (plan.isPresent()) {
       wantedSinceMillis.putIfAbsent(way, now);
@@ -196,24 +183,24 @@ public final class Balancer implements Splitter.Spreading {
 
   /** A slice's load was there before, so there is no surge to wait out. */
   private boolean isSpreading() {
-    return isRecent(meter.isOverloaded() ? meter.slicedMillis() : slicedHereMillis);
+    return isRecent(site.meter().isOverloaded() ? site.meter().slicedMillis() : slicedHereMillis);
   }
 
   private boolean isRecent(long splitMillis) {
-    return splitMillis > timers.nowMillis() - SPREAD_MILLIS;
+    return splitMillis > site.nowMillis() - SPREAD_MILLIS;
   }
 
   private long patienceMillis(Offer offer) {
     if (!offer.replica()) {
       return HANDOVER_PATIENCE_MILLIS;
     }
-    Bounds bounds = requireNonNull(requireNonNull(replicas.view(offer.group())).bounds());
-    return COPY_PATIENCE_MILLIS + ranges.bytesWithin(bounds) / COPIED_BYTES_PER_MILLI;
+    Bounds bounds = requireNonNull(requireNonNull(site.replicas().view(offer.group())).bounds());
+    return COPY_PATIENCE_MILLIS + site.ranges().bytesWithin(bounds) / COPIED_BYTES_PER_MILLI;
   }
 
   private boolean isMovable(ReplicaView view) {
     return view.waitsFor() == ReplicaView.Wait.NOTHING
-        && meter.isKnown(view.group())
+        && site.meter().isKnown(view.group())
         && !handedOver.contains(view.group())
         && !regrouper.isPending(view.group())
         && !relocations.isBusy(view.group());
@@ -226,7 +213,7 @@ public final class Balancer implements Splitter.Spreading {
         () -> {
           if (handover.to(offer.group(), taker)) {
             log(plan);
-            meter.expect(offer.group(), offer.traffic(), false, true, HANDOVER_MILLIS);
+            site.meter().expect(offer.group(), offer.traffic(), false, true, HANDOVER_MILLIS);
             leaveAlone(offer.group());
             stepSoon();
           }
@@ -239,8 +226,8 @@ public final class Balancer implements Splitter.Spreading {
     Runnable accepted =
         () -> {
           log(plan);
-          nextCopyMillis = timers.nowMillis() + COPY_GAP_MILLIS;
-          timers.after(COPY_GAP_MILLIS, this::step);
+          nextCopyMillis = site.nowMillis() + COPY_GAP_MILLIS;
+          site.timers().after(COPY_GAP_MILLIS, this::step);
           relocations.moveAway(plan.from(), taker, plan.offer(), this::stepSoon);
           stepSoon();
         };
@@ -262,12 +249,13 @@ public final class Balancer implements Splitter.Spreading {
   private void stepSoon() {
     if (!stepDue) {
       stepDue = true;
-      timers.after(
-          STEP_GAP_MILLIS,
-          () -> {
-            stepDue = false;
-            step();
-          });
+      site.timers()
+          .after(
+              STEP_GAP_MILLIS,
+              () -> {
+                stepDue = false;
+                step();
+              });
     }
   }
 }

@@ -1,16 +1,10 @@
 package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.Load;
-import io.tallyhall.cluster.load.NodeLoadMeter;
-import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
 import io.tallyhall.cluster.load.Traffic;
-import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
-import io.tallyhall.cluster.routes.LocalReplicas;
-import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.replication.local.StateMemory;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -39,56 +33,42 @@ public final class Offers {
   /** A node that has just started or recovered has cold code and no callers, and so less room. */
   private static final double WARMING_MILLIS = 8_000;
 
-  private final Timers timers;
-  private final RpcEndpoint rpc;
-  private final LocalReplicas replicas;
-  private final NodeLoadMeter meter;
-  private final StateMemory memory;
-  private final PeerLoads peerLoads;
+  private final Site site;
+
   private final Set<Long> refusers = new HashSet<>();
   private final Set<Long> full = new HashSet<>();
   private final Set<Long> offered = new HashSet<>();
   private final List<Consumer<Offer>> listeners = new ArrayList<>();
   private long unfitMillis;
 
-  public Offers(
-      Timers timers,
-      RpcEndpoint rpc,
-      LocalReplicas replicas,
-      NodeLoadMeter meter,
-      StateMemory memory,
-      PeerLoads peerLoads) {
-    this.timers = timers;
-    this.rpc = rpc;
-    this.replicas = replicas;
-    this.meter = meter;
-    this.memory = memory;
-    this.peerLoads = peerLoads;
-    this.unfitMillis = timers.nowMillis();
-    rpc.serve(
-        OFFER,
-        (caller, offer, reply) -> {
-          boolean hasSpace = hasSpace(caller.id(), offer);
-          boolean accepted = hasSpace && accept(offer);
-          reply.accept(new OfferReply(accepted, meter.expected(), !hasSpace));
-        });
+  public Offers(Site site) {
+    this.site = site;
+    this.unfitMillis = site.nowMillis();
+    site.rpc()
+        .serve(
+            OFFER,
+            (caller, offer, reply) -> {
+              boolean hasSpace = hasSpace(caller.id(), offer);
+              boolean accepted = hasSpace && accept(offer);
+              reply.accept(new OfferReply(accepted, site.meter().expected(), !hasSpace));
+            });
   }
 
   /** Call a few times a second. */
   void tick(Load own) {
-    unfitMillis = own.canLead() ? unfitMillis : timers.nowMillis();
+    unfitMillis = own.canLead() ? unfitMillis : site.nowMillis();
   }
 
   /** This node's part in that range, or another voter's replica, for any taker. */
   Offer of(ReplicaView view, boolean lead, boolean replica, Offer.Reason reason, Load own) {
     long group = view.group();
-    Traffic traffic = meter.traffic(group);
+    Traffic traffic = site.meter().traffic(group);
     return new Offer(
         group,
         traffic.rate(),
         traffic.callers(),
         view.voters().size(),
-        memory.bytesOf(group),
+        site.host().memory().bytesOf(group),
         lead,
         replica,
         reason,
@@ -98,7 +78,7 @@ public final class Offers {
 
   /** The nodes that take load and have not just refused some. */
   List<MemberLoad> takers() {
-    return peerLoads.all().values().stream()
+    return site.peerLoads().all().values().stream()
         .filter(taker -> taker.load().open() && !hasJustRefused(taker.member().id()))
         .toList();
   }
@@ -131,57 +111,58 @@ public final class Offers {
 
   void make(long taker, Offer offer, Runnable accepted, Runnable refused) {
     offered.add(offer.group());
-    rpc.call(
-        taker,
-        OFFER,
-        offer,
-        TIMEOUT_MILLIS,
-        answer -> {
-          offered.remove(offer.group());
-          if (answer != null) {
-            peerLoads.hear(taker, answer.load());
-          }
-          if ((answer == null || answer.full()) && full.add(taker)) {
-            timers.after(FULL_BACKOFF_MILLIS, () -> full.remove(taker));
-          }
-          if (answer != null && answer.accepted()) {
-            accepted.run();
-          } else if (refusers.add(taker)) {
-            timers.after(REFUSAL_BACKOFF_MILLIS, () -> refusers.remove(taker));
-            refused.run();
-          }
-        });
+    site.rpc()
+        .call(
+            taker,
+            OFFER,
+            offer,
+            TIMEOUT_MILLIS,
+            answer -> {
+              offered.remove(offer.group());
+              if (answer != null) {
+                site.peerLoads().hear(taker, answer.load());
+              }
+              if ((answer == null || answer.full()) && full.add(taker)) {
+                site.timers().after(FULL_BACKOFF_MILLIS, () -> full.remove(taker));
+              }
+              if (answer != null && answer.accepted()) {
+                accepted.run();
+              } else if (refusers.add(taker)) {
+                site.timers().after(REFUSAL_BACKOFF_MILLIS, () -> refusers.remove(taker));
+                refused.run();
+              }
+            });
   }
 
   private boolean hasSpace(long giver, Offer offer) {
     // A copy that has been begun is counted already.
-    long growth = offer.heapBytes() - memory.bytesOf(offer.group());
+    long growth = offer.heapBytes() - site.host().memory().bytesOf(offer.group());
     if (offer.replica()
         && growth > 0
-        && !memory.fitsReplica(growth, offer.reason() == Offer.Reason.NEEDED)) {
+        && !site.host().memory().fitsReplica(growth, offer.reason() == Offer.Reason.NEEDED)) {
       return false;
     }
-    Set<Long> peers = replicas.peers();
+    Set<Long> peers = site.replicas().peers();
     return offer.reason() != Offer.Reason.BALANCE
         || peers.size() < MAX_PEERS
         || peers.contains(giver);
   }
 
   private boolean accept(Offer offer) {
-    Load load = meter.expected();
+    Load load = site.meter().expected();
     if (!load.open()
-        || (offer.replica() && meter.arriving() >= ARRIVALS_AT_ONCE)
+        || (offer.replica() && site.meter().arriving() >= ARRIVALS_AT_ONCE)
         || (offer.most() > 0 && !hasRoom(offer, load))) {
       return false;
     }
     long expectedMillis = offer.replica() ? REPLICA_EXPECTED_MILLIS : LEADERSHIP_EXPECTED_MILLIS;
-    meter.expect(offer.group(), offer.traffic(), offer.lead(), true, expectedMillis);
+    site.meter().expect(offer.group(), offer.traffic(), offer.lead(), true, expectedMillis);
     listeners.forEach(listener -> listener.accept(offer));
     return true;
   }
 
   private boolean hasRoom(Offer offer, Load load) {
-    double warmth = (timers.nowMillis() - unfitMillis) / WARMING_MILLIS;
+    double warmth = (site.nowMillis() - unfitMillis) / WARMING_MILLIS;
     boolean tooCold =
         offer.lead()
             && load.led() > 0
@@ -190,6 +171,6 @@ public final class Offers {
     return offer.suits(load)
         && offer.after(load) <= offer.most()
         && !tooCold
-        && (offer.replica() || !meter.isOverloaded());
+        && (offer.replica() || !site.meter().isOverloaded());
   }
 }

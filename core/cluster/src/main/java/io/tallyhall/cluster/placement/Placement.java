@@ -1,9 +1,5 @@
 package io.tallyhall.cluster.placement;
 
-import io.tallyhall.cluster.load.NodeLoadMeter;
-import io.tallyhall.cluster.load.PeerLoads;
-import io.tallyhall.platform.Timers;
-
 /** Runs repair, splitting and balancing in turn, and less often on an idle node. */
 public final class Placement {
   /** After this long without load or change, a node looks for work less often. */
@@ -11,11 +7,9 @@ public final class Placement {
 
   private static final long IDLE_GAP_MILLIS = 2_000;
 
-  private final Timers timers;
+  private final Site site;
   private final PlacementSettings settings;
 
-  private final NodeLoadMeter meter;
-  private final PeerLoads peerLoads;
   private final Relocations relocations;
 
   private final Repairer repairer;
@@ -27,18 +21,14 @@ public final class Placement {
   private long lookedMillis;
 
   public Placement(
-      Timers timers,
-      NodeLoadMeter meter,
-      PeerLoads peerLoads,
+      Site site,
       Relocations relocations,
       PlacementSettings settings,
       Repairer repairer,
       Regrouper regrouper,
       Balancer balancer,
       SplitPolicy splitPolicy) {
-    this.timers = timers;
-    this.meter = meter;
-    this.peerLoads = peerLoads;
+    this.site = site;
     this.relocations = relocations;
 
     this.settings = settings;
@@ -48,29 +38,29 @@ public final class Placement {
 
     this.balancer = balancer;
     this.splitPolicy = splitPolicy;
-    this.activeMillis = timers.nowMillis();
+    this.activeMillis = site.nowMillis();
   }
 
   public void changed() {
-    activeMillis = timers.nowMillis();
+    activeMillis = site.nowMillis();
   }
 
   /** Call a few times a second. Returns whether this node needs more places for its replicas. */
   public boolean tick(Departure departure, boolean stopping) {
     boolean leaving = departure != Departure.NONE;
 
-    long now = timers.nowMillis();
+    long now = site.nowMillis();
     if (leaving
-        || meter.actual().applied() >= 1
+        || site.meter().actual().applied() >= 1
         || relocations.underWay() > 0
-        || !peerLoads.overview().gone().isEmpty()) {
+        || !site.peerLoads().overview().gone().isEmpty()) {
       activeMillis = now;
     }
     if (now - activeMillis > IDLE_AFTER_MILLIS && now - lookedMillis < IDLE_GAP_MILLIS) {
       return false;
     }
     lookedMillis = now;
-    meter.shiftFocus();
+    site.meter().shiftFocus();
     boolean wanting = !stopping && repairer.tick(departure);
     if (!stopping) {
       splitPolicy.tick();

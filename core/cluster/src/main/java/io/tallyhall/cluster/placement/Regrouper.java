@@ -4,13 +4,8 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.tallyhall.cluster.load.Load;
-import io.tallyhall.cluster.load.NodeLoadMeter;
-import io.tallyhall.cluster.load.PeerLoads;
 import io.tallyhall.cluster.load.PeerLoads.MemberLoad;
-import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
-import io.tallyhall.cluster.routes.LocalReplicas;
-import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.ReplicaView;
 import java.util.Comparator;
@@ -33,11 +28,7 @@ public final class Regrouper {
   /** A node with this many shares of the applied load is left out, as when a cluster has grown. */
   private static final double OVERFILLED = 1.2;
 
-  private final Timers timers;
-  private final AddressBook book;
-  private final LocalReplicas replicas;
-  private final NodeLoadMeter meter;
-  private final PeerLoads peerLoads;
+  private final Site site;
 
   private final Offers offers;
   private final MoveRequester moveRequester;
@@ -48,21 +39,13 @@ public final class Regrouper {
   private final Map<Long, Long> pending = new LinkedHashMap<>();
 
   public Regrouper(
-      Timers timers,
-      AddressBook book,
-      LocalReplicas replicas,
-      NodeLoadMeter meter,
-      PeerLoads peerLoads,
+      Site site,
       Offers offers,
       MoveRequester moveRequester,
       Relocations relocations,
       Tolerance tolerance) {
+    this.site = site;
     this.tolerance = tolerance;
-    this.timers = timers;
-    this.book = book;
-    this.replicas = replicas;
-    this.meter = meter;
-    this.peerLoads = peerLoads;
 
     this.offers = offers;
     this.moveRequester = moveRequester;
@@ -81,8 +64,9 @@ public final class Regrouper {
 
   void tick() {
     for (long group : List.copyOf(pending.keySet())) {
-      ReplicaView view = replicas.view(group);
-      if (relocations.isBusy(group) || (view != null && !view.voters().contains(book.selfId()))) {
+      ReplicaView view = site.replicas().view(group);
+      if (relocations.isBusy(group)
+          || (view != null && !view.voters().contains(site.book().selfId()))) {
         // A copy may take many minutes.
         renew(group);
       } else if (view != null
@@ -93,11 +77,11 @@ public final class Regrouper {
         step(view);
       }
     }
-    pending.values().removeIf(deadline -> deadline < timers.nowMillis());
+    pending.values().removeIf(deadline -> deadline < site.nowMillis());
   }
 
   private void renew(long group) {
-    pending.put(group, timers.nowMillis() + TIMEOUT_MILLIS);
+    pending.put(group, site.nowMillis() + TIMEOUT_MILLIS);
   }
 
   private void step(ReplicaView view) {
@@ -124,15 +108,15 @@ public final class Regrouper {
 
   /** A voter outside the set whose place that node can take without sharing more hosts or zones. */
   private Optional<Member> replacedBy(Member to, ReplicaView view, List<Long> set) {
-    return book.members(view.voters()).stream()
+    return site.book().members(view.voters()).stream()
         .filter(from -> !set.contains(from.id()))
         .filter(from -> relocations.mayReplace(to, from, view))
         .min(Comparator.comparingInt(from -> relocations.overlap(to, view, from.id())));
   }
 
   private boolean wouldUnbalance(ReplicaView view, Member from, Load to) {
-    MemberLoad giver = peerLoads.all().get(from.id());
-    Load after = to.plus(meter.traffic(view.group()), 0, 1);
+    MemberLoad giver = site.peerLoads().all().get(from.id());
+    Load after = to.plus(site.meter().traffic(view.group()), 0, 1);
     return after.stored() > ceiling()
         || (giver != null && after.stored() > (1 + Tolerance.SHARE) * giver.load().stored());
   }
@@ -141,24 +125,24 @@ public final class Regrouper {
     long group = view.group();
     offers.make(
         to.id(),
-        offers.of(view, false, true, Offer.Reason.REGROUP, meter.actual()).upTo(ceiling()),
+        offers.of(view, false, true, Offer.Reason.REGROUP, site.meter().actual()).upTo(ceiling()),
         () -> moveRequester.start(group, from.id(), to.id(), false, this::moveEnded));
   }
 
   /** A set of quick machines stores more than the mean, and this node is one of it. */
   private double ceiling() {
-    return OVERFILLED * Math.max(tolerance.mean(false), meter.actual().stored());
+    return OVERFILLED * Math.max(tolerance.mean(false), site.meter().actual().stored());
   }
 
   private void moveEnded(Move.State state) {
     if (state == Move.State.DONE) {
-      timers.after(0, this::tick);
+      site.timers().after(0, this::tick);
     }
   }
 
   /** Empty on a node that has no other range. */
   private List<Long> replicaSet() {
-    return replicas.all().stream()
+    return site.replicas().all().stream()
         .filter(view -> view.group() != Groups.DIRECTORY && !isPending(view.group()))
         .filter(relocations::isHealthy)
         .map(view -> view.voters().stream().sorted().toList())

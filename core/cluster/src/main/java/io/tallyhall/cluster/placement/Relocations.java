@@ -1,7 +1,5 @@
 package io.tallyhall.cluster.placement;
 
-import io.tallyhall.cluster.load.NodeLoadMeter;
-import io.tallyhall.cluster.net.AddressBook;
 import io.tallyhall.cluster.net.Member;
 import io.tallyhall.cluster.routes.ReplicationPolicy;
 import io.tallyhall.replication.ReplicaView;
@@ -10,22 +8,19 @@ import io.tallyhall.replication.ReplicaView;
 public final class Relocations {
   private static final long LONGEST_MOVE_MILLIS = 15 * 60_000;
 
-  private final AddressBook book;
-  private final NodeLoadMeter meter;
+  private final Site site;
   private final Offers offers;
   private final MoveRequester moveRequester;
   private final MoveExecutor moveExecutor;
   private final Splitter splitter;
 
   public Relocations(
-      AddressBook book,
-      NodeLoadMeter meter,
+      Site site,
       Offers offers,
       MoveRequester moveRequester,
       MoveExecutor moveExecutor,
       Splitter splitter) {
-    this.book = book;
-    this.meter = meter;
+    this.site = site;
     this.offers = offers;
     this.moveRequester = moveRequester;
     this.moveExecutor = moveExecutor;
@@ -47,16 +42,16 @@ public final class Relocations {
   /** This node votes, and the group has a leader, no move half done and no voter silent. */
   boolean isHealthy(ReplicaView view) {
     return view.waitsFor() == ReplicaView.Wait.NOTHING
-        && view.voters().contains(book.selfId())
+        && view.voters().contains(site.book().selfId())
         && view.learners().isEmpty()
         && view.voters().size() % 2 == 1
-        && view.voters().stream().allMatch(book::isReachable);
+        && view.voters().stream().allMatch(site.book()::isReachable);
   }
 
   /** The member's overlap with the group's voters, leaving one of them out. */
   int overlap(Member member, ReplicaView view, long leaving) {
     return ReplicationPolicy.overlap(
-        member, book.members(view.voters().stream().filter(id -> id != leaving).toList()));
+        member, site.book().members(view.voters().stream().filter(id -> id != leaving).toList()));
   }
 
   /** Whether the group's replicas would share no more hosts or zones. */
@@ -68,14 +63,20 @@ public final class Relocations {
    * Moves a voter's replica, and this node's leadership if offered, to a taker that has accepted.
    */
   void moveAway(long from, long taker, Offer offer, Runnable done) {
-    meter.expect(offer.group(), offer.traffic(), false, from != book.selfId(), LONGEST_MOVE_MILLIS);
+    site.meter()
+        .expect(
+            offer.group(),
+            offer.traffic(),
+            false,
+            from != site.book().selfId(),
+            LONGEST_MOVE_MILLIS);
     moveRequester.start(
         offer.group(),
         from,
         taker,
         offer.lead(),
         state -> {
-          meter.stopExpecting(offer.group());
+          site.meter().stopExpecting(offer.group());
           if (state == Move.State.DONE) {
             done.run();
           }

@@ -4,15 +4,10 @@ import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
 import io.tallyhall.cluster.directory.SharedSettingsCache;
 import io.tallyhall.cluster.load.Load;
-import io.tallyhall.cluster.load.LocalRanges;
-import io.tallyhall.cluster.load.NodeLoadMeter;
 import io.tallyhall.cluster.load.PeerLoads;
-import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
-import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.replication.host.ReplicaHost;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,28 +27,14 @@ public final class SplitPolicy {
   /** Pieces are cut to this part of the limit, so that noise does not split them again. */
   private static final double HEADROOM = 0.8;
 
-  /**
-   * Growth of the mean by this factor means that load is setting in, and the measured rates lag.
-   */
-  private static final double RISE = 1.2;
-
-  private static final long RISE_MILLIS = 2_000;
-
-  /** Meanwhile only a range this many times over the limit is split, and coarsely. */
+  /** A range this many times over the limit is split at once, and coarsely. */
   private static final double CLEAR_EXCESS = 3;
-
-  /** Without it, noise would sooner or later split a steady range that is just under the limit. */
-  private static final double SETTLED_MARGIN = 1.15;
-
-  /**
-   * The margin applies once neither the mean nor the ranges led here have changed for this long.
-   */
-  private static final long SETTLED_AFTER_MILLIS = 5_000;
 
   /** How many times its median range a node's mean range may be, with none of them hot. */
   private static final double MOST_SKEW = 4;
 
-  private static final double OVERLOAD = 1.1;
+  /** For noise and a mean that lags, over a range's limit and over a node's share. */
+  private static final double MARGIN = 1.15;
 
   /** Callers that resend inflate a rate for a second or two, and a split cannot be undone. */
   private static final long PATIENCE_MILLIS = 3_000;
@@ -72,112 +53,85 @@ public final class SplitPolicy {
   private static final int USUAL_MOST_LED = 64;
   private static final double SATURATING_RATE = 20_000;
 
-  private final Timers timers;
-  private final LocalReplicas replicas;
+  private final Site site;
   private final SharedSettingsCache sharedSettings;
-  private final ReplicaHost host;
-  private final NodeLoadMeter meter;
-  private final PeerLoads peerLoads;
   private final Splitter splitter;
-  private final LocalRanges ranges;
   private final PlacementSettings settings;
   private final Map<Long, Long> hotSinceMillis = new HashMap<>();
   private long nextSizeCheckMillis;
-  private double calmMean;
-  private int ledRanges;
-  private long changedMillis;
-  private long risingUntilMillis = Long.MIN_VALUE;
 
   public SplitPolicy(
-      Timers timers,
-      LocalReplicas replicas,
+      Site site,
       SharedSettingsCache sharedSettings,
-      ReplicaHost host,
-      NodeLoadMeter meter,
-      PeerLoads peerLoads,
       Splitter splitter,
-      LocalRanges ranges,
       PlacementSettings settings) {
-    this.timers = timers;
-    this.replicas = replicas;
+    this.site = site;
     this.sharedSettings = sharedSettings;
-    this.host = host;
-    this.meter = meter;
-    this.peerLoads = peerLoads;
     this.splitter = splitter;
-    this.ranges = ranges;
     this.settings = settings;
-    this.nextSizeCheckMillis = timers.nowMillis();
+    this.nextSizeCheckMillis = site.nowMillis();
   }
 
   void tick() {
     if (!sharedSettings.isUpToDate()) {
       return;
     }
-    long now = timers.nowMillis();
+    long now = site.nowMillis();
     boolean checkSize = now >= nextSizeCheckMillis;
     nextSizeCheckMillis = checkSize ? now + SIZE_CHECK_MILLIS : nextSizeCheckMillis;
-    Load own = meter.actual();
-    PeerLoads.Mean means = peerLoads.mean(own);
-    double mean = means.led();
-    if (mean > RISE * calmMean) {
-      risingUntilMillis = now + RISE_MILLIS;
-    }
-    if (now < risingUntilMillis || own.leaders() != ledRanges) {
-      ledRanges = own.leaders();
-      changedMillis = now;
-    }
-    calmMean = mean > RISE * calmMean ? mean : Math.min(calmMean, mean);
-    hotSinceMillis.keySet().removeIf(group -> !replicas.leads(group));
-    for (ReplicaView view : meter.inFocus()) {
+    Load own = site.meter().actual();
+    PeerLoads.Mean means = site.peerLoads().mean(own);
+    hotSinceMillis.keySet().removeIf(group -> !site.replicas().leads(group));
+    for (ReplicaView view : site.meter().inFocus()) {
       RangeDescriptor range = view.serving() ? RangeDescriptor.of(view) : null;
-      LedRange led = ranges.led(view.group());
+      LedRange led = site.ranges().led(view.group());
       if (range != null
           && led != null
           && !splitter.isSplitting(range.group())
           && !sharedSettings.isPinned(range.bounds())) {
         checkLoad(range, led, own, means);
-        if (checkSize && ranges.bytesWithin(range.bounds()) > settings.maxRangeBytes()) {
+        if (checkSize && site.ranges().bytesWithin(range.bounds()) > settings.maxRangeBytes()) {
           split(range, bySize(range.bounds()), "size");
         } else if (checkSize) {
-          long most = host.memory().use().budgetBytes() / RANGES_PER_STATE_BUDGET;
+          long most = site.host().memory().use().budgetBytes() / RANGES_PER_STATE_BUDGET;
           led.accountsMidpoint(most).ifPresent(home -> split(range, List.of(home), "accounts"));
         }
       }
     }
   }
 
-  private void checkLoad(RangeDescriptor range, LedRange led, Load own, PeerLoads.Mean means) {
-    long now = timers.nowMillis();
-    double mean = means.led();
-    double rate = meter.traffic(range.group()).rate();
-    if (rate <= settings.minSplitRate()) {
-      hotSinceMillis.remove(range.group());
+  private void checkLoad(RangeDescriptor range, LedRange led, Load own, PeerLoads.Mean mean) {
+    long group = range.group();
+    double rate = site.meter().traffic(group).rate();
+    double limit = limit(own, mean.led());
+    if (rate <= MARGIN * limit
+        || !site.meter().isKnown(group)
+        || site.peerLoads().overview().members() == 1) {
+      hotSinceMillis.remove(group);
       return;
     }
-    boolean rising = now < risingUntilMillis;
+
+    long lasted = site.nowMillis() - hotSinceMillis.computeIfAbsent(group, _ -> site.nowMillis());
     // While load sets in, the mean lags behind; this node's other ranges are a fresher measure.
-    double share = rising ? Math.max(mean, otherLoad(own, rate)) : mean;
-    double limit = Math.max(settings.minSplitRate(), SHARE_OF_MEAN * share);
-    limit = own.leaders() < USUAL_MOST_LED ? limit : Math.max(limit, SATURATING_RATE);
-    double margin = now - changedMillis > SETTLED_AFTER_MILLIS ? SETTLED_MARGIN : 1;
-    boolean clearlyOver = rate > CLEAR_EXCESS * limit;
-    boolean over =
-        meter.isKnown(range.group()) && (clearlyOver || (!rising && rate > margin * limit));
-    if (!over || peerLoads.overview().members() == 1) {
-      hotSinceMillis.remove(range.group());
-    } else if (now - hotSinceMillis.computeIfAbsent(range.group(), _ -> now)
-        >= (clearlyOver ? CLEAR_PATIENCE_MILLIS : PATIENCE_MILLIS)) {
-      boolean inTheWay = own.cost() > margin * OVERLOAD * means.cost() || rate > margin * 2 * limit;
-      split(range, byLoad(range.bounds(), led, rate, rising ? 2 * limit : limit, inTheWay), "load");
+    double freshLimit = Math.max(limit, limit(own, otherLoad(own, rate)));
+    if (lasted >= PATIENCE_MILLIS) {
+      boolean inTheWay = own.cost() > MARGIN * mean.cost() || rate > 2 * limit;
+      split(range, byLoad(range.bounds(), led, rate, limit, inTheWay), "load");
+    } else if (lasted >= CLEAR_PATIENCE_MILLIS && rate > CLEAR_EXCESS * freshLimit) {
+      split(range, byLoad(range.bounds(), led, rate, 2 * freshLimit, true), "load");
     }
+  }
+
+  private double limit(Load own, double ledByANode) {
+    double least = own.leaders() < USUAL_MOST_LED ? 0 : SATURATING_RATE;
+    return Math.max(Math.max(least, settings.minSplitRate()), SHARE_OF_MEAN * ledByANode);
   }
 
   /** Bounded by the median range, or two hot ones here would each make the other look usual. */
   private double otherLoad(Load own, double rate) {
     double[] rates =
-        replicas.led().stream()
-            .mapToDouble(range -> meter.traffic(range.group()).rate())
+        site.replicas().led().stream()
+            .mapToDouble(range -> site.meter().traffic(range.group()).rate())
             .sorted()
             .toArray();
     return Math.min(own.led() - rate, MOST_SKEW * rates.length * rates[(rates.length - 1) / 2]);
@@ -220,13 +174,13 @@ public final class SplitPolicy {
     if (bounds.isSlice()) {
       return SplitPoints.evenly(bounds, 2);
     }
-    return ranges
+    return site.ranges()
         .midpoint(bounds)
         .map(Position::firstOfWorkspace)
         .map(
             home ->
                 home.equals(bounds.first())
-                        || ranges.bytesWithin(Bounds.ofWorkspace(home))
+                        || site.ranges().bytesWithin(Bounds.ofWorkspace(home))
                             > settings.maxRangeBytes() / 4
                     ? SplitPoints.spread(home, 1)
                     : List.of(home))

@@ -4,19 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.tallyhall.api.Bounds;
 import io.tallyhall.api.Position;
-import io.tallyhall.cluster.load.LocalRanges;
 import io.tallyhall.cluster.load.NodeLoadMeter;
-import io.tallyhall.cluster.net.RpcEndpoint;
 import io.tallyhall.cluster.net.RpcMethod;
-import io.tallyhall.cluster.routes.LocalReplicas;
 import io.tallyhall.cluster.routes.RangeDescriptor;
 import io.tallyhall.cluster.routes.RangePage;
-import io.tallyhall.cluster.routes.RouteCache;
-import io.tallyhall.platform.Timers;
 import io.tallyhall.replication.Groups;
 import io.tallyhall.replication.LedRange;
 import io.tallyhall.replication.ReplicaView;
-import io.tallyhall.replication.host.ReplicaHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
@@ -77,43 +71,29 @@ public final class Splitter {
     }
   }
 
-  private final Timers timers;
-  private final RouteCache routes;
-  private final LocalReplicas replicas;
-  private final ReplicaHost host;
-  private final LocalRanges ranges;
-  private final NodeLoadMeter meter;
+  private final Site site;
   private final HandoffHook hook;
   private final List<Order> orders = new ArrayList<>();
   private @Nullable Spreading spreading;
 
-  public Splitter(
-      Timers timers,
-      RpcEndpoint rpc,
-      RouteCache routes,
-      LocalReplicas replicas,
-      ReplicaHost host,
-      LocalRanges ranges,
-      NodeLoadMeter meter,
-      HandoffHook hook) {
-    this.timers = timers;
-    this.routes = routes;
-    this.replicas = replicas;
-    this.host = host;
-    this.ranges = ranges;
-    this.meter = meter;
+  public Splitter(Site site, HandoffHook hook) {
+    this.site = site;
     this.hook = hook;
-    rpc.serve(
-        SPLIT,
-        order -> {
-          // Judged whole, so that an order of more cuts than one entry has is not left half done.
-          boolean noMemory = !isSplitting(order.group()) && lacksMemory(order);
-          if (!noMemory) {
-            split(order.group(), order.points());
-          }
-          return new SplitReply(
-              routes.page(routes.within(order.bounds(), 2 * Groups.MAX_SPLIT_CHILDREN)), noMemory);
-        });
+    site.rpc()
+        .serve(
+            SPLIT,
+            order -> {
+              // Judged whole, so that an order of more cuts than one entry has is not left half
+              // done.
+              boolean noMemory = !isSplitting(order.group()) && lacksMemory(order);
+              if (!noMemory) {
+                split(order.group(), order.points());
+              }
+              return new SplitReply(
+                  site.routes()
+                      .page(site.routes().within(order.bounds(), 2 * Groups.MAX_SPLIT_CHILDREN)),
+                  noMemory);
+            });
   }
 
   public void spreadBy(Spreading balancer) {
@@ -129,7 +109,7 @@ public final class Splitter {
     }
     boolean bySlices =
         isHot(group) && inside.size() <= MOST_SLICED && !hook.stallsSlicesOf(inside.getFirst());
-    Order order = new Order(inside, bySlices, timers.nowMillis());
+    Order order = new Order(inside, bySlices, site.nowMillis());
     orders.add(order);
     advance(order);
     return orders.contains(order);
@@ -144,16 +124,17 @@ public final class Splitter {
     if (pauseMillis < 0) {
       orders.remove(order);
     } else {
-      timers.after(pauseMillis, () -> advance(order));
+      site.timers().after(pauseMillis, () -> advance(order));
     }
   }
 
   /** Returns when to look again, or -1 if the order is done or is no longer this node's. */
   private long step(Order order) {
-    long sinceProposal = timers.nowMillis() - order.proposedMillis;
+    long sinceProposal = site.nowMillis() - order.proposedMillis;
     if (!order.proposed.isEmpty()) {
       if (!isBoundary(order.proposed.getFirst())) {
-        boolean mayApply = replicas.leads(order.group) && sinceProposal < APPLY_TIMEOUT_MILLIS;
+        boolean mayApply =
+            site.replicas().leads(order.group) && sinceProposal < APPLY_TIMEOUT_MILLIS;
         return mayApply ? DRAIN_POLL_MILLIS : -1;
       }
       announceSlices(order);
@@ -161,7 +142,8 @@ public final class Splitter {
       order.proposed = List.of();
     }
 
-    RangeDescriptor range = order.points.isEmpty() ? null : routes.owner(order.points.last());
+    RangeDescriptor range =
+        order.points.isEmpty() ? null : site.routes().owner(order.points.last());
     Bounds bounds = range == null ? null : ledBounds(range.group());
     if (range == null || bounds == null) {
       return -1;
@@ -170,37 +152,37 @@ public final class Splitter {
     List<Position> cuts = SplitPoints.inside(bounds, order.points);
     if (goesBySlices(order)) {
       if (sinceProposal < SLICE_GAP_MILLIS
-          || !meter.isKnown(order.group)
+          || !site.meter().isKnown(order.group)
           || !requireNonNull(spreading).isReadyForASlice()) {
         return POLL_MILLIS;
       }
       cuts = nextCuts(cuts);
     }
 
-    if (cuts.isEmpty() || !host.split(order.group, cuts)) {
-      LedRange led = ranges.led(order.group);
+    if (cuts.isEmpty() || !site.host().split(order.group, cuts)) {
+      LedRange led = site.ranges().led(order.group);
       return led != null && led.isDrainingForSplit() ? DRAIN_POLL_MILLIS : -1;
     }
     order.first = bounds.first();
     order.proposed = cuts;
-    order.proposedMillis = timers.nowMillis();
+    order.proposedMillis = site.nowMillis();
     return DRAIN_POLL_MILLIS;
   }
 
   /** An overloaded leader cannot wait for takers one by one. */
   private boolean goesBySlices(Order order) {
-    return timers.nowMillis() < order.slicingUntilMillis
-        && !meter.isOverloaded()
-        && (isHot(order.group) || !meter.isKnown(order.group));
+    return site.nowMillis() < order.slicingUntilMillis
+        && !site.meter().isOverloaded()
+        && (isHot(order.group) || !site.meter().isKnown(order.group));
   }
 
   private boolean isHot(long group) {
-    return meter.traffic(group).rate() >= NodeLoadMeter.LEAST_HOT_RATE;
+    return site.meter().traffic(group).rate() >= NodeLoadMeter.LEAST_HOT_RATE;
   }
 
   private void announceSlices(Order order) {
     Stream.concat(Stream.of(order.first), order.proposed.stream())
-        .map(routes::owner)
+        .map(site.routes()::owner)
         .filter(range -> range != null && range.bounds().isSlice())
         .forEach(
             slice ->
@@ -217,12 +199,12 @@ public final class Splitter {
   }
 
   private boolean isBoundary(Position point) {
-    RangeDescriptor owner = routes.owner(point);
+    RangeDescriptor owner = site.routes().owner(point);
     return owner != null && owner.bounds().first().equals(point);
   }
 
   private @Nullable Bounds ledBounds(long group) {
-    ReplicaView view = host.view(group);
+    ReplicaView view = site.host().view(group);
     return view == null || !view.serving() ? null : view.bounds();
   }
 
@@ -230,6 +212,6 @@ public final class Splitter {
     Bounds bounds = ledBounds(order.group());
     return bounds != null
         && !SplitPoints.inside(bounds, order.points()).isEmpty()
-        && !host.memory().fitsSplit(order.group(), order.points());
+        && !site.host().memory().fitsSplit(order.group(), order.points());
   }
 }

@@ -2,7 +2,6 @@ package io.tallyhall.cluster.placement;
 
 import io.tallyhall.cluster.load.Load;
 import io.tallyhall.cluster.load.PeerLoads;
-import io.tallyhall.platform.Timers;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -33,9 +32,8 @@ public final class Tolerance {
   private static final double GAP_WHILE_MOVING = 0.7;
   private static final long REST_AFTER_MILLIS = 3_000;
 
-  private final Timers timers;
-  private final PeerLoads peerLoads;
-  private final int replicas;
+  private final Site site;
+  private final int voters;
   private Map<Long, Load> lastLoads = Map.of();
   private Load lastOwn = Load.NONE;
   private double meanCost;
@@ -45,20 +43,19 @@ public final class Tolerance {
   private long handedOverMillis = Long.MIN_VALUE;
   private long copiedMillis = Long.MIN_VALUE;
 
-  public Tolerance(Timers timers, PeerLoads peerLoads, int replicas) {
-    this.timers = timers;
-    this.peerLoads = peerLoads;
-    this.replicas = replicas;
-    this.tickedMillis = timers.nowMillis();
+  public Tolerance(Site site, int voters) {
+    this.site = site;
+    this.voters = voters;
+    this.tickedMillis = site.nowMillis();
   }
 
   void tick(Load own) {
-    long now = timers.nowMillis();
+    long now = site.nowMillis();
     double decay = StrictMath.pow(0.5, (now - tickedMillis) / PEAK_HALF_LIFE_MILLIS);
-    int members = Math.max(1, peerLoads.overview().members());
+    int members = Math.max(1, site.peerLoads().overview().members());
     decay *= Math.min(1.0, (double) knownMembers / members);
     knownMembers = members;
-    PeerLoads.Mean mean = peerLoads.mean(own);
+    PeerLoads.Mean mean = site.peerLoads().mean(own);
     meanCost = Math.max(meanCost * decay, mean.cost());
     meanLed = Math.max(meanLed * decay, mean.led());
     tickedMillis = now;
@@ -66,7 +63,7 @@ public final class Tolerance {
   }
 
   double mean(boolean lead) {
-    return lead ? meanCost : replicas * meanLed;
+    return lead ? meanCost : voters * meanLed;
   }
 
   /** The most that a node is given while another has less. */
@@ -76,7 +73,7 @@ public final class Tolerance {
 
   double gap(boolean lead, boolean copying) {
     double usual = (copying ? COPY_FACTOR : 1) * SHARE * mean(lead) + NOISE * Math.sqrt(mean(lead));
-    double oneIdleRange = ((lead ? 1 : replicas) + 0.2) * Load.IDLE_WEIGHT;
+    double oneIdleRange = ((lead ? 1 : voters) + 0.2) * Load.IDLE_WEIGHT;
     return (isAtRest(copying) ? 1 : GAP_WHILE_MOVING) * usual + oneIdleRange;
   }
 
@@ -87,13 +84,13 @@ public final class Tolerance {
   }
 
   private boolean isAtRest(boolean copying) {
-    return (copying ? copiedMillis : handedOverMillis) <= timers.nowMillis() - REST_AFTER_MILLIS;
+    return (copying ? copiedMillis : handedOverMillis) <= site.nowMillis() - REST_AFTER_MILLIS;
   }
 
   private void watchForMoves(Load own) {
     Map<Long, Load> loads = new HashMap<>();
     noteMoves(own, lastOwn);
-    for (PeerLoads.MemberLoad peer : peerLoads.all().values()) {
+    for (PeerLoads.MemberLoad peer : site.peerLoads().all().values()) {
       long id = peer.member().id();
       loads.put(id, peer.load());
       noteMoves(peer.load(), lastLoads.getOrDefault(id, peer.load()));
